@@ -53,6 +53,8 @@ export class Session {
   private isPingAnswered = true;
   private answer?: Answer;
   private isLeft = false;
+  /** The unanswered edit may have got to the peer before. */
+  private isRetry = false;
 
   constructor(
     readonly doc: string,
@@ -128,6 +130,7 @@ export class Session {
   /** A retry settles an edit for good, even one that is still on its way. Once its id may be forgotten, it could double it. */
   private askAgain(): void {
     const sent = this.replica.unanswered;
+    this.isRetry = true;
     if (!sent || this.answer) this.watch();
     else if (this.isRemembered(sent.at)) this.send({ type: "edit", ...sent.request });
     else this.send({ type: "recall", id: sent.request.id });
@@ -178,6 +181,7 @@ export class Session {
         this.isCalledFresh.value = message.fresh;
         break;
       case "error":
+        if (message.maybe_saved_before && this.isRetry) return this.takeAnswer("forgotten");
         if (message.code === "base-too-old") return this.takeAnswer("rejected");
         if (message.code === "no-such-edit") return this.takeAnswer("forgotten");
         this.refusal.value = message;
@@ -217,6 +221,7 @@ export class Session {
     if (!this.owner.heed()) return this.end();
     const edit = this.isLive ? this.replica.next(this.owner.now()) : undefined;
     this.owner.keep();
+    this.isRetry &&= !edit;
     if (edit) this.send({ type: "edit", ...edit });
     this.isSaved.value = this.replica.isSaved;
     if (this.isLeft && this.isSaved.peek()) this.end();

@@ -1,0 +1,25 @@
+# An old disk was confirmed by a peer just as stale, and answered before it had caught up
+
+- Class: wrong
+- State: partly mended
+- Cases: none
+- Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` in `rigs/lab/tests/simulated/old_disks.rs`
+
+**How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
+three restored voters. With members in contact, a restored disk served its old text.
+
+**Cause.** Any neighbour with nothing to send confirmed a peer. Reads waited only once the peer's own row had come back, and then only while a feed ran.
+
+**Fix.** Each neighbour says what it can vouch for (`replication/witness.rs`, `peer/currency.rs`). Confirmation begins with a majority of the voters on disks that
+are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact.
+
+**Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
+others are, a restored laptop answers reads with 503 for four minutes. Edits and the page do not wait. The formats of the disk and the wire change.
+
+**Tried.** Three parts of the promise cannot be kept.
+
+- *An old disk in contact never gives an old answer.* With only a stale shipmate in reach for weeks, it either answers or breaks the promise that reading needs no link. It waits
+  four minutes, and then answers unconfirmed. The story's partition lasts two, so the story does not see that.
+- *A confirmed text has all that this peer and another had shown.* In `lost_cut` three disks are lost together, with text that only those three had. Nobody can bring it
+  back, and they must be confirmed in the end. They are confirmed with all that any surviving disk has.
+- A disk that is rolled back beneath the file system is, byte for byte, a restart. A running neighbour that is just as stale confirms it, until a newer ledger comes.

@@ -1,0 +1,24 @@
+# A retry took effect twice after its receipt was lost or damaged
+
+- Class: wrong
+- State: partly mended
+- Cases: `retry_after_a_lost_disk`, `retry_doubles_its_edit`, `draft_doubles_on_an_empty_disk`
+- Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`
+
+**How it showed.** An append reached everyone, its peer came back with an old or empty disk, and the retry was saved again. One bit in a receipt did the same. The page
+took `base-too-old` for "never saved", and typed its draft in again. The fuzzer gave up all retries at a lost disk or damage; it now makes them.
+
+**Cause.** Receipts were on one disk only, and a peer did not know that it had lost any.
+
+**Fix.** An edit without `base` leaves a stub, which travels ahead of it to every peer and comes back the same way (`reports/stubs.rs`). The retry gets the first ids.
+A peer notes any sign of lost receipts, and for a day adds `maybe_saved_before` wherever it cannot know. The page then lists the draft as perhaps saved. If a first try
+comes back after its retry, the peer reports a loss of kind `doubled`.
+
+**Cost.** About 7 bytes on each link, and 35 on every disk for a day, for each append or other edit without `base` that is more than a keystroke. Keystrokes and the
+page's edits cost nothing more. The formats of the disk and the wire change.
+
+**Tried.** Two retries still take effect twice, and are told that they may have.
+
+- One that comes before the first try is back, as on a restored laptop alone at sea. Nothing there tells it from a new edit, which must be taken. It is reported later.
+  If the disk was rolled back beneath the file system, that report is all there is.
+- A keystroke without `base`. A client's id is arbitrary, so a hash that is safe to act on takes more than the four bytes that a keystroke may cost. There is no report.

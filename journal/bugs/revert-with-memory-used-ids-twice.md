@@ -1,0 +1,20 @@
+# A machine that was reverted with its memory used ids twice
+
+- Class: lost
+- State: partly mended
+- Cases: `snapshot_with_memory`
+- Test: `a_reverted_peer_uses_new_ids_after_a_sign_or_if_it_had_begun_no_stream` in `crates/protocol/src/peer/tests.rs`
+
+**How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good.
+
+**Cause.** The next id was in memory, and so was the generator of new streams. The only sign that was heeded was the wall clock being put right.
+
+**Fix.** New streams are drawn from the system. A peer ends its streams when it has stood still for 15 s or slept, which is what the case shows it. Before a request it also
+reads the hardware clock, which a hypervisor keeps at the host's time, and starts afresh from its disk if that has jumped. That has not been tried on a virtual machine.
+
+**Cost.** One more stream, a few bytes on every peer, for each sleep or standstill after which the peer writes. One call for randomness in each turn that has requests, and one
+reading of the hardware clock a second.
+
+**Tried.** A revert that stops every clock still reuses ids: `known_issue_a_revert_that_leaves_no_sign_uses_ids_twice`. No program can prevent that, short of a stream for each edit.
+It could be found afterwards, and that is not done. Ids alone do not show it, since the two edits may be equally long, and a change that was sent but not acknowledged looks the same.
+So contents must be compared, before any cut that names those ids is believed. That was designed, and not built.

@@ -57,6 +57,7 @@ export type FromPeer =
       doc: string;
       id: string;
       ids: Ids;
+      maybe_saved_before?: boolean;
       type: "saved";
       version: Version;
     }
@@ -77,13 +78,14 @@ export type FromPeer =
       detail: string;
       doc: string | null;
       id: string | null;
+      maybe_saved_before?: boolean;
       status: number;
       type: "error";
     };
 
 export type Ids = string;
 
-export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records";
+export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled";
 
 export interface Acknowledgement {
   acked: number;
@@ -313,6 +315,7 @@ export interface Memory {
 export interface Problem {
   code: Code;
   detail: string;
+  maybe_saved_before?: boolean;
   status: number;
   title: string;
   type: string;
@@ -357,6 +360,7 @@ export interface Sample {
 
 export interface Saved {
   ids: Ids;
+  maybe_saved_before?: boolean;
   version: Version;
 }
 

@@ -21,7 +21,7 @@ enum Company {
     #[default]
     Nobody,
     SomeMembers,
-    MostVoters,
+    HalfTheVoters,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,8 +118,12 @@ impl Situation<'_> {
     fn company(&self) -> Company {
         if self.network.contact().len() <= 1 && self.links.freshness(self.network).is_none() {
             Company::Nobody
-        } else if self.council.status().quorum {
-            Company::MostVoters
+        } else if self
+            .council
+            .ledger()
+            .is_some_and(|it| 2 * self.council.status().voters_in_contact >= it.voters().len())
+        {
+            Company::HalfTheVoters
         } else {
             Company::SomeMembers
         }
@@ -131,7 +135,7 @@ impl Situation<'_> {
 
     fn is_vouched_for(&self) -> bool {
         // A neighbour that is cut off from the council may have been so since before this disk was put back.
-        let takes_its_word = !self.may_be_old() || self.company() == Company::MostVoters;
+        let takes_its_word = !self.may_be_old() || self.company() == Company::HalfTheVoters;
         let gathered = || self.links.gathered(self.by_itself(), None, self.network);
         takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)
             || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger))

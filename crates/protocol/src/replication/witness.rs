@@ -32,9 +32,9 @@ impl Gathered {
         self.sound.merge(&other.sound);
     }
 
-    /// Whether they hold every cut between them, as a majority of the voters does, or else all that anyone still has.
+    /// Whether they hold every cut between them, as half of the voters do, or else all that anyone still has.
     pub fn is_enough(&self, ledger: &Ledger) -> bool {
         let sound_voters = ledger.voters().iter().filter(|&&voter| self.sound.contains(voter)).count();
-        2 * sound_voters > ledger.voters().len() || ledger.roster().members().all(|it| self.all.contains(it.id))
+        2 * sound_voters >= ledger.voters().len() || ledger.roster().members().all(|it| self.all.contains(it.id))
     }
 }

@@ -363,6 +363,11 @@ impl Record {
         self.remembered.covers(ids)
     }
 
+    /// Whether it has ever lost a disk, or its present one is damaged.
+    pub fn has_had_harm(&self) -> bool {
+        self.lost_a_disk || self.damage.is_any
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.damage.is_any
     }

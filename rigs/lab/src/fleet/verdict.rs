@@ -85,13 +85,18 @@ impl Fleet {
         let (is_anyone_away, peers) = (self.away.is_some(), self.in_good_standing());
         // A peer is confirmed only by another.
         let is_left_alone = is_anyone_away && peers.len() == 1;
+        // Nor can anyone know what the absent have, if those and the harmed disks make a majority of the voters.
+        let is_sound = |peer: &&usize| !self.machines[**peer].host.record.has_had_harm();
+        let sound = Vec::from_iter(peers.iter().filter(is_sound).copied());
+        let voters = peers.first().and_then(|&peer| self.voters(peer)).unwrap_or_default();
+        let cannot_know = is_anyone_away && 2 * voters.iter().filter(|it| sound.contains(it)).count() < voters.len();
         let at_rest = |inspector: &mut Inspector| {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
                 && health.damaged.is_empty()
-                && (health.confirmed || is_left_alone);
+                && (health.confirmed || is_left_alone || cannot_know);
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())
         };

@@ -69,7 +69,9 @@ function LossCard({ group }: { group: Loss[] }) {
       <h2>{doc === null ? "No known document" : <a href={docLink(doc)}>{doc}</a>}</h2>
       <div class="passage refused">
         <div class="about">
-          <span class="tag">{kind === "edit" ? count(group.length, "edit") : kind === "doubled" ? "Twice" : "Damage"}</span>
+          <span class="tag">
+            {kind === "edit" ? count(group.length, "edit") : kind === "doubled" ? "Twice" : "Damage"}
+          </span>
           <span class="faint">
             Found on {utc(at)}. {detail}
           </span>

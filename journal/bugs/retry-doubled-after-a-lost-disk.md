@@ -22,3 +22,5 @@ page's edits cost nothing more. The formats of the disk and the wire change.
 - One that comes before the first try is back, as on a restored laptop alone at sea. Nothing there tells it from a new edit, which must be taken. It is reported later.
   If the disk was rolled back beneath the file system, that report is all there is.
 - A keystroke without `base`. A client's id is arbitrary, so a hash that is safe to act on takes more than the four bytes that a keystroke may cost. There is no report.
+
+A preview carries only its receiver's stubs if there are over 256, so a shipmate that is passed that preview gets its own with the markers. Until then it is as in the first case.

@@ -9,7 +9,7 @@ function turnDown(isRetry: boolean) {
   const [peer, sent, setAside] = [new ModelPeer("Day 1.\n"), [] as { type: string }[], vi.fn()];
   const socket = { send: (text: string) => sent.push(JSON.parse(text)), close() {} } as unknown as WebSocket;
   const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
-  const owner = { openSocket: () => socket, now: () => 0, noteSaved() {}, keep() {}, setAside, forget() {} };
+  const owner = { openSocket: () => socket, now: () => 0, heed() {}, noteSaved() {}, keep() {}, setAside, forget() {} };
   const session = new Session("log", new Replica(), owner);
   socket.onopen!(new Event("open"));
   hear({ ...peer.read(), type: "text" });

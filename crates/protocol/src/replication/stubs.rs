@@ -1,6 +1,6 @@
 //! [`Stub`]s on a link, in as few bytes as their hashes allow.
 
-use super::message::Garbage;
+use crate::codec::Malformed;
 use crate::reports::{RequestHash, Stub};
 use driftline_text::{Id, Span, StreamId};
 use serde::{Deserialize, Serialize};
@@ -65,13 +65,13 @@ impl StubRun {
         stubs.chunk_by(follows).map(run).collect()
     }
 
-    pub fn unpack(self, doc: &str) -> Result<Vec<Stub>, Garbage> {
+    pub fn unpack(self, doc: &str) -> Result<Vec<Stub>, Malformed> {
         let (StubRun(stream, entries), mut end) = (self, 0u64);
         let stub = |(gap, len, request): (u64, u64, RequestHash)| {
             let counter = end.checked_add(gap).filter(|_| len > 0)?;
             end = counter.checked_add(len)?;
             Some(Stub::new(doc, request, Span { start: Id { stream, counter }, len }))
         };
-        entries.into_iter().map(stub).collect::<Option<_>>().ok_or(Garbage)
+        entries.into_iter().map(stub).collect::<Option<_>>().ok_or(Malformed)
     }
 }

@@ -9,7 +9,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::store::Damaged;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 
 impl Reports {
     /// At a start, after the receipts.
@@ -60,7 +60,11 @@ impl Reports {
     /// It is such a sign if others have ids of this peer's that it does not.
     pub fn note_known_elsewhere(&mut self, env: &mut Env, documents: &Documents, ids: Span) {
         let is_own = Some(PeerId::author_of(ids.start.stream)) == documents.me();
-        if is_own && !documents.have().covers(ids) && !documents.stranded.touches(ids) {
+        if !is_own || documents.have().covers(ids) {
+            return;
+        }
+        let unheld = Version::from_iter([ids]).without(documents.have());
+        if !documents.stranded.iter().fold(unheld, |rest, stranded| rest.without(&stranded.ids)).is_empty() {
             self.note_lost_receipts(env);
         }
     }

@@ -167,3 +167,22 @@ fn a_retry_that_left_no_stub_is_told_that_the_peer_cannot_know() {
     assert_eq!(fleet.ask(ship, &edit("based", base)), Some(Err(Rejection::MaybeSavedBefore)));
     assert!(matches!(fleet.ask(ship, &edit("key", None)), Some(Ok(Reply::Saved { maybe_saved_before: true, .. }))));
 }
+
+#[test]
+fn a_lost_receipt_is_noticed_though_the_rest_of_its_stream_is_stranded() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    fleet.isolate(&[ship]);
+    fleet.append_as(ship, "reading-0", " Fog.");
+    fleet.delete(base, "wind");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    let backup = fleet.backup(ship);
+    let ids = fleet.append_as(ship, "reading-1", FUEL);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.text(base).contains(FUEL));
+    fleet.restore(ship, &backup);
+    fleet.settle();
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.append_as(ship, "reading-1", FUEL), ids);
+}

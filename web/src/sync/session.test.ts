@@ -6,10 +6,19 @@ import { Session } from "./session";
 
 /** Types a line, and has a peer that may have lost receipts turn it down. Says how often it went, and what was set aside. */
 function turnDown(isRetry: boolean) {
+  vi.useFakeTimers();
   const [peer, sent, setAside] = [new ModelPeer("Day 1.\n"), [] as { type: string }[], vi.fn()];
   const socket = { send: (text: string) => sent.push(JSON.parse(text)), close() {} } as unknown as WebSocket;
   const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
-  const owner = { openSocket: () => socket, now: () => 0, heed() {}, noteSaved() {}, keep() {}, setAside, forget() {} };
+  const owner = {
+    openSocket: () => socket,
+    now: () => 0,
+    heed: () => true,
+    noteSaved() {},
+    keep() {},
+    setAside,
+    forget() {},
+  };
   const session = new Session("log", new Replica(), owner);
   socket.onopen!(new Event("open"));
   hear({ ...peer.read(), type: "text" });

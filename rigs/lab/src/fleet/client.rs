@@ -347,6 +347,11 @@ impl Fleet {
         Some(())
     }
 
+    /// Its clients send nothing again.
+    pub fn give_up_retries(&mut self, peer: usize) {
+        self.machines[peer].client.sent.clear();
+    }
+
     /// The peer's disk is lost or damaged. Its clients go on to retry their last few edits that were saved.
     pub(super) fn harm_receipts(&mut self, peer: usize) {
         let sent = &mut self.machines[peer].client.sent;

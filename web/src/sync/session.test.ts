@@ -23,7 +23,10 @@ function turnDown(isRetry: boolean) {
   socket.onopen!(new Event("open"));
   hear({ ...peer.read(), type: "text" });
   session.type(ChangeSet.of({ from: 7, insert: "Fuel.\n" }, 7));
-  if (isRetry) socket.onopen!(new Event("open"));
+  if (isRetry) {
+    peer.edit([7, 0, "Fuel.\n"]);
+    socket.onopen!(new Event("open"));
+  }
   hear({ type: "error", code: "base-too-old", status: 409, maybe_saved_before: true });
   sent.length = 0;
   hear({ ...peer.read(), type: "text" });

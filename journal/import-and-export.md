@@ -38,6 +38,8 @@ The diff stops at words, with "1.25" as one word, so that two changes to a numbe
 Words are matched only where each old line has one new line. At first they were matched across a whole changed passage. When a
 colleague had added tank 1 above tank 2 and also changed tank 2, "shut" was found on the new line, and the import opened tank 1.
 
+That still guessed wrongly, and the merge [was written anew](bugs/import-mistook-lines.md). The figures are from before that.
+
 ## Figures
 
 Real peers. The merges are made from this project's own Markdown: one commit's version of a file is the base, and the versions before and

@@ -369,6 +369,32 @@ pub struct Listing {
     pub changed: Wall,
 }
 
+/// Which edits a text was made of. Unlike a revision, it means the same on every peer and after a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Edition {
+    /// The end of each stream's last edit to the document. Whoever has that has the stream's earlier ones.
+    pub ids: Vec<Span>,
+    /// How far the peer had read the ledger.
+    pub read: Index,
+    /// The newest checkpoint that the text held.
+    pub held: Index,
+}
+
+/// A document's text, and what it misses of an earlier edition.
+#[derive(Clone, Debug)]
+pub struct Comparison {
+    /// All of it.
+    pub text: String,
+    /// Names it on this peer.
+    pub revision: Revision,
+    /// Names it on any peer.
+    pub edition: Edition,
+    /// The earlier edition's ids that have not got here, and may yet.
+    pub lacks: Vec<Span>,
+    /// The fleet has since given the document up, or written off some of those edits.
+    pub discarded: bool,
+}
+
 /// How far a saved edit is known to have got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

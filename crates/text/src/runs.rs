@@ -1,12 +1,17 @@
 //! The ids of the visible text, for an editor that keeps its place by them.
 
-use crate::{Document, Span, Splice, utf8};
+use crate::{Document, Id, Span, Splice, utf8};
 use std::ops::Range;
 
 impl Document {
     /// The ids of as much of `range` as there is, from left to right, in as few spans as can be.
     pub fn runs(&self, range: Range<usize>) -> Vec<Span> {
         runs_in(self, std::iter::once(range.start.min(self.len())..range.end.min(self.len())))
+    }
+
+    /// The last id that each stream has used on this document, unless a purge has left nothing of that stream.
+    pub fn last_ids(&self) -> impl Iterator<Item = Id> {
+        self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next - 1 })
     }
 
     /// The ids of the characters that `splices`, which led to this text, have added to it, from left to right.

@@ -147,7 +147,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
         Command::Append { doc } => append::append(&folder, peer.await?, &doc).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
-        Command::Import(import) => import.run(&peer.await?).await,
+        Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,
         Command::Reports(format) => documents::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,

@@ -5,7 +5,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::ids::{Ids, Patch, RevisionTag};
 use driftline_node::schema;
-use driftline_protocol::api::{Outcome, Reach, Reply, Request};
+use driftline_protocol::api::{self, Comparison, Outcome, Reach, Reply, Request};
+use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -77,6 +78,60 @@ pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Name
         }
         other => unreachable!("a read was answered with {other:?}"),
     }
+}
+
+/// Which edits a text was made of. Unlike a version, it means the same on every peer and after a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Edition {
+    /// More may be added, such as those of an edit that was made to this text.
+    pub ids: Vec<Ids>,
+    /// How far the peer had read the ledger.
+    pub read: u64,
+    /// The newest checkpoint that the text held.
+    pub held: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Compare {
+    pub earlier: Option<Edition>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Compared {
+    pub text: String,
+    pub version: RevisionTag,
+    pub confirmed: bool,
+    pub fresh: bool,
+    pub edition: Edition,
+    /// The earlier edition's ids that have not got here, and may yet.
+    pub lacks: Vec<Ids>,
+    /// The fleet has since given the document up, or written off some of those edits.
+    pub discarded: bool,
+}
+
+/// Read a document, and learn whether it has all that an earlier text had
+#[utoipa::path(
+    post, path = "/v1/docs/{name}/compare", params(Named), request_body = Compare,
+    responses((status = OK, body = Compared))
+)]
+pub(super) async fn compare(
+    State(app): State<App>,
+    Path(Named { name }): Path<Named>,
+    Body(Compare { earlier }): Body<Compare>,
+) -> Answer<Compared> {
+    let earlier = earlier.map(|Edition { ids, read, held }| api::Edition {
+        ids: ids.into_iter().map(|ids| ids.0).collect(),
+        read: Index(read),
+        held: Index(held),
+    });
+    let compared = app.engine.inspect(move |node| {
+        let Comparison { text, revision, edition, lacks, discarded } = node.peer.compare(&name, earlier.as_ref())?;
+        let [ids, lacks] = [edition.ids, lacks].map(|spans| spans.into_iter().map(Ids).collect());
+        let edition = Edition { ids, read: edition.read.0, held: edition.held.0 };
+        let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
+        Ok(Compared { text, version: RevisionTag(revision), confirmed, fresh, edition, lacks, discarded })
+    });
+    compared.await.map(Json)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

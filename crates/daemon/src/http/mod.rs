@@ -74,6 +74,7 @@ fn api() -> OpenApiRouter<App> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(documents::list))
         .routes(routes!(documents::read, documents::create))
+        .routes(routes!(documents::compare))
         .routes(routes!(documents::edit))
         .routes(routes!(documents::append))
         .routes(routes!(documents::authors))

@@ -8,7 +8,8 @@ use serde_json::json;
 use std::fs;
 use std::io::Write;
 use std::os::fd::OwnedFd;
-use std::os::unix::{fs::symlink, net::UnixStream};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 async fn write(station: &Station, doc: &str, text: &str) {
@@ -50,7 +51,7 @@ async fn an_import_changes_only_what_its_user_changed() {
     let warning = String::from_utf8(ada.output("import moved/log", "").stderr).unwrap();
     assert!(warning.contains("look at line 2"), "{warning}");
     let text = ada.read("log").await.unwrap().text;
-    assert_eq!(text, "Step one.\nTorque: 130 Nm\nA colleague's line.\nTorque: 140 Nm\n");
+    assert_eq!(text, "Step one.\nTorque: 130 Nm\nTorque: 140 Nm\nA colleague's line.\n");
 
     ada.says("import moved --replace");
     assert_eq!(ada.read("log").await.unwrap().text, "Step one.\nTorque: 140 Nm\n");
@@ -249,4 +250,153 @@ async fn an_instrument_outlasts_a_full_disk_a_restart_and_a_bad_byte() {
     ada.start().await;
     assert!(append.wait().unwrap().success());
     ada.shows("0\n1\n\u{fffd}\n2\n3\nend").await;
+}
+
+fn warnings(station: &Station, line: &str) -> String {
+    String::from_utf8(station.output(line, "").stderr).unwrap()
+}
+
+fn bases(station: &Station, folder: &str) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(station.path(folder).join(".driftline-bases")).unwrap().map(|it| it.unwrap().path());
+    entries.filter(|path| path.extension().is_some_and(|it| it == "base")).collect()
+}
+
+/// Ada's folder is put back from before the second day, which her export and Bo, who is stopped, still have.
+async fn with_an_old_disk() -> [Station; 2] {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\n").await;
+    write(&ada, "route", "North.\n").await;
+    let copy = |from, to| assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+    ada.stop();
+    copy(ada.path("peer"), ada.path("old"));
+    ada.start().await;
+    write(&ada, "log", "Day 2.\n").await;
+    bo.shows("Day 1.\nDay 2.\n").await;
+    ada.says("export backup");
+    ada.stop();
+    bo.stop();
+    fs::remove_dir_all(ada.path("peer")).unwrap();
+    copy(ada.path("old"), ada.path("peer"));
+    ada.start().await;
+    [ada, bo]
+}
+
+#[tokio::test]
+async fn an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest() {
+    let [ada, mut bo] = with_an_old_disk().await;
+    ada.client()
+        .post::<Saved>("/v1/docs/route/edits", &json!({"id": "x", "patches": [[0, 5, "South"]]}))
+        .await
+        .unwrap();
+    ada.refuses("export backup", "saved edits that this peer lacks");
+    let read = |file| fs::read_to_string(ada.path(file)).unwrap();
+    assert_eq!([read("backup/log"), read("backup/route")], ["Day 1.\nDay 2.\n", "South.\n"]);
+    bo.start().await;
+    ada.shows("Day 1.\nDay 2.\n").await;
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "y", "patches": [[7, 7, ""]]})).await.unwrap();
+    until("it exports", async || ada.output("export backup", "").status.success().then_some(())).await;
+    assert_eq!(read("backup/log"), "Day 1.\n");
+}
+
+#[tokio::test]
+async fn an_import_on_an_old_disk_waits_for_what_that_lacks() {
+    let [ada, mut bo] = with_an_old_disk().await;
+    ada.refuses("import backup --replace", "saved edits that this peer lacks");
+    assert!(warnings(&ada, "import backup").contains("lacks some of its edits"));
+    put_file(&ada, "backup/log", "Day 1.\nDay two.\n");
+    ada.refuses("import backup", "saved edits that this peer lacks");
+    put_file(&ada, "log", "Day 1.\nDay 2.\n");
+    ada.refuses("import log --replace", "has not caught up");
+    bo.start().await;
+    ada.shows("Day 1.\nDay 2.\n").await;
+    ada.says("import backup/log");
+    bo.shows("Day 1.\nDay two.\n").await;
+}
+
+#[tokio::test]
+async fn an_edit_that_is_lost_for_good_can_be_imported_by_force() {
+    let [ada, _bo] = with_an_old_disk().await;
+    ada.says("import backup --replace --force");
+    ada.shows("Day 1.\nDay 2.\n").await;
+    write(&ada, "log", "Day 3.\n").await;
+    ada.says("export backup");
+}
+
+#[tokio::test]
+async fn an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop() {
+    let [ada, _bo, _cy, mut old] = fleet(["ada", "bo", "cy", "old"], "OPEN\nSHUT\n").await;
+    old.stop();
+    old.start_at_sea(["ada", "bo", "cy"]).await;
+    old.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[0, 4, "SHUT"]]})).await.unwrap();
+    old.says(&format!("export {}", ada.path("rescued").display()));
+    old.stop();
+    ada.says("retire old");
+    let warning = warnings(&ada, "import rescued");
+    assert!(warning.contains("log was exported on old") && warning.contains("line 1"), "{warning}");
+}
+
+#[tokio::test]
+async fn a_base_that_cannot_be_read_or_written_is_not_taken_for_none() {
+    let [ada] = fleet(["ada"], "Day 1.\nThe south route is safe.\n").await;
+    ada.says("export work");
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[7, 25, ""]]})).await.unwrap();
+    // Unlike a mode, this stops root too.
+    let lock = ada.path("work/.driftline-bases/lock");
+    fs::remove_file(&lock).and_then(|()| fs::create_dir(&lock)).unwrap();
+    ada.says("import work");
+    put_file(&ada, "work/log", "Day 1.\nThe south route is safe.\nDay 2.\n");
+    ada.refuses("import work", "cannot write in");
+    fs::remove_dir(&lock).unwrap();
+    fs::write(&bases(&ada, "work")[0], "damage").unwrap();
+    ada.refuses("import work", "its base cannot be read");
+    assert_eq!(ada.read("log").await.unwrap().text, "Day 1.\n");
+}
+
+#[tokio::test]
+async fn a_base_is_as_private_as_its_file() {
+    let [ada] = fleet(["ada"], "").await;
+    put_file(&ada, "notes/medical", "private");
+    put_file(&ada, "notes/locked/diary", "private");
+    for (path, mode) in [("notes/medical", 0o600), ("notes/locked", 0o700)] {
+        fs::set_permissions(ada.path(path), fs::Permissions::from_mode(mode)).unwrap();
+    }
+    ada.says("import notes");
+    let modes = bases(&ada, "notes").into_iter().map(|base| base.metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(Vec::from_iter(modes), [0o600; 2]);
+}
+
+#[tokio::test]
+async fn a_file_is_named_as_it_was_given_and_no_two_stand_for_one_document() {
+    let [ada] = fleet(["ada"], "one").await;
+    put_file(&ada, "stick/2027/core", "7");
+    symlink("stick/2027", ada.path("ice")).unwrap();
+    ada.says("import ice/core");
+    put_file(&ada, "work/logs/x", "this");
+    put_file(&ada, "work/logs%~2/x", "that");
+    ada.refuses("import work --replace", "another file stands for logs/x");
+    assert_eq!(everything(&ada).await, [("ice/core".into(), "7".into()), ("log".into(), "one".into())]);
+}
+
+#[tokio::test]
+async fn a_large_paste_leaves_the_line_below_it_to_a_colleague() {
+    let [ada] = fleet(["ada"], "Readings\nChecked by nobody.\n").await;
+    ada.says("export work");
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[20, 6, "Ada"]]})).await.unwrap();
+    let rows = String::from_iter((0..9001).map(|n| format!("{n:0999}\n")));
+    put_file(&ada, "work/log", &format!("Readings\n{rows}Checked by nobody.\n"));
+    assert_eq!(warnings(&ada, "import work"), "");
+    assert!(ada.read("log").await.unwrap().text == format!("Readings\n{rows}Checked by Ada.\n"));
+}
+
+#[tokio::test]
+async fn a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read() {
+    let [mut ada] = fleet(["ada"], "0\n").await;
+    write(&ada, "big", &"reading\n".repeat(200_000)).await;
+    ada.stop();
+    (ada.settings.memory_budget_mib, ada.clock_scale) = (1, 1);
+    ada.folder.save_settings(&ada.settings).unwrap();
+    ada.start().await;
+    let edit = json!({"id": "x", "base": ada.read("big").await.unwrap().version, "patches": [[0, 0, "Borehole\n"]]});
+    write(&ada, "big", "reading\n").await;
+    write(&ada, "log", "1\n").await;
+    ada.client().post::<Saved>("/v1/docs/big/edits", &edit).await.unwrap();
 }

@@ -99,3 +99,10 @@ async fn a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_
     assert!(ada.says("give-up log").contains("begins anew"));
     assert!(ada.read("log").await.unwrap().text.ends_with(&readings.repeat(2)));
 }
+
+#[tokio::test]
+async fn a_document_that_was_given_up_does_not_replace_its_backup() {
+    let ada = alone_and_damaged().await;
+    ada.says("give-up log");
+    ada.refuses("export backup", "saved edits that this peer lacks");
+}

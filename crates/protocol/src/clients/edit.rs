@@ -108,6 +108,7 @@ fn splices_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
                 Some(base) => view.history.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
                 None => Vec::new(),
             };
+            view.awaits_patches_until = env.now;
             rebase(patches, &unseen, view.document.len())
         }
     }

@@ -1,10 +1,11 @@
 //! Questions about documents. They may load one, and change nothing that a client could see.
 
-use crate::api::{Listing, Rejection};
+use crate::api::{Comparison, Edition, Listing, Rejection};
 use crate::change::{DocId, is_valid_name};
 use crate::documents::{Documents, Measurement, ViewState, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
+use crate::ledger::Ledger;
 use driftline_text::{Document, Span};
 
 /// The number of a document that exists.
@@ -55,13 +56,41 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId) -> Listing 
     Listing { name: documents.name(doc).clone(), live_bytes, markers, changed: documents.catalog[doc].edited }
 }
 
-/// Whether a read would include the edit that was saved under these ids.
+/// The text, and what it misses of the `earlier` one.
+pub fn compare(
+    env: &mut Env,
+    documents: &mut Documents,
+    ledger: Option<&Ledger>,
+    doc: DocId,
+    earlier: Option<&Edition>,
+) -> Result<Comparison, Rejection> {
+    let document = &documents.view_to_read(env, doc)?.document;
+    let (text, last_ids) = (document.text(), Vec::from_iter(document.last_ids()));
+    let (read, held) = (documents.progress.read(), documents.shown(doc).index);
+    let (mut lacks, mut discarded) = (Vec::new(), false);
+    if let Some(earlier) = earlier {
+        let is_missing = |&ids: &Span| {
+            let first = documents.renames.current(ids).start;
+            !last_ids.iter().any(|last| last.stream == first.stream && last.counter >= first.counter)
+        };
+        // After either of these, the ids stay held though their text has gone.
+        let mut claims = ledger.into_iter().flat_map(|ledger| ledger.claims_after(earlier.read));
+        let is_given_up = claims.any(|(_, claim)| claim.given_up.as_deref() == Some(documents.name(doc)));
+        let has_written_off = !documents.progress.write_offs(earlier.held, read).is_empty();
+        discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
+        lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));
+    }
+    let edition = Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held };
+    Ok(Comparison { text, revision: documents.catalog[doc].revision, edition, lacks, discarded })
+}
+
+/// Whether a read would include all that was saved under these ids.
 pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     if documents.shows_old_copy(doc) {
         return documents.stranded[doc].shows(ids);
     }
-    documents.holds(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
+    documents.holds_all(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }
 
 /// In all documents, in memory or on disk. Deletes that are not compacted yet count in full.

@@ -2,7 +2,7 @@
 
 use super::preview;
 use super::state::Documents;
-use super::view::{View, ViewState};
+use super::view::{TIME_TO_PATCH, View, ViewState};
 use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
 use crate::env::Env;
@@ -15,7 +15,8 @@ impl Documents {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
             let view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
             // One that is about to shed most of its weight need not crowd out the rest.
-            self.views.make_room_for(if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+            self.views
+                .make_room_for(env.now, if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
             self.views.insert(doc, Box::new(view));
             self.views.review_later(env.now);
         }
@@ -24,12 +25,19 @@ impl Documents {
         if view.state == ViewState::Frozen { Err(Rejection::Damaged) } else { Ok(view) }
     }
 
+    /// The view, for a client that may come back with patches to this revision.
+    pub fn view_to_read(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
+        let view = self.view(env, doc)?;
+        view.awaits_patches_until = env.now + TIME_TO_PATCH;
+        Ok(view)
+    }
+
     /// Ends one watch. Returns whether there was any.
     pub fn unwatch(&mut self, env: &mut Env, doc: DocId) -> bool {
         let Some(view) = self.views.get_mut(doc).filter(|view| view.watchers > 0) else { return false };
         view.watchers -= 1;
         self.shed_view(env, doc);
-        self.views.make_room_for(0);
+        self.views.make_room_for(env.now, 0);
         self.views.review_later(env.now);
         true
     }

@@ -147,6 +147,12 @@ impl Documents {
         self.have().touches(ids) || self.previews.at(doc).or(self.ahead(doc)).is_some_and(|at| at.cut.touches(ids))
     }
 
+    /// Like [`Documents::holds`], for ids that may be of several changes.
+    pub fn holds_all(&self, doc: DocId, ids: Span) -> bool {
+        let ahead = self.previews.at(doc).or(self.ahead(doc));
+        self.have().covers(ids) || ahead.is_some_and(|at| at.cut.covers_with(self.have(), ids))
+    }
+
     /// Which copy a read gives.
     pub fn visible(&self, doc: DocId) -> Visible {
         match self.previews.get(doc) {

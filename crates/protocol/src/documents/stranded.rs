@@ -141,7 +141,7 @@ impl StrandedDoc {
     /// Whether the old copy includes this edit.
     pub fn shows(&self, ids: Span) -> bool {
         let Provenance { fidelity, left_out, others, .. } = &self.provenance;
-        *fidelity != Fidelity::Missing && !left_out.touches(ids) && (self.ids.touches(ids) || others.touches(ids))
+        *fidelity != Fidelity::Missing && !left_out.touches(ids) && self.ids.covers_with(others, ids)
     }
 
     /// An old copy with guesses in it is held back for as long as a neighbour may soon put them right.

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// How long after its last use an unwatched view is idle.
 pub const VIEW_IDLE_AFTER: Duration = Duration::from_secs(120);
+/// How long after a read a client may still be working out its patches.
+pub(super) const TIME_TO_PATCH: Duration = Duration::from_secs(60);
 /// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
 const SHED_BUDGETS: usize = 2;
 
@@ -48,6 +50,8 @@ pub struct View {
     /// How many clients are told of each change.
     pub watchers: u32,
     pub(super) used: Time,
+    /// A client has read it, and its patches would need the history.
+    pub awaits_patches_until: Time,
     /// Its heap when that was last counted, which takes a walk over the document.
     pub weight: usize,
     /// The checkpoint that it was last purged to, and when.
@@ -67,6 +71,7 @@ impl View {
             history: History::starting_at(revision),
             watchers: 0,
             used: now,
+            awaits_patches_until: now,
             purged: (purged, now),
             purging: None,
             shed: Shed::default(),
@@ -188,13 +193,18 @@ impl Views {
     }
 
     /// Evicts unwatched views, those longest unused first, until the rest and `bytes` more fit the budget.
-    pub(super) fn make_room_for(&mut self, bytes: usize) {
-        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), |view| !view.has_shed());
-        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, View::has_shed);
+    /// A view that is too large for the budget would never outlast the building of another, so that no patch to a busy
+    /// document could be placed. One such view is spared while it awaits patches.
+    pub(super) fn make_room_for(&mut self, now: Time, bytes: usize) {
+        let awaiting = self.iter().filter(|(_, view)| view.watchers == 0 && view.awaits_patches_until > now);
+        let large = awaiting.filter(|(_, view)| view.weight > self.budget_bytes / 2);
+        let spared = large.max_by_key(|(_, view)| view.weight).map(|(doc, _)| doc);
+        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), spared, |view| !view.has_shed());
+        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, spared, View::has_shed);
     }
 
-    fn evict_down_to(&mut self, room_bytes: usize, counts: impl Fn(&View) -> bool) {
-        let unwatched = self.iter().filter(|(_, view)| view.watchers == 0 && counts(view));
+    fn evict_down_to(&mut self, room_bytes: usize, spared: Option<DocId>, counts: impl Fn(&View) -> bool) {
+        let unwatched = self.iter().filter(|&(doc, view)| view.watchers == 0 && counts(view) && Some(doc) != spared);
         let mut unwatched = Vec::from_iter(unwatched.map(|(doc, view)| (view.used, doc, view.weight)));
         unwatched.sort_unstable();
         let mut total = unwatched.iter().map(|&(.., bytes)| bytes).sum::<usize>();

@@ -1,7 +1,7 @@
 //! Looking at a peer between polls.
 
 use super::Peer;
-use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
+use crate::api::{Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
 use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
@@ -158,6 +158,12 @@ impl Inspector<'_> {
     pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
         let doc = self.0.readable(doc)?;
         Transcript::of(&mut self.0.env, &mut self.0.replica.documents, doc)
+    }
+
+    /// The text, and what it misses of an earlier one, which may have been another peer's.
+    pub fn compare(&mut self, doc: &str, earlier: Option<&Edition>) -> Result<Comparison, Rejection> {
+        let doc = self.0.readable(doc)?;
+        read::compare(&mut self.0.env, &mut self.0.replica.documents, self.0.council.ledger(), doc, earlier)
     }
 
     /// Who wrote the text, stretch by stretch.

@@ -74,6 +74,11 @@ impl Version {
         span.len == 0 || self.range_from(span.start).is_some_and(spans_it)
     }
 
+    /// Whether each id of `span` is in it or in `other`.
+    pub fn covers_with(&self, other: &Version, span: Span) -> bool {
+        self.covers(span) || Version::from_iter([span]).without(self).spans().all(|rest| other.covers(rest))
+    }
+
     /// Whether it has any id of `span`.
     pub fn touches(&self, span: Span) -> bool {
         span.len > 0 && self.range_from(span.start).is_some_and(|range| range.start < span.end().counter)

@@ -1,17 +1,20 @@
 //! What a folder remembers about its files. It lies in a hidden folder inside, so that it moves and is copied with them.
 //!
 //! A file's **base** is the text that the file had when the document last had all its changes. A wrong base would make
-//! `import` undo or repeat an edit, while a missing one only makes it refuse. So a base is forgotten before its file is
-//! replaced, a damaged one counts as missing, and an edit is written down before it is sent.
+//! `import` undo or repeat an edit, while one that is known to be gone only makes it refuse. So a base is forgotten before
+//! its file is replaced, and an edit is written down before it is sent.
 
-use crate::http::documents::Edit;
-use cap_std::fs::{Dir, OpenOptions};
+use crate::http::documents::{Edit, Edition};
+use cap_std::fs::{Dir, File, MetadataExt, OpenOptions, OpenOptionsExt};
 use serde::{Deserialize, Serialize};
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 pub const BASES: &str = ".driftline-bases";
+/// Begins each base.
+const FORMAT: u8 = 2;
+const DRAFT: &str = "draft";
 
 #[derive(Serialize, Deserialize)]
 pub struct Base {
@@ -20,53 +23,82 @@ pub struct Base {
     /// The key of the peer that had it.
     pub peer: String,
     pub text: String,
+    /// What the document had then. A peer that lacks some of it has not deleted that text, but has yet to get it.
+    pub edition: Edition,
     /// The edit that brings the document this far, and when it was sent.
     pub edit: Option<(Edit, u64)>,
 }
 
-/// Only one command at a time has a folder's bases open.
+impl Base {
+    pub fn is_like(&self, other: &Base) -> bool {
+        (&self.fleet, &self.peer, &self.text, &self.edition.ids)
+            == (&other.fleet, &other.peer, &other.text, &other.edition.ids)
+    }
+}
+
+/// Only one command at a time has a folder's bases open for writing.
 pub struct Bases {
+    root: Dir,
     dir: Dir,
-    _lock: File,
+    lock: Option<std::fs::File>,
 }
 
 impl Bases {
     /// Waits for any other command in the same folder to end.
     pub fn open(root: &Dir) -> io::Result<Bases> {
         root.create_dir_all(BASES)?;
-        let dir = root.open_dir(BASES)?;
-        let lock = dir.open_with("lock", OpenOptions::new().create(true).append(true))?.into_std();
-        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
-            eprintln!("note: waiting for another import or export in this folder to end");
-            lock.lock()?;
-        }
-        Ok(Bases { dir, _lock: lock })
+        let bases = Bases::open_to_read(root)?;
+        let lock = bases.dir.open_with("lock", OpenOptions::new().create(true).append(true))?.into_std();
+        take_turn(&lock, "another import or export in this folder")?;
+        Ok(Bases { lock: Some(lock), ..bases })
     }
 
-    pub fn get(&self, file: &Path) -> Option<Base> {
-        self.read(&key(file, "base"))
+    pub fn open_to_read(root: &Dir) -> io::Result<Bases> {
+        Ok(Bases { root: root.try_clone()?, dir: root.open_dir(BASES)?, lock: None })
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.lock.is_some()
+    }
+
+    /// Fails if the file has a base that cannot be read, or has had one.
+    pub fn get(&self, file: &Path) -> io::Result<Option<Base>> {
+        match self.read(&key(file, "base"))? {
+            None if self.dir.exists(key(file, "exported")) => Err(io::Error::other("an export was stopped")),
+            base => Ok(base),
+        }
     }
 
     /// The base that `file` will have if its edit turns out to be saved.
-    pub fn proposed(&self, file: &Path) -> Option<Base> {
-        self.read(&key(file, "next"))
+    pub fn proposed(&self, file: &Path) -> io::Result<Option<Base>> {
+        match self.read(&key(file, "next")) {
+            // It was being written, so nothing had been sent.
+            Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+            proposed => proposed,
+        }
     }
 
     pub fn propose(&self, file: &Path, base: &Base) -> io::Result<()> {
-        let mut encoder = zstd::Encoder::new(self.dir.create(key(file, "next"))?, 0)?;
-        encoder.include_checksum(true)?;
-        encoder.write_all(&postcard::to_allocvec(base).map_err(io::Error::other)?)?;
-        let written = encoder.finish()?;
+        let written = self.write(&key(file, "next"), file, base)?;
         // Without an earlier base, a power cut can only leave none.
         if self.dir.exists(key(file, "base")) { written.sync_all().and_then(|()| self.sync()) } else { Ok(()) }
     }
 
-    pub fn accept(&self, file: &Path) -> io::Result<()> {
+    /// Makes `base` that of `file`, and drops any that was proposed.
+    pub fn accept(&self, file: &Path, base: &Base) -> io::Result<()> {
+        self.write(DRAFT, file, base)?.sync_all()?;
+        // In two steps, so that a stop leaves no older proposal beside it.
+        self.dir.rename(DRAFT, &self.dir, key(file, "next"))?;
         self.dir.rename(key(file, "next"), &self.dir, key(file, "base"))
     }
 
     pub fn withdraw(&self, file: &Path) -> io::Result<()> {
         self.remove(&key(file, "next"))
+    }
+
+    /// Whether other users can read its base only if they can read `file`.
+    pub fn is_as_private_as(&self, file: &Path) -> bool {
+        self.is_public(file) || self.dir.metadata(key(file, "base")).is_ok_and(|it| it.mode() & 0o077 == 0)
     }
 
     /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if a stop left no base.
@@ -76,18 +108,15 @@ impl Bases {
     }
 
     /// Durably replaces `file` in `root` with `text`, or else leaves it as it was. It has no base afterwards.
-    pub fn replace_file(&self, root: &Dir, file: &Path, text: &str) -> io::Result<()> {
-        const DRAFT: &str = "draft";
-        let folder = Path::new(".").join(file.parent().unwrap_or(file));
+    pub fn replace_file(&self, file: &Path, text: &str) -> io::Result<()> {
+        let (root, folder) = (&self.root, Path::new(".").join(file.parent().unwrap_or(file)));
         let replace = || {
-            self.remove(DRAFT)?;
-            let mut draft = self.dir.create(DRAFT)?;
-            if let Ok(old) = root.metadata(file) {
-                draft.set_permissions(old.permissions())?;
-            }
+            let old = root.metadata(file).ok();
+            let mut draft = self.create(DRAFT, old.is_none())?;
+            old.map_or(Ok(()), |old| draft.set_permissions(old.permissions()))?;
             draft.write_all(text.as_bytes())?;
             draft.sync_all()?;
-            let mut hashes = self.dir.create(key(file, "exported"))?;
+            let mut hashes = self.create(&key(file, "exported"), !root.exists(file) || self.is_public(file))?;
             for text in [&root.read(file).unwrap_or_default(), text.as_bytes()] {
                 hashes.write_all(blake3::hash(text).as_bytes())?;
             }
@@ -101,8 +130,35 @@ impl Bases {
         replace().inspect_err(|_| drop(self.remove(DRAFT)))
     }
 
-    fn read(&self, key: &str) -> Option<Base> {
-        postcard::from_bytes(&zstd::decode_all(self.dir.open(key).ok()?).ok()?).ok()
+    /// Whether every user may read `file`, once inside the folder.
+    fn is_public(&self, file: &Path) -> bool {
+        let allows = |path: &Path, bit| self.root.metadata(path).is_ok_and(|it| it.mode() & bit != 0);
+        let mut folders = file.ancestors().skip(1).filter(|folder| !folder.as_os_str().is_empty());
+        allows(file, 0o004) && folders.all(|folder| allows(folder, 0o001))
+    }
+
+    fn create(&self, key: &str, is_public: bool) -> io::Result<File> {
+        let _or_it_is_not_there = self.dir.remove_file(key);
+        self.dir
+            .open_with(key, OpenOptions::new().write(true).create_new(true).mode(if is_public { 0o666 } else { 0o600 }))
+    }
+
+    fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
+        let mut encoder = zstd::Encoder::new(self.create(key, self.is_public(file))?, 0)?;
+        encoder.include_checksum(true)?;
+        encoder.write_all(&postcard::to_allocvec(&(FORMAT, base)).map_err(io::Error::other)?)?;
+        encoder.finish()
+    }
+
+    fn read(&self, key: &str) -> io::Result<Option<Base>> {
+        let packed = match self.dir.read(key) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            packed => packed?,
+        };
+        match zstd::decode_all(&packed[..]).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+            Some((FORMAT, base)) => Ok(Some(base)),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another version")),
+        }
     }
 
     fn remove(&self, key: &str) -> io::Result<()> {
@@ -115,6 +171,15 @@ impl Bases {
     fn sync(&self) -> io::Result<()> {
         self.dir.open(".")?.sync_all()
     }
+}
+
+/// Locks `lock`, and says so if it has to wait for the `other`.
+pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
+    if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+        eprintln!("note: waiting for {other} to end");
+        lock.lock()?;
+    }
+    Ok(())
 }
 
 fn key(file: &Path, kind: &str) -> String {

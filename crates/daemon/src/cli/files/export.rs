@@ -1,11 +1,11 @@
 //! `export`. A file is replaced whole or not at all, and never over changes that have not been imported,
-//! or with what is left of a damaged document.
+//! over saved edits that this peer lacks, or with what is left of a damaged document.
 
 use super::bases::{Base, Bases};
 use super::names::Paths;
-use super::{Outcome, finish_all};
-use crate::client::{Client, document_path};
-use crate::http::documents::{Document, Listed};
+use super::{Outcome, compare, finish_all};
+use crate::client::Client;
+use crate::http::documents::{Compared, Listed};
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
@@ -16,7 +16,8 @@ use std::path::{Path, PathBuf};
 #[derive(Args)]
 pub struct Export {
     path: PathBuf,
-    /// Also overwrite files whose changes have not been imported, or whose documents are damaged
+    /// Also overwrite files that have changes which were not imported or edits which this peer lacks, or whose documents
+    /// are damaged
     #[arg(long)]
     replace: bool,
 }
@@ -35,37 +36,53 @@ impl Export {
         let files: Vec<_> = all.iter().map(|Listed { name, .. }| (name, paths.of(name))).collect();
         let exports = files.into_iter().map(async |(name, file)| {
             let export = async {
-                let (file, Document { text, fresh, .. }) = (file?, peer.get(&document_path(name)).await?);
-                if !fresh && !self.replace && root.read(&file).is_ok_and(|old| old != text.as_bytes()) {
+                let file = file?;
+                // Without a base, less is overwritten.
+                let old = bases.get(&file).ok().flatten();
+                let held = compare(peer, name, old.as_ref()).await?;
+                if !held.fresh && !self.replace && root.read(&file).is_ok_and(|old| old != held.text.as_bytes()) {
                     let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
                     ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
                 }
-                self.write(&root, &bases, &file, Base { fleet: fleet.id.clone(), peer: key.clone(), text, edit: None })
+                let outcome = self.write(&root, &bases, &file, old.as_ref(), &held)?;
+                let Compared { text, edition, discarded, .. } = held;
+                let new = Base { fleet: fleet.id.clone(), peer: key.clone(), text, edition, edit: None };
+                let is_kept = matches!(outcome, Outcome::Unchanged) && !discarded && bases.is_as_private_as(&file);
+                if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
+                    bases.accept(&file, &new)?;
+                }
+                anyhow::Ok(outcome)
             };
             export.await.with_context(|| format!("cannot export {name}"))
         });
         finish_all("Exporting", "Exported", exports).await
     }
 
-    fn write(&self, root: &Dir, bases: &Bases, file: &Path, new: Base) -> Result<Outcome> {
-        let (on_disk, old) = (root.read(file).ok(), bases.get(file));
-        let file_has = |base: &Base| on_disk.as_deref() == Some(base.text.as_bytes());
-        if !file_has(&new) {
-            // With no base, it may be somebody's own file that only has the document's name.
-            let loses_nothing = |text: &[u8]| new.text.as_bytes().starts_with(text) || bases.was_exported(file, text);
-            let is_untouched = old.as_ref().map_or_else(|| on_disk.as_deref().is_some_and(loses_nothing), file_has);
+    fn write(&self, root: &Dir, bases: &Bases, file: &Path, old: Option<&Base>, held: &Compared) -> Result<Outcome> {
+        let (on_disk, path) = (root.read(file).ok(), self.path.join(file));
+        if on_disk.as_deref() == Some(held.text.as_bytes()) {
+            return Ok(Outcome::Unchanged);
+        }
+        if !self.replace && root.exists(file) {
+            let only_grows = on_disk.as_deref().is_some_and(|text| held.text.as_bytes().starts_with(text));
+            let is_untouched = on_disk.as_deref().is_some_and(|text| match old {
+                Some(old) => text == old.text.as_bytes(),
+                // It may be somebody's own file that only has the document's name.
+                None => only_grows || held.confirmed && bases.was_exported(file, text),
+            });
             ensure!(
-                self.replace || is_untouched || !root.exists(file),
+                is_untouched,
                 "{} has changes that were not imported; import it first, or overwrite it with --replace",
-                self.path.join(file).display()
+                path.display()
             );
-            bases.replace_file(root, file, &new.text)?;
+            ensure!(
+                only_grows || held.lacks.is_empty() && !held.discarded,
+                "{} has saved edits that this peer lacks, and may be their only copy, so it is left as it was; \
+                 let the peer catch up, export to another folder, or overwrite it with --replace",
+                path.display()
+            );
         }
-        let outcome = if file_has(&new) { Outcome::Unchanged } else { Outcome::Changed };
-        if bases.get(file).is_none_or(|old| (&old.fleet, &old.peer, &old.text) != (&new.fleet, &new.peer, &new.text)) {
-            bases.propose(file, &new)?;
-            bases.accept(file)?;
-        }
-        Ok(outcome)
+        bases.replace_file(file, &held.text)?;
+        Ok(Outcome::Changed)
     }
 }

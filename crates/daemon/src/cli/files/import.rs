@@ -1,29 +1,31 @@
 //! `import`. A file's changes are one edit, unless they are more than an edit can hold. Then they are several, and the
 //! base moves on with each. So an import that is stopped, or run twice at once, loses and doubles nothing.
 
-use super::bases::{BASES, Base, Bases};
-use super::diff::{Hunk, apply_part, diff, patches};
-use super::merge::merge;
-use super::names::document_of;
-use super::{Outcome, finish_all, warn};
+use super::bases::{BASES, Base, Bases, take_turn};
+use super::diff::{Hunk, apply_part, diff};
+use super::merge::{Sent, merge};
+use super::source::Source;
+use super::{Outcome, compare, finish_all, warn};
 use crate::cli::losses::give_up_if_hopeless;
+use crate::cli::words::count;
 use crate::client::{Client, document_path};
 use crate::http::MAX_REQUEST_BYTES;
-use crate::http::documents::{Created, Document, Edit, Saved};
+use crate::http::documents::{Compared, Created, Edit, Edition, Saved};
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, bail, ensure};
-use cap_std::fs::Dir;
 use clap::Args;
+use driftline_node::ids::Patch;
 use driftline_node::problem::{Code, Problem};
-use driftline_node::since_1970;
-use std::collections::HashSet;
+use driftline_node::{Folder, since_1970};
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 /// A peer recognises a retry for 24 hours.
 const SECONDS_TO_RETRY: u64 = 23 * 3600;
+/// How often in a row a document may move on too far between a read and the edit.
+const MAX_TRIES: usize = 20;
 
 #[derive(Args)]
 pub struct Import {
@@ -32,18 +34,23 @@ pub struct Import {
     /// Make each document equal its file, whatever others have changed in it
     #[arg(long)]
     replace: bool,
+    /// Go on though this peer may lack edits that a file has. If they arrive after all, their text stands twice
+    #[arg(long)]
+    force: bool,
 }
 
 impl Import {
-    pub async fn run(&self, peer: &Client) -> Result<()> {
+    pub async fn run(&self, folder: &Folder, peer: &Client) -> Result<()> {
+        // Two files with the same new lines may have no bases in common, and each must see what the other has done.
+        let turn = std::fs::File::open(folder.path())?;
+        take_turn(&turn, "another import on this peer")?;
         let (fleet, Status { key, .. }) = (peer.get("/v1/fleet").await?, peer.get("/v1/status?members=false").await?);
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         let imports = source.files.iter().map(async |file| {
             let import = async {
-                let name = document_of(file).context("its name is not UTF-8")?;
-                let importer =
-                    Importer { peer, key: &key, fleet: &fleet, bases: source.bases.as_ref(), file, name: &name };
-                let text = source.root.read_to_string(file)?;
+                let (name, text) = (&source.document_of(file)?, source.root.read_to_string(file)?);
+                let bases = source.bases.as_ref();
+                let importer = Importer { options: self, peer, key: &key, fleet: &fleet, bases, file, name };
                 if self.replace { importer.replace(&text).await } else { importer.update(&text).await }
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
@@ -52,58 +59,9 @@ impl Import {
     }
 }
 
-/// The files to import, by their paths below the folder that their names count from.
-struct Source {
-    root: Dir,
-    files: Vec<PathBuf>,
-    /// None for a lone file, and in a folder that cannot be written.
-    bases: Option<Bases>,
-}
-
-impl Source {
-    fn find(given: &Path) -> io::Result<Source> {
-        let path = match (given.is_dir(), given.file_name()) {
-            (false, Some(name)) => std::path::absolute(given)?.with_file_name("").canonicalize()?.join(name),
-            _ => given.canonicalize()?,
-        };
-        // Somebody else's bases, as in /tmp, must not be given a copy of this user's files.
-        let owner = path.metadata()?.uid();
-        let has_bases = |folder: &&Path| folder.join(BASES).metadata().is_ok_and(|it| it.uid() == owner);
-        let remembering = path.ancestors().find(has_bases).or(path.is_dir().then_some(&path));
-        // A lone file is named as it was given, if that is a plain path from here.
-        let is_plain = given.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
-        let depth = if is_plain { given.iter().filter(|part| *part != ".").count() } else { 1 };
-        let folder = remembering.or(path.ancestors().nth(depth)).unwrap_or(Path::new("/"));
-
-        let root = Dir::open_ambient_dir(folder, cap_std::ambient_authority())?;
-        let bases = remembering.and_then(|_| Bases::open(&root).ok());
-        let (below, mut files) = (path.strip_prefix(folder).map_err(io::Error::other)?, Vec::new());
-        if path.is_dir() {
-            list(&root, below, &mut files)?
-        } else {
-            files.push(below.into())
-        }
-        Ok(Source { root, files, bases })
-    }
-}
-
-/// Hidden files and links are left out.
-fn list(root: &Dir, folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
-    for entry in root.read_dir(Path::new(".").join(folder))? {
-        let entry = entry?;
-        let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
-        match kind {
-            _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
-            kind if kind.is_dir() => list(root, &path, files)?,
-            kind if kind.is_file() => files.push(path),
-            _ => eprintln!("note: {path:?} is left out, since it is a link or a device"),
-        }
-    }
-    Ok(())
-}
-
 /// Imports one file.
 struct Importer<'a> {
+    options: &'a Import,
     peer: &'a Client,
     key: &'a str,
     fleet: &'a Fleet,
@@ -114,158 +72,236 @@ struct Importer<'a> {
 
 impl Importer<'_> {
     async fn replace(&self, text: &str) -> Result<Outcome> {
-        let held = match self.read_or_create().await {
+        let base = self.base().ok().flatten();
+        let held = match self.read_or_create(base.as_ref()).await {
             Ok(held) if held.fresh => held,
             Err(error) if Problem::code_of(&error) != Some(Code::Damaged) => return Err(error),
             _ => {
                 give_up_if_hopeless(self.peer, self.name).await?;
-                self.read().await?
+                compare(self.peer, self.name, base.as_ref()).await?
             }
         };
-        self.bring_in(&held.text.clone(), text, held).await
+        if held.text != text {
+            self.require_edits(&held).await?;
+            ensure!(
+                base.is_some() || held.confirmed || self.options.force || self.fleet.members.len() == 1,
+                "this peer has not caught up with another since its start, so it may lack text that would then stand \
+                 twice; wait for that, or go on with --force"
+            );
+        }
+        self.bring_in(&held.text.clone(), text, held, None, Sent::Never).await
     }
 
     async fn update(&self, text: &str) -> Result<Outcome> {
         let name = self.name;
-        self.finish_stopped_import().await?;
-        if let Some(base) = self.base() {
-            return match self.read().await {
-                Ok(held) => {
-                    self.left_behind(&base, text, &held.text).inspect(|warning| warn(warning));
-                    if base.text == text { Ok(Outcome::Unchanged) } else { self.bring_in(&base.text, text, held).await }
-                }
-                Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
-                    bail!(
-                        "this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace"
-                    )
-                }
-                Err(error) => Err(error),
-            };
+        if let Some(unanswered) = self.finish_stopped_import().await? {
+            let outcome = self.update_to(&unanswered.text, Sent::Perhaps).await?;
+            self.with_bases(|bases| bases.withdraw(self.file))?;
+            if let Outcome::Warning(warning) = outcome {
+                warn(&warning);
+            } else if matches!(outcome, Outcome::Changed) {
+                warn(&format!("an earlier import into {name} was never answered, so its changes have been sent again"));
+            }
         }
-        let held = self.read_or_create().await?;
-        ensure!(
-            text.starts_with(&held.text),
-            "the document {name} has other text, and the file was not exported from it; \
-             make your changes in an export, or overwrite the document with --replace"
-        );
-        self.bring_in(&held.text.clone(), text, held).await
+        self.update_to(text, Sent::Never).await
     }
 
-    /// Lines of the base that the document lacks count as deleted. But if the base is from a peer that is retired,
-    /// forked or away, they may never have come, and the user may be about to wipe it.
-    fn left_behind(&self, base: &Base, text: &str, held: &str) -> Option<String> {
+    async fn update_to(&self, text: &str, sent: Sent) -> Result<Outcome> {
+        let name = self.name;
+        let Some(base) = self.base()? else { return self.add(text, sent).await };
+        let held = match compare(self.peer, name, Some(&base)).await {
+            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
+                bail!("this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace")
+            }
+            held => held?,
+        };
+        self.left_behind(&base, &held).inspect(|warning| warn(warning));
+        if base.text == text {
+            return Ok(Outcome::Unchanged);
+        }
+        self.require_edits(&held).await?;
+        ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
+        // The file still has what the peer lacks.
+        let missed =
+            Edition { ids: if held.discarded { base.edition.ids } else { held.lacks.clone() }, ..base.edition };
+        self.bring_in(&base.text, text, held, Some(missed).filter(|it| !it.ids.is_empty()), sent).await
+    }
+
+    /// For a file that has no base.
+    async fn add(&self, text: &str, sent: Sent) -> Result<Outcome> {
+        let held = self.read_or_create(None).await?;
+        if sent == Sent::Perhaps && held.text.starts_with(text) {
+            return self.bring_in(text, text, held, None, sent).await;
+        }
+        ensure!(
+            text.starts_with(&held.text),
+            "the document {} has other text, and the file was not exported from it; \
+             make your changes in an export, or overwrite the document with --replace",
+            self.name
+        );
+        if !held.confirmed && text != held.text {
+            static SAID: Once = Once::new();
+            let doubt = "this peer has not caught up with another since its start; if its disk is an old one, files \
+                         that were imported before, and have no base, will stand twice";
+            SAID.call_once(|| warn(doubt));
+        }
+        self.bring_in(&held.text.clone(), text, held, None, sent).await
+    }
+
+    /// Text that the peer has yet to get would count as deleted, or be typed a second time.
+    async fn require_edits(&self, held: &Compared) -> Result<()> {
+        if held.lacks.is_empty() || self.options.force {
+            return Ok(());
+        }
+        let status: Status = self.peer.get("/v1/status?members=false").await?;
+        let has_all = held.confirmed && held.fresh && status.catch_up.is_none() && status.stranded == 0;
+        ensure!(
+            has_all && status.in_contact >= status.member_count,
+            "it has saved edits that this peer lacks, and another member may still bring them; \
+             wait for that, or go on with --force if they are lost for good"
+        );
+        Ok(())
+    }
+
+    /// What the base has and the document lacks counts as deleted. But it may never have come, if the peer that exported
+    /// it is retired, forked or away, and the user may be about to wipe that one.
+    fn left_behind(&self, base: &Base, held: &Compared) -> Option<String> {
         let exporter = self.fleet.members.iter().find(|member| member.key == base.peer);
-        if exporter.is_some_and(|it| it.in_contact) {
+        let is_missed = !held.lacks.is_empty() || held.discarded;
+        // A delete that cleanup has passed leaves no id to miss.
+        if !is_missed && exporter.is_some_and(|it| it.in_contact) {
             return None;
         }
-        let (exported, held): (HashSet<_>, HashSet<_>) = (base.text.lines().collect(), held.lines().collect());
-        let mut lacking = (1..).zip(text.lines()).filter(|(_, line)| exported.contains(line) && !held.contains(line));
-        let (first, _) = lacking.next()?;
+        let hunks = diff(&base.text, &held.text);
+        let line = 1 + base.text[..hunks.first()?.old.start].matches('\n').count();
         Some(format!(
-            "{} was exported on {}, and the document lacks {} of it, from line {first}; they were changed since, or never \
-             arrived, and are not imported, so copy any that should stay",
+            "{} was exported on {}, and the document differs from that in {}, from line {line}; {}. What was exported is not \
+             imported, so copy any of it that should stay",
             self.file.display(),
             exporter.map_or("another peer", |it| &it.name),
-            crate::cli::words::count(1 + lacking.count(), "line"),
+            count(hunks.len(), "place"),
+            if is_missed {
+                "this peer lacks some of its edits"
+            } else {
+                "it was changed since, or those edits never arrived"
+            },
         ))
     }
 
     /// Makes the changes from `base` to `text` in the document, which was last read as `held`.
-    async fn bring_in(&self, base: &str, text: &str, mut held: Document) -> Result<Outcome> {
+    async fn bring_in(
+        &self,
+        base: &str,
+        text: &str,
+        mut held: Compared,
+        missed: Option<Edition>,
+        sent: Sent,
+    ) -> Result<Outcome> {
         let hunks = diff(base, text);
         let size: usize = hunks.iter().map(Hunk::size).sum();
-        let (mut done, mut step, mut outcome) = (0, size, Outcome::Unchanged);
+        let (mut done, mut step, mut tries, mut has_changed, mut conflicts) = (0, size, 0, false, Vec::new());
         loop {
             let [before, after] = [done, done + step].map(|budget| apply_part(base, &hunks, budget));
-            let merged = merge(&before, &held.text, &after);
-            match self.save(&held, &merged.text, after).await {
+            let merged = merge(&before, &held.text, &after, sent);
+            let is_change = !merged.patches.is_empty();
+            let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
+            edition.ids.extend(&held.edition.ids);
+            let next = Base { fleet: self.fleet.id.clone(), peer: self.key.into(), text: after, edition, edit: None };
+            match self.save(&held, merged.patches, next).await {
                 Ok(()) => {
-                    done += step;
-                    if !merged.conflicts.is_empty() {
-                        outcome = Outcome::Warning(self.name_conflicts(&merged.conflicts));
-                    } else if merged.text != held.text && !matches!(outcome, Outcome::Warning(_)) {
-                        outcome = Outcome::Changed;
-                    }
+                    (done, step, tries, has_changed) =
+                        (done + step, step.saturating_mul(2), 0, has_changed | is_change);
+                    conflicts.extend(merged.conflicts);
                     if done >= size {
-                        return Ok(outcome);
+                        break;
                     }
                 }
                 Err(error) => match Problem::code_of(&error) {
-                    Some(Code::TooLarge) if step > 1 => step /= 2,
-                    Some(Code::BaseTooOld) => {}
+                    Some(Code::TooLarge) if step > 1 => step = step.min(size - done).div_ceil(2).min(step - 1),
+                    Some(Code::BaseTooOld) if tries < MAX_TRIES => tries += 1,
+                    Some(Code::BaseTooOld) => bail!("others change {} too fast; try again later", self.name),
                     _ => return Err(error),
                 },
             }
-            held = self.read().await?;
+            held = compare(self.peer, self.name, None).await?;
         }
+        Ok(match (conflicts.is_empty(), has_changed) {
+            (false, _) => Outcome::Warning(self.name_conflicts(&conflicts)),
+            (true, true) => Outcome::Changed,
+            (true, false) => Outcome::Unchanged,
+        })
     }
 
-    /// Turns `held` into `merged` with one edit. If that is saved, `base` is the file's base.
-    async fn save(&self, held: &Document, merged: &str, base: String) -> Result<()> {
-        let patches = patches(&held.text, &diff(&held.text, merged));
-        // Two imports that read the same version, and want the same of it, are one edit.
-        let request = serde_json::to_vec(&(held.version, &patches))?;
-        ensure!(request.len() < MAX_REQUEST_BYTES / 2, Code::TooLarge.because("the edit is too large"));
-        let edit = Edit {
-            id: format!("import-{}", &blake3::hash(&request).to_hex()[..24]),
-            base: Some(held.version),
-            patches,
+    /// Makes one edit to `held`. If that is saved, `next` is the file's base.
+    async fn save(&self, held: &Compared, patches: Vec<Patch>, mut next: Base) -> Result<()> {
+        if !patches.is_empty() {
+            // Two imports that read the same version, and want the same of it, are one edit.
+            let request = serde_json::to_vec(&(held.version, &patches))?;
+            ensure!(request.len() < MAX_REQUEST_BYTES / 2, Code::TooLarge.because("the edit is too large"));
+            let id = format!("import-{}", &blake3::hash(&request).to_hex()[..24]);
+            next.edit = Some((Edit { id, base: Some(held.version), patches }, since_1970().as_secs()));
+            self.with_bases(|bases| bases.propose(self.file, &next))?;
+        }
+        let sent = self.send(&mut next).await;
+        if sent.as_ref().is_err_and(|error| !Problem::may_pass(error)) {
+            self.with_bases(|bases| bases.withdraw(self.file))?;
+        }
+        sent
+    }
+
+    /// Sends the edit of a proposed base, and then accepts that.
+    async fn send(&self, proposed: &mut Base) -> Result<()> {
+        if let Some((edit, _)) = proposed.edit.take() {
+            let Saved { ids, .. } = self.peer.post(&format!("{}/edits", document_path(self.name)), &edit).await?;
+            proposed.edition.ids.push(ids);
+        }
+        self.with_bases(|bases| bases.accept(self.file, proposed))
+    }
+
+    /// Asks again for an edit that was never answered. Returns its base, if the peer cannot tell whether it has that edit.
+    async fn finish_stopped_import(&self) -> Result<Option<Base>> {
+        let proposed = self.bases.map_or(Ok(None), |bases| bases.proposed(self.file))?;
+        let Some(mut proposed) = proposed.filter(|it| it.fleet == self.fleet.id) else { return Ok(None) };
+        ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
+        let is_remembered = |(_, sent): &(Edit, u64)| {
+            proposed.peer == self.key && since_1970().as_secs().abs_diff(*sent) < SECONDS_TO_RETRY
         };
-        let edit = (!edit.patches.is_empty()).then(|| (edit, since_1970().as_secs()));
-        let next = Base { fleet: self.fleet.id.clone(), peer: self.key.into(), text: base, edit };
-        self.with_bases(|bases| bases.propose(self.file, &next))?;
-        self.send(&next).await
-    }
-
-    /// Sends the edit of a proposed base. The proposal stays unless the peer's answer is final.
-    async fn send(&self, proposed: &Base) -> Result<()> {
-        if let Some((edit, _)) = &proposed.edit
-            && let Err(error) = self.peer.post::<Saved>(&format!("{}/edits", document_path(self.name)), edit).await
-        {
-            if !Problem::may_pass(&error) {
-                self.with_bases(|bases| bases.withdraw(self.file))?;
+        if !proposed.edit.as_ref().is_none_or(is_remembered) {
+            return Ok(Some(proposed));
+        }
+        match self.send(&mut proposed).await {
+            Err(error) if !Problem::may_pass(&error) => {
+                self.with_bases(|bases| bases.withdraw(self.file)).map(|()| None)
             }
-            return Err(error);
+            sent => sent.map(|()| None),
         }
-        self.with_bases(|bases| bases.accept(self.file))
     }
 
-    /// Finds out whether an edit that was never answered is in the document.
-    async fn finish_stopped_import(&self) -> Result<()> {
-        let Some(proposed) = self.bases.and_then(|bases| bases.proposed(self.file)) else { return Ok(()) };
-        let is_recent = |(_, sent): &(Edit, u64)| since_1970().as_secs().abs_diff(*sent) < SECONDS_TO_RETRY;
-        if proposed.fleet == self.fleet.id && proposed.edit.as_ref().is_none_or(is_recent) {
-            return self
-                .send(&proposed)
-                .await
-                .or_else(|error| if Problem::may_pass(&error) { Err(error) } else { Ok(()) });
-        }
-        // The peer may have forgotten the id. If it has the edit, the merge will find the same change on both sides.
-        self.with_bases(|bases| bases.withdraw(self.file))
+    fn base(&self) -> Result<Option<Base>> {
+        let base = self.bases.map_or(Ok(None), |bases| bases.get(self.file)).context(
+            "its base cannot be read, so its changes cannot be told from others'; \
+             export again, or overwrite the document with --replace",
+        )?;
+        Ok(base.filter(|base| base.fleet == self.fleet.id))
     }
 
-    fn base(&self) -> Option<Base> {
-        self.bases?.get(self.file).filter(|base| base.fleet == self.fleet.id)
-    }
-
+    /// A backup can be restored from a disk that cannot be written.
     fn with_bases(&self, change: impl FnOnce(&Bases) -> io::Result<()>) -> Result<()> {
-        self.bases.map_or(Ok(()), change).with_context(|| format!("cannot write in {BASES}"))
+        let bases = self.bases.filter(|bases| bases.is_writable());
+        bases.map_or(Ok(()), change).with_context(|| format!("cannot write in {BASES}"))
     }
 
-    async fn read(&self) -> Result<Document> {
-        self.peer.get(&document_path(self.name)).await
-    }
-
-    async fn read_or_create(&self) -> Result<Document> {
+    async fn read_or_create(&self, base: Option<&Base>) -> Result<Compared> {
         self.peer.put::<Created>(&document_path(self.name), &()).await?;
-        self.read().await
+        compare(self.peer, self.name, base).await
     }
 
     fn name_conflicts(&self, lines: &[usize]) -> String {
-        let lines = crate::cli::words::list(&lines.iter().map(usize::to_string).collect::<Vec<_>>());
+        let lines = Vec::from_iter(lines.iter().map(usize::to_string));
         format!(
-            "someone else had changed the same text in {}; no wording was dropped, so look at line {lines}",
-            self.name
+            "someone else had written the same lines of {}, or changed them; no wording was dropped, so look at line {}",
+            self.name,
+            lines.join(", ")
         )
     }
 }

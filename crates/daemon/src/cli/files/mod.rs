@@ -5,11 +5,14 @@
 //! stay inside the folder, carry on past a file that fails, and say so at the end.
 
 mod bases;
+mod common;
 mod diff;
 mod export;
 mod import;
+mod lines;
 mod merge;
 mod names;
+mod source;
 
 pub use export::Export;
 pub use import::Import;
@@ -17,7 +20,10 @@ pub use names::Paths;
 
 use super::say;
 use super::words::{count, harmless, progress};
+use crate::client::{Client, document_path};
+use crate::http::documents::{Compare, Compared};
 use anyhow::{Result, ensure};
+use bases::Base;
 use futures_util::{StreamExt, stream};
 
 /// Enough for the peer to commit them in groups.
@@ -29,6 +35,12 @@ enum Outcome {
     Changed,
     /// Changed, and its user should look at the result.
     Warning(String),
+}
+
+/// The document's text, and what it misses of the one that `base` came from.
+async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compared> {
+    let earlier = base.map(|base| base.edition.clone());
+    peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier }).await
 }
 
 fn warn(warning: &str) {

@@ -1,0 +1,193 @@
+//! What two sequences have in common, in about linear time.
+//!
+//! Myers' algorithm is quadratic where tokens repeat, so it is only ever given a window. Longer sequences are first cut
+//! at passages that each has just once.
+
+use imara_diff::{Algorithm, Diff, NoSliderHeuristic, Token};
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::ops::Range;
+
+/// In tokens. Tests make it small, so that their texts count as large.
+const WINDOW: usize = if cfg!(test) { 16 } else { 2048 };
+/// The lengths of the passages to cut at, in the order in which they are tried.
+const PASSAGES: [usize; 3] = [1, 8, 64];
+
+/// An index into the old sequence, and one into the new. In a list of them, both rise.
+pub type Pair = (usize, usize);
+
+/// A part of the old sequence, and the part of the new one that stands in its place.
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+impl Stretch {
+    pub fn whole(old: usize, new: usize) -> Stretch {
+        Stretch { old: 0..old, new: 0..new }
+    }
+
+    pub fn is_one_sided(&self) -> bool {
+        self.old.is_empty() || self.new.is_empty()
+    }
+
+    /// What lies before each of `pairs`, with that pair, and then what lies after the last.
+    pub fn split(&self, pairs: impl IntoIterator<Item = Pair>) -> impl Iterator<Item = (Stretch, Option<Pair>)> {
+        let (mut from, end) = ((self.old.start, self.new.start), (self.old.end, self.new.end));
+        pairs.into_iter().map(Some).chain([None]).map(move |pair| {
+            let to = pair.unwrap_or(end);
+            let from = std::mem::replace(&mut from, (to.0 + 1, to.1 + 1));
+            (Stretch { old: from.0..to.0, new: from.1..to.1 }, pair)
+        })
+    }
+
+    /// Makes a pair that counts from its start count from that of the sequences.
+    pub fn place(&self, (old, new): Pair) -> Pair {
+        (self.old.start + old, self.new.start + new)
+    }
+}
+
+/// Pairs of equal tokens.
+pub fn common<T: Hash + Eq>(old: &[T], new: &[T]) -> Vec<Pair> {
+    with_common_ends(old, new, |old, new| {
+        let mut numbers = HashMap::new();
+        let [old, new] = [old, new].map(|tokens| {
+            Vec::from_iter(tokens.iter().map(|token| {
+                let next = numbers.len() as u32;
+                *numbers.entry(token).or_insert(next)
+            }))
+        });
+        cut(&old, &new, &PASSAGES)
+    })
+}
+
+/// Pairs of places whose key each side has just once, by their old places.
+pub fn unique<T: Hash + Eq>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> Vec<Pair> {
+    let mut seen: HashMap<T, [(usize, usize); 2]> = HashMap::new();
+    old.enumerate().for_each(|(at, key)| {
+        let [(count, place), _] = seen.entry(key).or_default();
+        (*count, *place) = (*count + 1, at);
+    });
+    new.enumerate().for_each(|(at, key)| {
+        if let Some([_, (count, place)]) = seen.get_mut(&key) {
+            (*count, *place) = (*count + 1, at);
+        }
+    });
+    let once = seen.into_values().filter(|[old, new]| old.0 == 1 && new.0 == 1);
+    let mut pairs = Vec::from_iter(once.map(|[old, new]| (old.1, new.1)));
+    pairs.sort_unstable();
+    pairs
+}
+
+/// As many of `pairs`, whose old places rise, as can be had with their new places rising too.
+pub fn rising(pairs: &[Pair]) -> Vec<Pair> {
+    let (mut ends, mut previous) = (Vec::<usize>::new(), Vec::new());
+    for (at, pair) in pairs.iter().enumerate() {
+        let len = ends.partition_point(|&end| pairs[end].1 < pair.1);
+        previous.push(ends[..len].last().copied());
+        if len == ends.len() { ends.push(at) } else { ends[len] = at }
+    }
+    let mut chain = Vec::from_iter(std::iter::successors(ends.last().copied(), |&at| previous[at]).map(|at| pairs[at]));
+    chain.reverse();
+    chain
+}
+
+/// The start is taken first, so that what is added among lines that repeat counts as added after them.
+fn with_common_ends<T: Eq>(old: &[T], new: &[T], between: impl FnOnce(&[T], &[T]) -> Vec<Pair>) -> Vec<Pair> {
+    let head = old.iter().zip(new).take_while(|(a, b)| a == b).count();
+    let tail = old[head..].iter().rev().zip(new[head..].iter().rev()).take_while(|(a, b)| a == b).count();
+    let middle = Stretch { old: head..old.len() - tail, new: head..new.len() - tail };
+    let mut pairs = Vec::from_iter((0..head).zip(0..));
+    if !middle.is_one_sided() {
+        let found = between(&old[middle.old.clone()], &new[middle.new.clone()]);
+        pairs.extend(found.into_iter().map(|pair| middle.place(pair)));
+    }
+    pairs.extend((middle.old.end..old.len()).zip(middle.new.end..));
+    pairs
+}
+
+fn cut(old: &[u32], new: &[u32], passages: &[usize]) -> Vec<Pair> {
+    if old.len().max(new.len()) <= WINDOW {
+        return myers(old, new);
+    }
+    let Some((&len, longer)) = passages.split_first() else { return slide(old, new) };
+    let mut anchors = rising(&unique(old.windows(len), new.windows(len)));
+    // One line that has moved far must not take the place of all the repeating lines that it has passed.
+    let follows = |(a, b): Pair, (c, d): Pair| (c - a).abs_diff(d - b) <= WINDOW;
+    if let [only] = anchors[..]
+        && !follows((0, 0), only)
+        && !follows(only, (old.len(), new.len()))
+    {
+        anchors.clear();
+    }
+    let mut pairs = Vec::new();
+    for (part, anchor) in Stretch::whole(old.len(), new.len()).split(anchors) {
+        let found = with_common_ends(&old[part.old.clone()], &new[part.new.clone()], |old, new| cut(old, new, longer));
+        pairs.extend(found.into_iter().map(|pair| part.place(pair)).chain(anchor));
+    }
+    pairs
+}
+
+/// Compares a window at a time, and believes only the first half of each.
+fn slide(old: &[u32], new: &[u32]) -> Vec<Pair> {
+    let shared = |tokens: &[u32], others: &[u32]| -> (Vec<usize>, Vec<u32>) {
+        let others = std::collections::HashSet::<&u32>::from_iter(others);
+        tokens.iter().copied().enumerate().filter(|(_, token)| others.contains(token)).unzip()
+    };
+    let ((old_places, old), (new_places, new)) = (shared(old, new), shared(new, old));
+    let (mut pairs, mut at) = (Vec::new(), (0, 0));
+    while at.0 < old.len() && at.1 < new.len() {
+        let window = Stretch { old: at.0..old.len().min(at.0 + WINDOW), new: at.1..new.len().min(at.1 + WINDOW) };
+        let mut found = myers(&old[window.old.clone()], &new[window.new.clone()]);
+        found.truncate(1 + found.partition_point(|&(old, new)| old.max(new) < WINDOW / 2));
+        at = window.place(found.last().map_or((WINDOW / 2, WINDOW / 2), |&(old, new)| (old + 1, new + 1)));
+        pairs.extend(found.into_iter().map(|pair| window.place(pair)));
+    }
+    pairs.into_iter().map(|(old, new)| (old_places[old], new_places[new])).collect()
+}
+
+fn myers(old: &[u32], new: &[u32]) -> Vec<Pair> {
+    // The library makes tables as long as the highest number.
+    let mut numbers = [old, new].concat();
+    numbers.sort_unstable();
+    let token = |number: &u32| Token(numbers.partition_point(|lower| lower < number) as u32);
+    let [before, after] = [old, new].map(|numbers| Vec::from_iter(numbers.iter().map(token)));
+    let mut diff = Diff::default();
+    diff.compute_with(Algorithm::Myers, &before, &after, numbers.len() as u32);
+    diff.postprocess_with(&before, &after, NoSliderHeuristic);
+    let kept = (0..old.len()).filter(|&at| !diff.is_removed(at as u32));
+    kept.zip((0..new.len()).filter(|&at| !diff.is_added(at as u32))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    /// With Myers' algorithm alone, as the library has it, each of these takes many minutes.
+    #[test]
+    fn a_million_readings_that_repeat_are_all_found_again() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for values in [1, 2, 50] {
+            let old = Vec::from_iter((0..1_000_000).map(|_| rng.random_range(0..values)));
+            assert_eq!(common(&old, &[&[98], &old[..], &[99]].concat()).len(), old.len());
+        }
+    }
+
+    #[test]
+    fn pairs_are_equal_and_in_order_and_few_are_missed() {
+        for seed in 0..2000 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let values = rng.random_range(1..60);
+            let old = Vec::from_iter((0..rng.random_range(1..200)).map(|_| rng.random_range(0..values)));
+            let mut new = old.clone();
+            new.remove(rng.random_range(0..new.len()));
+            new.insert(rng.random_range(0..=new.len()), rng.random_range(0..values));
+            let pairs = common(&old, &new);
+            assert!(pairs.iter().all(|&(a, b)| old[a] == new[b]), "seed {seed}");
+            assert!(pairs.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1), "seed {seed}");
+            assert!(pairs.len() + 2 * WINDOW >= old.len(), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Which line of a new text is which line of an old one.
+//!
+//! A file does not say, so this goes by evidence, the best first: equal lines, lines that are equal but for their
+//! numbering, words that only one old and one new line have, and last of all their places. A line whose evidence points
+//! two ways gets no partner, and so counts as deleted or as new. Line ends are no evidence.
+
+use super::common::{Pair, Stretch, common, rising, unique};
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
+
+/// So many equal lines in a row are no accident, even if each of them repeats.
+const TELLING_RUN: usize = 3;
+/// How often a stretch is looked at again, between the pairs that were found in it.
+const MAX_ROUNDS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Line<'a> {
+    pub text: &'a str,
+    /// LF, CRLF or CR, as for `append`. The last line may have none.
+    pub end: &'a str,
+}
+
+impl Line<'_> {
+    pub fn bytes(&self) -> usize {
+        self.text.len() + self.end.len()
+    }
+
+    pub fn is_blank(&self) -> bool {
+        words(self.text).next().is_none()
+    }
+}
+
+pub fn lines(mut rest: &str) -> Vec<Line<'_>> {
+    let mut lines = Vec::new();
+    while !rest.is_empty() {
+        let (text, after) = rest.split_at(rest.find(['\r', '\n']).unwrap_or(rest.len()));
+        let end;
+        (end, rest) = after.split_at(if after.starts_with("\r\n") { 2 } else { after.len().min(1) });
+        lines.push(Line { text, end });
+    }
+    lines
+}
+
+/// The lines that two texts share, changed or not.
+#[derive(Default)]
+pub struct Pairing {
+    pub pairs: Vec<Pair>,
+    /// Old lines whose partner is only the likeliest. They keep their place, but two changes to one are not merged.
+    pub doubtful: HashSet<usize>,
+}
+
+impl Pairing {
+    pub fn of(old: &[Line], new: &[Line]) -> Pairing {
+        let [old, new] = [old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| line.text)));
+        let mut pairing = Pairing::default();
+        let rare = LazyCell::new(|| {
+            let mut is_rare = HashMap::new();
+            for word in old.iter().flat_map(|line| words(line)) {
+                is_rare.entry(word).and_modify(|it| *it = false).or_insert(true);
+            }
+            is_rare
+        });
+        for (stretch, pair) in Stretch::whole(old.len(), new.len()).split(telling(&old, &new)) {
+            pairing.search([&old, &new], &|word| rare[word], &stretch, MAX_ROUNDS);
+            pairing.pairs.extend(pair);
+        }
+        pairing.slide_down(&old, &new);
+        // Beside a line that has come or gone, a changed line could as well be that one.
+        let stretches = Vec::from_iter(Stretch::whole(old.len(), new.len()).split(pairing.pairs.iter().copied()));
+        for (&(at, partner), sides) in pairing.pairs.iter().zip(stretches.windows(2)) {
+            if old[at] != new[partner] && sides.iter().any(|(side, _)| side.old.len() + side.new.len() > 0) {
+                pairing.doubtful.insert(at);
+            }
+        }
+        pairing
+    }
+
+    /// Lines that come or go among equal ones could be any of them. Both sides must say the same, so it is the last.
+    fn slide_down(&mut self, old: &[&str], new: &[&str]) {
+        let mut first = (0, 0);
+        for pair in &mut self.pairs {
+            let is_one_sided = first.0 == pair.0 || first.1 == pair.1;
+            if is_one_sided && old[pair.0] == new[pair.1] && old[first.0] == new[first.1] {
+                *pair = first;
+            }
+            first = (pair.0 + 1, pair.1 + 1);
+        }
+    }
+
+    /// A word `is_rare` if the whole old text has it once.
+    fn search(&mut self, texts: [&[&str]; 2], is_rare: &dyn Fn(&str) -> bool, stretch: &Stretch, rounds: usize) {
+        if stretch.is_one_sided() || rounds == 0 {
+            return;
+        }
+        let (old, new) = (&texts[0][stretch.old.clone()], &texts[1][stretch.new.clone()]);
+        if let ([_], [_]) = (old, new) {
+            return self.pairs.push(stretch.place((0, 0)));
+        }
+        let evidence = LazyCell::new(|| Evidence::of(old, new, |line| (line, "")));
+        let same_but_for_numbers = || {
+            let mut pairs = unique(old.iter().copied().map(around_number), new.iter().copied().map(around_number));
+            pairs.retain(|&(at, _)| words(around_number(old[at]).1).next().is_some());
+            renumbered(old, new, pairs)
+        };
+        let by_place = || (0..old.len()).zip(0..).filter(|&it| old.len() == new.len() && evidence.allows(it)).collect();
+        let ways: [(&dyn Fn() -> Vec<Pair>, bool); 6] = [
+            (&same_but_for_numbers, true),
+            (&|| renumbered(old, new, Evidence::of(old, new, around_number).pairs(is_rare)), true),
+            (&|| evidence.pairs(is_rare), false),
+            (&|| evidence.pairs(&|_| true), false),
+            (&|| common(old, new), false),
+            (&by_place, true),
+        ];
+        let mut findings = ways.into_iter().map(|(way, is_doubtful)| (way(), is_doubtful));
+        let Some((found, is_doubtful)) = findings.find(|(found, _)| !found.is_empty()) else { return };
+        for (part, pair) in stretch.split(found.into_iter().map(|pair| stretch.place(pair))) {
+            self.search(texts, is_rare, &part, rounds - 1);
+            self.pairs.extend(pair);
+            self.doubtful.extend(pair.filter(|_| is_doubtful).map(|(old, _)| old));
+        }
+    }
+}
+
+/// The equal lines, but for those that may be equal by accident, as a blank line between two changed ones is.
+fn telling(old: &[&str], new: &[&str]) -> Vec<Pair> {
+    let pairs = common(old, new);
+    let runs = || pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b);
+    let is_long = |run: &[Pair]| run.len() >= TELLING_RUN;
+    let mut counts: HashMap<&str, usize> =
+        runs().filter(|run| !is_long(run)).flatten().map(|&(at, _)| (old[at], 0)).collect();
+    old.iter().chain(new).for_each(|line| counts.get_mut(line).into_iter().for_each(|count| *count += 1));
+    let is_telling = |&(at, _): &Pair| counts[old[at]] == 2 && words(old[at]).next().is_some();
+    runs().filter(|run| is_long(run) || run.iter().any(is_telling)).flatten().copied().collect()
+}
+
+/// What stands before a line's first number, and after it.
+fn around_number(line: &str) -> (&str, &str) {
+    let (before, rest) = line.split_at(line.find(|c: char| c.is_ascii_digit()).unwrap_or(line.len()));
+    (before, rest.trim_start_matches(|c: char| c.is_ascii_digit()))
+}
+
+/// Of `pairs` that pay no heed to numbers, those to believe. "Tank 1: shut" may be a look-alike of "Tank 2: shut", so the
+/// number must be an item's, as in "2. Open", or else a neighbour must have been renumbered too.
+fn renumbered(old: &[&str], new: &[&str], mut pairs: Vec<Pair>) -> Vec<Pair> {
+    fn number(line: &str) -> &str {
+        let (before, after) = around_number(line);
+        &line[before.len()..line.len() - after.len()]
+    }
+    pairs.retain(|&(at, partner)| number(old[at]) != number(new[partner]));
+    let is_item = |&(at, _): &Pair| {
+        let (before, after) = around_number(old[at]);
+        words(before).next().is_none() && (after.starts_with(". ") || after.starts_with(") "))
+    };
+    let runs = pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b).filter(|run| run.len() > 1 || is_item(&run[0]));
+    rising(&Vec::from_iter(runs.flatten().copied()))
+}
+
+/// Which lines of one side have a word.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Bearers {
+    #[default]
+    None,
+    One(usize),
+    Many,
+}
+
+/// The words of some old lines, and of the new ones that stand in their place.
+struct Evidence<'a> {
+    /// The parts of each line that count.
+    sides: [Vec<(&'a str, &'a str)>; 2],
+    bearers: HashMap<&'a str, [Bearers; 2]>,
+}
+
+impl<'a> Evidence<'a> {
+    fn of(old: &[&'a str], new: &[&'a str], parts: fn(&str) -> (&str, &str)) -> Evidence<'a> {
+        let sides = [old, new].map(|lines| Vec::from_iter(lines.iter().copied().map(parts)));
+        let mut bearers = HashMap::<_, [Bearers; 2]>::new();
+        for (side, lines) in sides.iter().enumerate() {
+            for (at, word) in lines.iter().enumerate().flat_map(|(at, &line)| words_in(line).map(move |it| (at, it))) {
+                let known = &mut bearers.entry(word).or_default()[side];
+                let is_first = [Bearers::None, Bearers::One(at)].contains(known);
+                *known = if is_first { Bearers::One(at) } else { Bearers::Many };
+            }
+        }
+        Evidence { sides, bearers }
+    }
+
+    /// Lines that have a word that `counts` to themselves, and are alike.
+    fn pairs(&self, counts: &dyn Fn(&str) -> bool) -> Vec<Pair> {
+        let partner = |word| match self.bearers[word] {
+            [Bearers::One(_), Bearers::One(new)] if counts(word) => Some(new),
+            _ => None,
+        };
+        let lines = self.sides[0].iter().enumerate();
+        let mut pairs = Vec::from_iter(lines.filter_map(|(at, &line)| Some((at, words_in(line).find_map(partner)?))));
+        let mut suitors = vec![0; self.sides[1].len()];
+        pairs.iter().for_each(|&(_, new)| suitors[new] += 1);
+        pairs.retain(|&pair| suitors[pair.1] == 1 && self.allows(pair) && self.are_alike(pair));
+        rising(&pairs)
+    }
+
+    /// Whether neither line has a word of its own that has turned up in some line other than the partner.
+    fn allows(&self, pair: Pair) -> bool {
+        let words = self.words_of(pair);
+        (0..2).all(|side| {
+            words[side].difference(&words[1 - side]).all(|word| {
+                let bearers = self.bearers[word];
+                bearers[side] == Bearers::Many || bearers[1 - side] == Bearers::None
+            })
+        })
+    }
+
+    fn are_alike(&self, pair: Pair) -> bool {
+        let [old, new] = self.words_of(pair);
+        3 * old.intersection(&new).count() >= old.len().min(new.len())
+    }
+
+    fn words_of(&self, (old, new): Pair) -> [HashSet<&'a str>; 2] {
+        [self.sides[0][old], self.sides[1][new]].map(|line| words_in(line).collect())
+    }
+}
+
+fn words_in<'a>((before, after): (&'a str, &'a str)) -> impl Iterator<Item = &'a str> {
+    words(before).chain(words(after))
+}
+
+/// The runs of letters and digits.
+pub fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty())
+}

@@ -1,0 +1,271 @@
+//! A three-way merge that always has an answer, and never mixes two wordings into a third.
+//!
+//! Each line of the base is settled by itself, so a clash moves no other line. The same change made twice counts once,
+//! and changes to different words of a line merge. Failing that, both sides' lines are kept whole, one after the other.
+
+#[cfg(test)]
+mod tests;
+
+use super::common::{Pair, Stretch};
+use super::diff::{apply, between, by_token, patches};
+use super::lines::{Line, Pairing, lines};
+use driftline_node::ids::Patch;
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+pub struct Merged {
+    /// From their text to the merged one. They leave alone every line that we did not change.
+    pub patches: Vec<Patch>,
+    /// The first line, counting from 1, of each passage that a person should look at.
+    pub conflicts: Vec<usize>,
+}
+
+/// Whether their text may have our changes already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sent {
+    Never,
+    /// Then lines of ours that stand among theirs are not a second entry in the same words.
+    Perhaps,
+}
+
+pub fn merge(base: &str, their_text: &str, ours: &str, sent: Sent) -> Merged {
+    let base = lines(base);
+    let (theirs, ours) = (Side::of(&base, their_text), Side::of(&base, ours));
+    let gone = (0..base.len()).filter(|&at| theirs.partners[at].is_none() && ours.partners[at].is_none());
+    let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| base[at].text).collect();
+    let mut merger = Merger { theirs: &theirs, ours: &ours, sent, gone, rewrite: None, draft: Draft::default() };
+    for at in 0..=base.len() {
+        merger.settle_additions(at);
+        if let Some(&line) = base.get(at) {
+            merger.settle_line(at, line);
+        }
+    }
+    merger.draft.finish(their_text, &theirs.lines)
+}
+
+/// What one side has made of the base.
+struct Side<'a> {
+    lines: Vec<Line<'a>>,
+    /// For each line of the base.
+    partners: Vec<Option<usize>>,
+    doubtful: HashSet<usize>,
+    /// Its lines that have no partner, and those of the base that they replace, by the first of the latter.
+    blocks: HashMap<usize, Stretch>,
+    /// For each line of the base, the key of the block that replaces or deletes it.
+    replaced_by: Vec<Option<usize>>,
+}
+
+impl<'a> Side<'a> {
+    fn of(base: &[Line], text: &'a str) -> Side<'a> {
+        let lines = lines(text);
+        let Pairing { pairs, doubtful } = Pairing::of(base, &lines);
+        let (mut partners, mut replaced_by) = (vec![None; base.len()], vec![None; base.len()]);
+        let mut blocks = HashMap::new();
+        for (stretch, pair) in Stretch::whole(base.len(), lines.len()).split(pairs) {
+            pair.into_iter().for_each(|(at, partner)| partners[at] = Some(partner));
+            replaced_by[stretch.old.clone()].fill(Some(stretch.old.start));
+            if stretch.old.len() + stretch.new.len() > 0 {
+                blocks.insert(stretch.old.start, stretch);
+            }
+        }
+        Side { lines, partners, doubtful, blocks, replaced_by }
+    }
+
+    /// The lines that it has put before this line of the base, or in its place.
+    fn added(&self, at: usize) -> Range<usize> {
+        self.blocks.get(&at).map_or(0..0, |block| block.new.clone())
+    }
+
+    /// Whether it has put other lines where this one was. One of them may be that line, changed.
+    fn has_rewritten(&self, at: usize) -> bool {
+        self.replaced_by.get(at).copied().flatten().is_some_and(|block| !self.added(block).is_empty())
+    }
+
+    /// Whether the lines on both sides of this place have gone.
+    fn has_dropped_around(&self, at: usize) -> bool {
+        self.replaced_by.get(at).copied().flatten().is_some_and(|block| block < at)
+    }
+
+    fn texts(&self, lines: Range<usize>) -> Vec<&'a str> {
+        self.lines[lines].iter().map(|line| line.text).collect()
+    }
+}
+
+struct Merger<'a> {
+    theirs: &'a Side<'a>,
+    ours: &'a Side<'a>,
+    sent: Sent,
+    /// Lines that neither side has where they were. If one comes again, it was moved, and also deleted or moved elsewhere.
+    gone: HashSet<&'a str>,
+    /// The lines with which we have replaced those of the base up to this one.
+    rewrite: Option<(usize, Vec<Kept<'a>>)>,
+    draft: Draft<'a>,
+}
+
+impl<'a> Merger<'a> {
+    fn settle_additions(&mut self, at: usize) {
+        let Merger { theirs, ours, .. } = *self;
+        if let Some((_, lines)) = self.rewrite.take_if(|(end, _)| *end == at) {
+            self.draft.begin(false);
+            self.draft.lines.extend(lines);
+        }
+        let (their_lines, our_lines) = (theirs.added(at), ours.added(at));
+        if their_lines.is_empty() && our_lines.is_empty() {
+            return;
+        }
+        let (their_texts, our_texts) = (theirs.texts(their_lines.clone()), ours.texts(our_lines.clone()));
+        let is_rewrite = [theirs, ours].map(|side| side.has_rewritten(at) && side.blocks.contains_key(&at));
+        let is_within = |part: &[&str], all: &[&str]| {
+            let [part, all] = [part, all].map(|lines| format!("\n{}\n", lines.join("\n")));
+            !part.trim().is_empty() && all.contains(&part)
+        };
+        let are_ours_in = is_within(&our_texts, &their_texts);
+        let is_same = their_texts == our_texts || are_ours_in && self.sent == Sent::Perhaps;
+        // Only a person can tell one entry that came both ways from two that read the same.
+        let repeats = are_ours_in || is_within(&their_texts, &our_texts);
+        let clashes = if is_same {
+            repeats && self.sent == Sent::Never && is_rewrite == [false; 2]
+        } else {
+            let both_lack = |side: &Side, other: &Side| {
+                let replaced = side.blocks.get(&at).filter(|block| !block.new.is_empty());
+                replaced.is_some_and(|block| block.old.clone().any(|at| other.partners[at].is_none()))
+            };
+            repeats
+                || [theirs, ours].iter().any(|side| side.has_dropped_around(at))
+                || both_lack(theirs, ours)
+                || both_lack(ours, theirs)
+                || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(text))
+        };
+        let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
+        let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
+        self.draft.begin(clashes);
+        // What stands before a line comes before what replaces it, and their lines come before ours.
+        match is_rewrite {
+            [true, false] => self.draft.lines.extend(our_lines.chain(their_lines)),
+            [false, false] => self.draft.lines.extend(their_lines.chain(our_lines)),
+            [_, true] => {
+                self.draft.lines.extend(their_lines);
+                self.rewrite = Some((ours.blocks[&at].old.end, our_lines.collect()));
+            }
+        }
+    }
+
+    fn settle_line(&mut self, at: usize, base: Line<'a>) {
+        let theirs = self.theirs.partners[at].map(|at| Kept::theirs(self.theirs, at));
+        let ours = self.ours.partners[at].map(|at| Kept::ours(self.ours, at));
+        match (theirs, ours) {
+            (Some(mut theirs), Some(ours)) => {
+                let is_doubtful = self.theirs.doubtful.contains(&at) || self.ours.doubtful.contains(&at);
+                let merged = match (&*theirs.text, &*ours.text) {
+                    (their_text, our_text) if our_text == base.text || our_text == their_text => {
+                        Some(theirs.text.clone())
+                    }
+                    (their_text, _) if their_text == base.text => Some(ours.text.clone()),
+                    _ if is_doubtful => None,
+                    (their_text, our_text) => merge_words(base.text, their_text, our_text).map(Cow::Owned),
+                };
+                let Some(text) = merged else { return self.draft.keep_both(theirs, ours) };
+                theirs.text = text;
+                if ours.end != base.end {
+                    theirs.end = ours.end;
+                }
+                self.draft.begin(false);
+                self.draft.lines.push(theirs);
+            }
+            (Some(kept), None) | (None, Some(kept)) if kept.text != base.text => {
+                self.draft.begin(true);
+                self.draft.lines.push(kept);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// None if the two sides changed the same words in different ways. Here a word is all that stands between spaces, so
+/// that no two changes to a time, a date or a position make a third.
+fn merge_words(base: &str, theirs: &str, ours: &str) -> Option<String> {
+    fn split(text: &str) -> Vec<&str> {
+        let (mut tokens, mut rest) = (Vec::new(), text);
+        while let Some(is_space) = rest.chars().next().map(char::is_whitespace) {
+            let token;
+            (token, rest) = rest.split_at(rest.find(|c: char| c.is_whitespace() != is_space).unwrap_or(rest.len()));
+            tokens.push(token);
+        }
+        tokens
+    }
+    let sides = [theirs, ours].map(|side| by_token(base, side, split));
+    // Among words that repeat, a side that has added or dropped one may have done so anywhere.
+    let has_shifted = |side: &&str| split(side).len() != split(base).len();
+    let mut words = sides.concat();
+    let mut counts = HashMap::<&str, usize>::new();
+    base.split_whitespace().for_each(|word| *counts.entry(word).or_default() += 1);
+    let takes_a_twin = |side: usize| {
+        sides[side].iter().flat_map(|hunk| base[hunk.old.clone()].split_whitespace()).any(|word| counts[word] > 1)
+    };
+    if [theirs, ours].iter().enumerate().any(|(side, text)| has_shifted(text) && takes_a_twin(1 - side)) {
+        return None;
+    }
+    words.sort_by_key(|hunk| (hunk.old.start, hunk.old.end));
+    words.dedup();
+    words.windows(2).all(|pair| pair[0].old.end < pair[1].old.start).then(|| apply(base, &words))
+}
+
+/// A line of the merged text.
+struct Kept<'a> {
+    text: Cow<'a, str>,
+    end: &'a str,
+    /// Which of their lines it is.
+    source: Option<usize>,
+}
+
+impl<'a> Kept<'a> {
+    fn theirs(side: &Side<'a>, at: usize) -> Kept<'a> {
+        Kept { source: Some(at), ..Kept::ours(side, at) }
+    }
+
+    fn ours(side: &Side<'a>, at: usize) -> Kept<'a> {
+        Kept { text: side.lines[at].text.into(), end: side.lines[at].end, source: None }
+    }
+}
+
+#[derive(Default)]
+struct Draft<'a> {
+    lines: Vec<Kept<'a>>,
+    /// Our wordings of the last lines. They wait, so that each side's passage stays whole.
+    waiting: Vec<Kept<'a>>,
+    conflicts: Vec<usize>,
+}
+
+impl<'a> Draft<'a> {
+    /// Comes before any lines are added.
+    fn begin(&mut self, clashes: bool) {
+        self.lines.append(&mut self.waiting);
+        let line = self.lines.len() + 1;
+        self.conflicts.extend((clashes && self.conflicts.last() != Some(&line)).then_some(line));
+    }
+
+    fn keep_both(&mut self, theirs: Kept<'a>, ours: Kept<'a>) {
+        if self.waiting.is_empty() {
+            self.begin(true);
+        }
+        self.lines.push(theirs);
+        self.waiting.push(ours);
+    }
+
+    fn finish(mut self, their_text: &str, their_lines: &[Line<'a>]) -> Merged {
+        self.begin(false);
+        // A line that was one side's last may have no end, and be the last no longer.
+        let mut usual_end = self.lines.iter().map(|line| line.end).find(|end| !end.is_empty()).unwrap_or("\n");
+        for line in self.lines.iter_mut().rev().skip(1).rev() {
+            let ends = [line.end, line.source.map_or("", |at| their_lines[at].end)];
+            usual_end = ends.into_iter().find(|end| !end.is_empty()).unwrap_or(usual_end);
+            line.end = usual_end;
+        }
+        let merged = Vec::from_iter(self.lines.iter().map(|line| Line { text: &line.text, end: line.end }));
+        let text = String::from_iter(merged.iter().flat_map(|line| [line.text, line.end]));
+        let pairs: Vec<Pair> = self.lines.iter().zip(0..).filter_map(|(line, at)| Some((line.source?, at))).collect();
+        let hunks = between((their_text, their_lines), (&text, &merged), &pairs);
+        Merged { patches: patches(their_text, &hunks), conflicts: self.conflicts }
+    }
+}

@@ -1,0 +1,263 @@
+use super::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use std::process::Command;
+
+fn merged(base: &str, theirs: &str, ours: &str) -> (String, Vec<usize>) {
+    let Merged { patches, conflicts } = merge(base, theirs, ours, Sent::Never);
+    (patched(theirs, patches).into_iter().map(|(c, _)| c).collect(), conflicts)
+}
+
+/// Each character, with its place in `text` if it was there.
+fn patched(text: &str, patches: Vec<Patch>) -> Vec<(char, Option<usize>)> {
+    let mut chars = Vec::from_iter(text.chars().zip((0..).map(Some)));
+    for Patch(position, deleted, inserted) in patches {
+        chars.splice(position..position + deleted, inserted.chars().map(|c| (c, None)));
+    }
+    chars
+}
+
+#[test]
+fn different_words_of_one_line_merge_and_the_same_change_counts_once() {
+    assert_eq!(merged("a b c d e", "A b C d e", "a b C d E"), ("A b C d E".into(), vec![]));
+}
+
+#[test]
+fn two_wordings_are_both_kept_whole_and_named() {
+    let both = "Bolts\nTorque: 130 Nm\nTorque: 140 Nm\n".into();
+    assert_eq!(
+        merged("Bolts\nTorque: 120 Nm\n", "Bolts\nTorque: 130 Nm\n", "Bolts\nTorque: 140 Nm\n"),
+        (both, vec![2])
+    );
+    assert_eq!(merged("a\nb 1\nc\n", "a\nc\n", "a\nb 2\nc\n"), ("a\nb 2\nc\n".into(), vec![2]));
+}
+
+#[test]
+fn a_word_is_never_changed_on_a_line_that_only_looks_like_its_own() {
+    let (base, opened) = ("Tank 2: shut and dry\n", "Tank 2: open and dry\n");
+    for other in [
+        "Tank 1: shut and dry\nTank 2: shut and wet\n",
+        "Tank 1: shut and dry\nTank 2 is shut and wet\n",
+        "Tank 2: shut and wet\nTank 3: shut and dry\n",
+    ] {
+        assert_eq!(merged(base, other, opened), (format!("{other}{opened}"), vec![3]));
+        assert_eq!(merged(base, opened, other), (format!("{opened}{other}"), vec![1]));
+    }
+    let (third, other) = ("Tank 3: shut and dry\n", "Tank 3: shut and wet\n");
+    let text = merged(&format!("{base}{third}"), other, &format!("{opened}{third}")).0;
+    assert_eq!(text, format!("{opened}{other}"));
+}
+
+#[test]
+fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
+    assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
+    assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());
+    assert_eq!(merged("1\n", "1\n2\ncalm\n", "1\n3\ncalm\n").0, "1\n2\ncalm\n3\ncalm\n");
+    assert_eq!(merged("1", "1\n2", "1\n3").0, "1\n2\n3");
+}
+
+#[test]
+fn an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent() {
+    let (base, theirs, ours) = ("Sched\n", "Sched\nHut A:\nAll well.\n", "Sched\nAll well.\n");
+    assert_eq!(merged(base, theirs, ours), (format!("{theirs}All well.\n"), vec![2]));
+    assert_eq!(merged(base, ours, ours), (ours.into(), vec![2]));
+    assert_eq!(merge(base, theirs, ours, Sent::Perhaps).patches, []);
+}
+
+#[test]
+fn a_log_stays_in_order_whatever_ends_its_lines() {
+    assert_eq!(merged("1\n", "1\ntheirs", "1\nours\n"), ("1\ntheirs\nours\n".into(), vec![]));
+    assert_eq!(merged("1\r2\r", "1\r2\rtheirs\r", "1\r2\rours\r"), ("1\r2\rtheirs\rours\r".into(), vec![]));
+}
+
+#[test]
+fn a_renumbered_step_is_not_taken_for_the_one_that_has_its_number() {
+    let (base, theirs) = ("1. Open valve A.\n2. Open valve B.\n", "1. Open valve C.\n2. Open valve A.\n");
+    let ours = "1. Close valve A.\n2. Open valve B.\n";
+    assert_eq!(merged(base, theirs, ours), (format!("{theirs}1. Close valve A.\n"), vec![2]));
+}
+
+#[test]
+fn two_changes_to_a_time_make_no_third() {
+    assert_eq!(merged("At 12:30\n", "At 13:30\n", "At 12:45\n"), ("At 13:30\nAt 12:45\n".into(), vec![1]));
+    assert_eq!(merged("0 0 5", "7 0 0 6", "0 1 5").1, [1]);
+}
+
+#[test]
+fn a_line_that_one_moved_and_the_other_deleted_is_named() {
+    assert_eq!(merged("a\nb\nc\nd\n", "b\nc\nd\n", "b\nc\nd\na\n"), ("b\nc\nd\na\n".into(), vec![4]));
+}
+
+/// A line that knows who it is. The merge sees only its text.
+#[derive(Clone, PartialEq)]
+struct Row {
+    /// Rises through the text. Those of the base are multiples of 100.
+    identity: usize,
+    /// A unit, and two readings.
+    words: [String; 3],
+}
+
+/// One side's text.
+#[derive(Clone)]
+struct Table {
+    rows: Vec<Row>,
+    is_numbered: bool,
+    end: &'static str,
+    has_last_end: bool,
+}
+
+impl Table {
+    fn lines(&self) -> Vec<String> {
+        let line = |(Row { identity, words: [unit, wind, sea] }, number): (&Row, usize)| {
+            let number = if self.is_numbered { format!("{number}. ") } else { String::new() };
+            format!("{number}Mast m{identity}x in {unit} wind {wind} sea {sea}")
+        };
+        self.rows.iter().zip(1..).map(line).collect()
+    }
+
+    fn text(&self) -> String {
+        self.lines().join(self.end) + if self.has_last_end { self.end } else { "" }
+    }
+
+    fn line(&self, identity: usize) -> Option<String> {
+        Some(self.lines().swap_remove(self.rows.iter().position(|row| row.identity == identity)?))
+    }
+
+    /// To drop a row and add a look-alike there, or beyond a changed neighbour, gives the very text that changing them does.
+    fn has_swapped_a_row_of(&self, base: &Table) -> bool {
+        let lacks = |table: &Table, row: &Row| table.rows.iter().all(|it| it.identity != row.identity);
+        let is_near =
+            |added: &Row, dropped: &Row| (dropped.identity..dropped.identity + 400).contains(&(added.identity + 200));
+        let mut added = self.rows.iter().filter(|row| lacks(base, row));
+        added.any(|added| base.rows.iter().any(|row| lacks(self, row) && is_near(added, row)))
+    }
+
+    /// `side` is 1 for theirs, whose additions come first, and 2 for ours.
+    fn changed(&self, side: usize, rng: &mut SmallRng) -> Table {
+        let mut table = self.clone();
+        if rng.random_bool(0.3) {
+            table.rows.iter_mut().for_each(|row| row.words[0] = format!("unit{side}"));
+        }
+        for n in 0..rng.random_range(0..4) {
+            let at = rng.random_range(0..table.rows.len());
+            match rng.random_range(0..4) {
+                0 => drop(table.rows.remove(at)),
+                1 => {
+                    let identity = table.rows[at].identity / 100 * 100 + 10 * side + n;
+                    table.rows.push(Row { identity, words: table.rows[at].words.clone() });
+                    table.rows.sort_by_key(|row| row.identity);
+                }
+                word => table.rows[at].words[word - 1] = format!("v{side}v{n}"),
+            }
+        }
+        if rng.random_bool(0.3) {
+            (table.end, table.has_last_end) = (*ENDS.choose(rng).unwrap(), rng.random());
+        }
+        table
+    }
+}
+
+const ENDS: [&str; 3] = ["\n", "\r\n", "\r"];
+
+/// Both sides change whole tables, single words and line ends, and add and drop rows, which renumbers the rest.
+#[test]
+fn a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_characters() {
+    let mut clean = 0;
+    for seed in 0..3000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let rows = (1..rng.random_range(6..if seed % 2 == 0 { 9 } else { 50 }))
+            .map(|n| Row { identity: 100 * n, words: ["kn".into(), format!("w{}", n % 3), format!("s{}", n % 2)] });
+        let (is_numbered, end) = (rng.random_bool(0.3), *ENDS.choose(&mut rng).unwrap());
+        let base = Table { rows: rows.collect(), is_numbered, end, has_last_end: rng.random() };
+        let [theirs, ours] = [1, 2].map(|side| base.changed(side, &mut rng));
+        if theirs.has_swapped_a_row_of(&base) || ours.has_swapped_a_row_of(&base) {
+            continue;
+        }
+        let their_text = theirs.text();
+        let Merged { patches, conflicts } = merge(&base.text(), &their_text, &ours.text(), Sent::Never);
+        let chars = patched(&their_text, patches);
+        let text = String::from_iter(chars.iter().map(|(c, _)| c));
+        let story =
+            format!("seed {seed}: {:?}\n{their_text:?}\n{:?}\n{text:?}\n{conflicts:?}", base.text(), ours.text());
+        let identity = |line: &str| line.split([' ', 'x']).find_map(|it| it.strip_prefix('m')?.parse::<usize>().ok());
+        let got = Vec::from_iter(lines(&text).iter().map(|line| (identity(line.text).unwrap(), line.text)));
+        let survivors = HashSet::<usize>::from_iter(chars.iter().filter_map(|(_, place)| *place));
+
+        let identities = [&base, &theirs, &ours].into_iter().flat_map(|it| &it.rows).map(|row| row.identity);
+        let mut settled = Vec::new();
+        for identity in std::collections::BTreeSet::from_iter(identities) {
+            let [was, their_line, our_line] = [&base, &theirs, &ours].map(|table| table.line(identity));
+            let found = Vec::from_iter(got.iter().filter(|it| it.0 == identity).map(|it| it.1));
+            if our_line == was || their_line == was || their_line == our_line {
+                let wanted = if our_line == was { &their_line } else { &our_line };
+                assert_eq!(found, Vec::from_iter(wanted.as_deref()), "{story}");
+                settled.extend(wanted.as_ref().map(|_| identity));
+            } else if let ([merged], Some(was), Some(theirs), Some(ours)) = (&found[..], &was, &their_line, &our_line) {
+                let [was, theirs, ours] = [was, theirs, ours].map(|line| line.split(' '));
+                let words = was.zip(theirs.zip(ours)).map(|(was, (theirs, ours))| {
+                    assert!(theirs == was || ours == was || theirs == ours, "{story}");
+                    if ours == was { theirs } else { ours }
+                });
+                assert_eq!(*merged, Vec::from_iter(words).join(" "), "{story}");
+            } else {
+                let (mut found, mut wanted) = (found, Vec::from_iter(their_line.iter().chain(&our_line)));
+                found.sort();
+                wanted.sort();
+                assert!(found == wanted && !conflicts.is_empty(), "{story}");
+            }
+            // A late edit holds on to these characters.
+            if let (Some(line), Some(_)) = (&their_line, &our_line) {
+                let start = their_text.find(&format!("m{identity}x")).unwrap();
+                let place = chars.iter().position(|(_, place)| *place == Some(start));
+                // A line that was changed, and given a look-alike beside it, may be typed anew.
+                let is_twin = |row: &Row| row.identity % 100 != 0 && row.identity / 100 == identity / 100;
+                let is_unclear = our_line != was && ours.rows.iter().any(is_twin);
+                assert!(place.map_or(is_unclear, |at| text[at..].starts_with(&format!("m{identity}x"))), "{story}");
+                let whole = their_text.find(line).map(|start| start..start + line.len()).unwrap();
+                assert!(our_line != was || whole.into_iter().all(|at| survivors.contains(&at)), "{story}");
+            }
+        }
+        // Two additions at one place have no true order.
+        for other in [10, 20] {
+            let counts = |it: &usize| settled.contains(it) && it % 100 / 10 * 10 != other;
+            assert!(got.iter().map(|it| it.0).filter(counts).is_sorted(), "{story}");
+        }
+        clean += usize::from(conflicts.is_empty());
+    }
+    assert!(clean > 1500, "only {clean} merges had no conflict");
+}
+
+/// Lines of a manual are changed, added and dropped. Every new word is unique, so none can be lost or doubled unseen.
+#[test]
+fn whatever_git_merges_comes_out_the_same_and_no_new_word_is_ever_lost() {
+    let (folder, mut clean) = (tempfile::tempdir().unwrap(), 0);
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let base: Vec<_> =
+            (0..30).map(|n| if n % 4 == 3 { "\n".into() } else { format!("Tank {n}: shut\n") }).collect();
+        let [theirs, ours] = ["theirs", "ours"].map(|side| {
+            let mut lines = base.clone();
+            for n in 0..3 {
+                let at = rng.random_range(0..lines.len());
+                match rng.random_range(0..3) {
+                    0 => lines[at] = lines[at].replace("shut", &format!("{side}{n}")),
+                    1 => lines.insert(at, format!("Note {side}{n}\n\n")),
+                    _ => drop(lines.remove(at)),
+                }
+            }
+            lines.concat()
+        });
+        let (base, files) = (base.concat(), ["ours", "base", "theirs"].map(|name| folder.path().join(name)));
+        let text = merged(&base, &theirs, &ours).0;
+        for word in theirs.split_whitespace().chain(ours.split_whitespace()) {
+            let is_new = word.starts_with("theirs") || word.starts_with("ours");
+            assert!(!is_new || text.matches(word).count() == 1, "seed {seed}: {word} in {text}");
+        }
+        files.iter().zip([ours, base, theirs]).for_each(|(file, text)| std::fs::write(file, text).unwrap());
+        let git = Command::new("git").args(["merge-file", "-p"]).args(files).output().unwrap();
+        if git.status.success() {
+            assert_eq!(text, String::from_utf8(git.stdout).unwrap(), "seed {seed}");
+            clean += 1;
+        }
+    }
+    assert!((100..250).contains(&clean), "git merged {clean}");
+}

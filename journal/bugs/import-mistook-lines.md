@@ -1,0 +1,20 @@
+# `import` mistook one line for another, and rewrote more than its user had changed
+
+- Class: wrong
+- State: mended
+- Cases: `import_of_a_long_table_strands_a_late_edit`, `import_changes_the_wrong_step`, `import_moves_a_colleagues_line`, `import_doubles_a_log_of_carriage_returns`, `import_makes_a_third_time`, `import_puts_a_log_out_of_order`, `late_edit_lands_on_a_look_alike`
+- Test: `a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_characters` in `crates/daemon/src/cli/files/merge/tests.rs`
+
+**How it showed.** "Close valve A" became "Close valve C", 13:30 and 12:45 made 13:45, a colleague's line went to the end of the manual, a log with
+CRs was doubled, and late corrections landed in other rows.
+
+**Cause.** Lines were paired by their number, or not at all. One clash made a conflict of all the changed lines around it. The edit was then found by
+a second diff, across lines, which gave up above 1 MiB. Only LF ended a line.
+
+**Fix.** `lines.rs` pairs lines by evidence, and leaves without a partner any whose evidence points two ways. The merge settles each line of the base
+by itself, apart from its line end, and makes the patches from what it knows, with no second guess. Two changes to a line merge only if its partners
+are sure, and only in different space-separated words. What remains cannot be known from a file: a line that is dropped, with a look-alike added in
+its place, is the same text as a change.
+
+**Cost.** Two changes to different cells of one row of comma-separated values now give both rows, named. So do two changes to a line that one side
+renumbered.

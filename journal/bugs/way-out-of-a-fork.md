@@ -1,0 +1,14 @@
+# The way out of a fork dropped an edit in silence
+
+- Class: lost
+- State: mended
+- Cases: `way_out_of_a_fork_drops_an_edit`
+- Test: `an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop` in `crates/daemon/tests/processes/files.rs`
+
+**How it showed.** The side that was wiped had changed `OPEN` to `SHUT`, which another line read too. `import` said "no changes".
+
+**Cause.** It compared sets of lines, and so missed repeated lines and deletions.
+
+**Fix.** It names every file whose base differs from the document, if the peer lacks some of its edition or the exporter is out of contact.
+
+**Cost.** An export from a peer that is merely away gets a warning for each document that was changed since.

@@ -86,5 +86,6 @@ pub use purge::PurgeCursor;
 pub use reanchor::{Carrying, Outcome};
 pub use rename::Renaming;
 pub use rivals::{OwnSide, Rivals};
+pub use runs::last_ids;
 pub use version::Version;
 pub use withdraw::Undo;

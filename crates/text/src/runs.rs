@@ -9,15 +9,15 @@ impl Document {
         runs_in(self, std::iter::once(range.start.min(self.len())..range.end.min(self.len())))
     }
 
-    /// The last id that each stream has used on this document, unless a purge has left nothing of that stream.
-    pub fn last_ids(&self) -> impl Iterator<Item = Id> {
-        self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next - 1 })
-    }
-
     /// The ids of the characters that `splices`, which led to this text, have added to it, from left to right.
     pub fn runs_added_by(&self, splices: &[Splice]) -> Vec<Span> {
         runs_in(self, added_by(splices).into_iter())
     }
+}
+
+/// The last id that each stream has used on `document`, unless a purge has left nothing of that stream.
+pub fn last_ids(document: &Document) -> impl Iterator<Item = Id> {
+    document.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next - 1 })
 }
 
 fn runs_in(document: &Document, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {

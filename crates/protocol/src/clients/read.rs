@@ -65,7 +65,7 @@ pub fn compare(
     earlier: Option<&Edition>,
 ) -> Result<Comparison, Rejection> {
     let document = &documents.view_to_read(env, doc)?.document;
-    let (text, last_ids) = (document.text(), Vec::from_iter(document.last_ids()));
+    let (text, last_ids) = (document.text(), Vec::from_iter(driftline_text::last_ids(document)));
     let (read, held) = (documents.progress.read(), documents.shown(doc).index);
     let (mut lacks, mut discarded) = (Vec::new(), false);
     if let Some(earlier) = earlier {

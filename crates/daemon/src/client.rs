@@ -1,11 +1,11 @@
 //! A client of a peer's HTTP API.
 
-use crate::http::proof::knows_token;
+use crate::http::proof::{Verdict, challenge};
 use anyhow::{Context, Result};
 use axum::http::{Method, Request, Uri, header};
 use bytes::Bytes;
 use driftline_node::folder::Folder;
-use driftline_node::problem::Problem;
+use driftline_node::problem::{Code, Problem};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy;
@@ -15,12 +15,18 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::error::Error;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::task::Poll;
+use std::time::Duration;
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+/// How long a peer may take over a challenge. A request may take any time, while the peer goes on answering those.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// If the peer rejects a request, the error holds a [`Problem`].
 #[derive(Clone)]
 pub struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
+    connector: Connector,
     /// Where the peer serves its API.
     pub address: SocketAddr,
     /// What each request shows.
@@ -50,7 +56,12 @@ impl Client {
             connector.address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let address = connector.address;
-        Client { http: legacy::Client::builder(TokioExecutor::new()).build(connector), address, token }
+        Client {
+            http: legacy::Client::builder(TokioExecutor::new()).build(connector.clone()),
+            connector,
+            address,
+            token,
+        }
     }
 
     /// `path` is as in `docs/api.md`, and the answer is read as JSON.
@@ -69,6 +80,21 @@ impl Client {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T> {
+        let falls_mute = async {
+            loop {
+                sleep(PATIENCE).await;
+                if let Err(mute @ NoPeer::Mute(_)) = self.connector.connect().await {
+                    return mute;
+                }
+            }
+        };
+        tokio::select! {
+            answer = self.exchange(method, path, body) => answer,
+            mute = falls_mute => Err(anyhow::anyhow!("{mute}").context("the peer did not finish its answer")),
+        }
+    }
+
+    async fn exchange<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T> {
         let address = self.address;
         let request = Request::builder()
             .method(method)
@@ -78,6 +104,7 @@ impl Client {
             .body(body.into())?;
         let response = self.http.request(request).await.map_err(|error| {
             match error.source().and_then(|source| source.downcast_ref::<NoPeer>()) {
+                Some(busy @ NoPeer::Busy(_)) => Code::Busy.because(busy).into(),
                 Some(&no_peer) => no_peer.into(),
                 None => anyhow::Error::new(error).context("the peer did not finish its answer"),
             }
@@ -105,6 +132,12 @@ pub enum NoPeer {
     )]
     /// What listens there does not know the token.
     Impostor(SocketAddr),
+    /// What listens there does not answer.
+    #[error("what listens at {0} has said nothing for a minute; the peer hangs, or another program has its port")]
+    Mute(SocketAddr),
+    /// What listens there has no room for another connection.
+    #[error("the peer at {0} has too many connections; close some, and ask again")]
+    Busy(SocketAddr),
 }
 
 #[derive(Clone)]
@@ -112,6 +145,23 @@ struct Connector {
     address: SocketAddr,
     /// The token, if the other end has to prove that it knows it.
     must_know: Option<String>,
+}
+
+impl Connector {
+    async fn connect(&self) -> Result<TcpStream, NoPeer> {
+        let (address, silence) = (self.address, |_| NoPeer::Silence(self.address));
+        let connect = async {
+            let mut stream = TcpStream::connect(address).await.map_err(silence)?;
+            stream.set_nodelay(true).map_err(silence)?;
+            let Some(token) = &self.must_know else { return Ok(stream) };
+            match challenge(&mut stream, token).await.map_err(silence)? {
+                Verdict::KnowsToken => Ok(stream),
+                Verdict::Busy => Err(NoPeer::Busy(address)),
+                Verdict::Impostor => Err(NoPeer::Impostor(address)),
+            }
+        };
+        timeout(PATIENCE, connect).await.unwrap_or(Err(NoPeer::Mute(address)))
+    }
 }
 
 impl tower_service::Service<Uri> for Connector {
@@ -124,17 +174,38 @@ impl tower_service::Service<Uri> for Connector {
     }
 
     fn call(&mut self, _: Uri) -> Self::Future {
-        let Connector { address, must_know } = self.clone();
-        Box::pin(async move {
-            let silence = |_| NoPeer::Silence(address);
-            let mut stream = TcpStream::connect(address).await.map_err(silence)?;
-            stream.set_nodelay(true).map_err(silence)?;
-            match must_know {
-                Some(token) if !knows_token(&mut stream, &token).await.map_err(silence)? => {
-                    Err(NoPeer::Impostor(address))
-                }
-                _ => Ok(TokioIo::new(stream)),
-            }
-        })
+        let connector = self.clone();
+        Box::pin(async move { connector.connect().await.map(TokioIo::new) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    async fn complaint(listener: &TcpListener) -> anyhow::Error {
+        let connector = Connector { address: listener.local_addr().unwrap(), must_know: Some("token".into()) };
+        Client::through(connector, "token".into()).get::<()>("/v1/status").await.unwrap_err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_port_that_says_nothing_is_given_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let complaint = timeout(10 * PATIENCE, complaint(&listener)).await.unwrap();
+        assert!(format!("{complaint:#}").contains("said nothing"), "{complaint:#}");
+    }
+
+    #[tokio::test]
+    async fn a_busy_peer_is_no_impostor() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = listener.try_clone().unwrap();
+        std::thread::spawn(move || {
+            let mut stream = server.accept().unwrap().0;
+            stream.write_all(b"HTTP/1.1 503 Service Unavailable\r\n\r\n").unwrap();
+            stream.read_to_end(&mut Vec::new())
+        });
+        assert_eq!(Problem::code_of(&complaint(&listener).await), Some(Code::Busy));
     }
 }

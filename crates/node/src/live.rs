@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 /// One message of a client's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "Fields")]
 pub struct FromClient {
     /// May be left out on a document's own socket.
     pub doc: Option<Arc<str>>,
@@ -19,7 +20,7 @@ pub struct FromClient {
 }
 
 /// What a client can ask about a document.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum LiveRequest {
     /// Is answered with the text, and then every change.
@@ -63,6 +64,44 @@ pub enum LiveRequest {
         /// Any number. It comes back in the answer.
         tag: u64,
     },
+}
+
+/// Any message of a client's. To read one as a tagged enum, serde would first buffer it, at up to sixty times its size.
+#[derive(Deserialize)]
+struct Fields {
+    r#type: String,
+    doc: Option<Arc<str>>,
+    open: Option<bool>,
+    runs: Option<bool>,
+    expects: Option<Vec<Ids>>,
+    id: Option<String>,
+    base: Option<RevisionTag>,
+    patches: Option<Vec<Patch>>,
+    text: Option<String>,
+    ids: Option<Ids>,
+    tag: Option<u64>,
+}
+
+impl TryFrom<Fields> for FromClient {
+    type Error = String;
+
+    fn try_from(fields: Fields) -> Result<FromClient, String> {
+        fn given<T>(name: &str, field: Option<T>) -> Result<T, String> {
+            field.ok_or_else(|| format!("missing field `{name}`"))
+        }
+        let Fields { r#type, doc, open, runs, expects, id, base, patches, text, ids, tag } = fields;
+        let request = match &*r#type {
+            "watch" => LiveRequest::Watch { open, runs, expects },
+            "unwatch" => LiveRequest::Unwatch,
+            "ping" => LiveRequest::Ping,
+            "edit" => LiveRequest::Edit { id: given("id", id)?, base, patches: given("patches", patches)? },
+            "append" => LiveRequest::Append { id: given("id", id)?, text: given("text", text)? },
+            "recall" => LiveRequest::Recall { id: given("id", id)? },
+            "await" => LiveRequest::Await { ids: given("ids", ids)?, tag: given("tag", tag)? },
+            _ => return Err("unknown `type`".into()),
+        };
+        Ok(FromClient { doc, request })
+    }
 }
 
 /// One message to a client. Nothing is sent before it is on disk.

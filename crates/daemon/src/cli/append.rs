@@ -1,15 +1,20 @@
 //! `append`. An instrument may be piped in for weeks, so nothing that can pass ends it: not a full disk, a restart of
-//! the peer or a bad byte.
+//! the peer or a bad byte. If it must end with input that is not saved, it prints that.
 
+use super::run::stop_signal;
+use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
 use crate::http::documents::{Append, Created, Saved};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use driftline_node::folder::Folder;
 use driftline_node::problem::Problem;
 use driftline_node::{hex, random};
+use futures_util::FutureExt;
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::mpsc::{self, Receiver};
+use std::pin::{Pin, pin};
 use std::time::Duration;
+use tokio::sync::mpsc::{self, Receiver};
+use tokio::time::sleep;
 
 /// About the most that goes into one edit.
 const EDIT_BYTES: usize = 1 << 20;
@@ -18,56 +23,107 @@ const READ_BYTES: usize = 4 << 10;
 /// pipe fills, and its writer has to wait.
 const READS_AHEAD: usize = 1 << 16;
 const PAUSE: Duration = Duration::from_millis(250);
+/// After a signal, for the peer to take the rest.
+const TIME_TO_STOP: Duration = Duration::from_secs(5);
 
 /// Sends whole lines as they come. It fails at once if no peer is running when it begins.
 pub async fn append(folder: &Folder, mut peer: Client, doc: &str) -> Result<()> {
-    let (path, input) = (document_path(doc), read_ahead());
-    let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
-    match create(&peer).await {
+    match peer.put::<Created>(&document_path(doc), &()).await {
         Err(error) if error.is::<NoPeer>() => return Err(error),
-        _ => patiently(folder, &mut peer, create).await.with_context(|| format!("cannot create {doc}"))?,
+        Err(error) if !Problem::may_pass(&error) => return Err(error.context(format!("cannot create {doc}"))),
+        _ => {}
+    }
+    let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(), unsaved: Vec::new() });
+    let (stop, too_late) = (signal.clone().then(|()| sleep(PAUSE)), signal.then(|()| sleep(TIME_TO_STOP)));
+    let stop = pin!(stop.fuse());
+    let ending = tokio::select! {
+        ending = input.save_all(folder, &mut peer, doc, stop) => ending,
+        () = too_late => Err(anyhow!("it was stopped before the peer had taken all of the input")),
     };
-    let mut unsent = Vec::new();
-    loop {
-        let first = input.recv().ok();
-        let mut ending = first.is_none().then_some(Ok(()));
-        for bytes in first.into_iter().chain(input.try_iter()) {
-            match bytes {
-                Ok(bytes) => unsent.extend(bytes),
-                Err(error) => ending = Some(Err(error)),
-            }
-            if unsent.len() >= EDIT_BYTES {
-                break;
-            }
-        }
-        let ready = if ending.is_some() { unsent.len() } else { ready_bytes(&unsent) };
-        let text = String::from_utf8_lossy(unsent.drain(..ready).as_slice()).into_owned();
-        if !text.is_empty() {
-            let append = Append { id: hex(&random::<12>()), text };
-            let save = async |peer: &Client| {
-                // The peer may have come back with an older disk, which lacks the document.
-                create(peer).await?;
-                peer.post::<Saved>(&format!("{path}/append"), &append).await
+    input.reads.close();
+    while let Some(bytes) = input.reads.recv().await {
+        input.unsaved.extend(bytes.unwrap_or_default());
+    }
+    hand_back(&input.unsaved);
+    ending
+}
+
+struct Input {
+    reads: Receiver<io::Result<Vec<u8>>>,
+    /// What has been taken from there, until the peer says that it is saved.
+    unsaved: Vec<u8>,
+}
+
+impl Input {
+    /// The input ends early at `stop`.
+    async fn save_all(
+        &mut self,
+        folder: &Folder,
+        peer: &mut Client,
+        doc: &str,
+        mut stop: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<()> {
+        let path = document_path(doc);
+        let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
+        patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
+        loop {
+            let first = tokio::select! {
+                biased;
+                () = &mut stop => {
+                    self.reads.close();
+                    continue;
+                }
+                first = self.reads.recv() => first,
             };
-            patiently(folder, &mut peer, save).await.with_context(|| format!("cannot append to {doc}"))?;
+            let mut ending = first.is_none().then_some(Ok(()));
+            for bytes in first.into_iter().chain(std::iter::from_fn(|| self.reads.try_recv().ok())) {
+                match bytes {
+                    Ok(bytes) => self.unsaved.extend(bytes),
+                    Err(error) => ending = Some(Err(error)),
+                }
+                if self.unsaved.len() >= EDIT_BYTES {
+                    break;
+                }
+            }
+            let ready = if ending.is_some() { self.unsaved.len() } else { ready_bytes(&self.unsaved) };
+            if ready > 0 {
+                let text = String::from_utf8_lossy(&self.unsaved[..ready]).into_owned();
+                let append = Append { id: hex(&random::<12>()), text };
+                let save = async |peer: &Client| {
+                    // The peer may have come back with an older disk, which lacks the document.
+                    create(peer).await?;
+                    peer.post::<Saved>(&format!("{path}/append"), &append).await
+                };
+                patiently(folder, peer, save).await.with_context(|| format!("cannot append to {doc}"))?;
+                self.unsaved.drain(..ready);
+            }
+            if let Some(ending) = ending {
+                return ending.context("cannot read the input");
+            }
         }
-        if let Some(ending) = ending {
-            return ending.context("cannot read the input");
-        }
+    }
+}
+
+/// A service's standard error is its log, from which a person can take the lines.
+fn hand_back(unsaved: &[u8]) {
+    if !unsaved.is_empty() {
+        let text = harmless_lines(&String::from_utf8_lossy(unsaved));
+        let _ = writeln!(io::stderr(), "this input is not known to be saved:\n{}", text.trim_end_matches('\n'));
     }
 }
 
 /// An error is the last thing that it sends.
 fn read_ahead() -> Receiver<io::Result<Vec<u8>>> {
-    let (sender, receiver) = mpsc::sync_channel(READS_AHEAD);
+    let (sender, receiver) = mpsc::channel(READS_AHEAD);
     std::thread::spawn(move || {
         let mut buffer = [0; READ_BYTES];
         loop {
             match io::stdin().read(&mut buffer) {
                 Ok(0) => return,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return drop(sender.send(Err(error))),
-                Ok(len) => drop(sender.send(Ok(buffer[..len].to_vec()))),
+                Err(error) => return drop(sender.blocking_send(Err(error))),
+                Ok(len) if sender.blocking_send(Ok(buffer[..len].to_vec())).is_ok() => {}
+                Ok(len) => return hand_back(&buffer[..len]),
             }
         }
     });
@@ -98,7 +154,7 @@ async fn patiently<T>(folder: &Folder, peer: &mut Client, ask: impl AsyncFn(&Cli
             let _ = writeln!(io::stderr(), "note: {fault}; the input is kept, and tried again");
         }
         last_fault = fault;
-        tokio::time::sleep(PAUSE).await;
+        sleep(PAUSE).await;
         // A peer may come back with another port or token.
         if let Ok(restarted) = Client::of(folder) {
             *peer = restarted;

@@ -1,11 +1,12 @@
 //! `ls`, `cat`, `search` and `reports`.
 
-use super::words::{date, harmless_lines, table};
+use super::words::{date, harmless, harmless_lines, table};
 use super::{Format, losses, print};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed, Report};
 use crate::http::losses::Loss;
 use crate::http::search::Found;
+use crate::http::status::Status;
 use anyhow::{Context, Result};
 use driftline_protocol::api::Outcome;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -27,7 +28,11 @@ pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
-    let path = format!("/v1/search?q={}", utf8_percent_encode(words, NON_ALPHANUMERIC));
+    let path = format!("/v1/search?q={}&limit={}", utf8_percent_encode(words, NON_ALPHANUMERIC), u32::MAX);
+    let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
+    for doc in damaged {
+        eprintln!("note: {} is damaged here, and is not searched", harmless(&doc));
+    }
     format.print(&peer.get::<Vec<Found>>(&path).await?, |all| {
         let rows = all.iter().map(|found| {
             let first = found.hits.first().map(|hit| format!("{}{}{}", hit.before, hit.text, hit.after));

@@ -169,7 +169,8 @@ async fn connect(folder: &Folder) -> Result<Client> {
     let started = Instant::now();
     loop {
         let client = Client::of(folder)?;
-        if tokio::net::TcpStream::connect(client.address).await.is_ok() || started.elapsed() > TIME_TO_START {
+        let connected = tokio::time::timeout(TIME_TO_START, tokio::net::TcpStream::connect(client.address)).await;
+        if matches!(connected, Ok(Ok(_))) || started.elapsed() > TIME_TO_START {
             return Ok(client);
         }
         tokio::time::sleep(Duration::from_millis(50)).await;

@@ -36,7 +36,7 @@ pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> An
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
         return decision.map(|()| Json(Agreed {}));
     }
-    let waits = app.engine.inspect(|node| Ok(waits(node))).await?;
+    let waits = app.engine.inspect(|node| Ok(waits(node))).await.unwrap_or_default();
     let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
     let why = why.map_or("ask again".into(), |wait| wait.clause());
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))

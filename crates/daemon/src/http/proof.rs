@@ -29,8 +29,17 @@ pub(super) fn proof(token: &str, Ends { client, server }: Ends, challenge: &str)
     blake3::keyed_hash(&key, format!("{client} {server} {challenge}").as_bytes()).to_string()
 }
 
-/// Whether the other end of a new connection knows `token`. The connection is then ready for a request.
-pub async fn knows_token(stream: &mut TcpStream, token: &str) -> io::Result<bool> {
+/// What the other end of a new connection made of a challenge.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The connection is ready for a request.
+    KnowsToken,
+    /// It turned the connection away unread, as a peer does that has too many.
+    Busy,
+    Impostor,
+}
+
+pub async fn challenge(stream: &mut TcpStream, token: &str) -> io::Result<Verdict> {
     let (address, challenge) = (stream.peer_addr()?, hex(&random::<16>()));
     let ends = Ends { client: stream.local_addr()?, server: address };
     stream
@@ -43,5 +52,10 @@ pub async fn knows_token(stream: &mut TcpStream, token: &str) -> io::Result<bool
         }
     }
     let expected = format!("{PROOF}: {}", proof(token, ends, &challenge));
-    Ok(String::from_utf8_lossy(&answer).lines().any(|line| line.as_bytes().ct_eq(expected.as_bytes()).into()))
+    let answer = String::from_utf8_lossy(&answer);
+    Ok(match answer.lines().any(|line| line.as_bytes().ct_eq(expected.as_bytes()).into()) {
+        true => Verdict::KnowsToken,
+        false if answer.starts_with("HTTP/1.1 503 ") => Verdict::Busy,
+        false => Verdict::Impostor,
+    })
 }

@@ -26,13 +26,14 @@ static BATCHES: Semaphore = Semaphore::const_new(2 * THREADS);
 /// Shared with the peer's jobs. Each keeps a few megabytes of heap, and a third would mostly wait for the fetching.
 pub const THREADS: usize = 2;
 const MAX_QUERY_BYTES: usize = 256;
-const MAX_COUNTED_MATCHES: usize = 100;
+/// Of each word, to choose the hits from.
+const MAX_KEPT_MATCHES: usize = 100;
 const HITS: usize = 3;
 const CONTEXT_CHARS: usize = 40;
 /// A phone's keyboard types curly ones.
 const QUOTES: [char; 4] = ['"', '“', '”', '„'];
-/// Between the words of a phrase, which may run over the end of a line.
-const SPACES: &str = r"[ \t\r\n\u{a0}\u{202f}\u{3000}]+";
+/// Between the words of a phrase, which may run over the end of a line. They are those at which a question is split.
+const SPACES: &str = r"[\t-\r \u{85}\u{a0}\u{1680}\u{2000}-\u{200a}\u{2028}\u{2029}\u{202f}\u{205f}\u{3000}]+";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -48,7 +49,7 @@ pub struct Found {
     pub name: String,
     /// Whether the name alone has every word. These come first.
     pub named: bool,
-    /// In the text, counting at most 100 for each word.
+    /// In the text.
     pub matches: usize,
     pub hits: Vec<Hit>,
 }
@@ -127,13 +128,15 @@ fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc
 
 fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
     let (plain_name, plain) = (Unaccented::new(name), Unaccented::new(text));
-    let mut matches = Vec::new();
+    let (mut matches, mut beyond) = (Vec::new(), 0);
     for word in words {
         let before = matches.len();
-        let found = word.find_iter(plain.text()).take(MAX_COUNTED_MATCHES);
+        let mut all = word.find_iter(plain.text()).fuse();
+        let found = all.by_ref().take(MAX_KEPT_MATCHES);
         matches.extend(
             found.enumerate().map(|(nth, found)| (nth, plain.original(found.start()), plain.original(found.end()))),
         );
+        beyond += all.count();
         if matches.len() == before && !word.is_match(plain_name.text()) {
             return None;
         }
@@ -150,7 +153,7 @@ fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
     hits.sort_unstable_by_key(|(_, hit)| hit.position);
     let named = words.iter().all(|word| word.is_match(plain_name.text()));
     let hits = hits.into_iter().map(|(_, hit)| hit).collect();
-    Some(Found { name: name.into(), named, matches: matches.len(), hits })
+    Some(Found { name: name.into(), named, matches: matches.len() + beyond, hits })
 }
 
 impl Hit {
@@ -199,6 +202,18 @@ mod tests {
         }
         assert_eq!(hits("\"ice fast\"", text), []);
         assert!(words("\" \" \u{301}").unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_phrase_finds_itself_whatever_space_it_has() {
+        for space in ('\0'..=char::MAX).filter(|c| c.is_whitespace()) {
+            assert_eq!(hits(&format!("\"40{space}kn\""), &format!("40{space}kn")).len(), 1, "{space:?}");
+        }
+    }
+
+    #[test]
+    fn every_match_is_counted() {
+        assert_eq!(find(&words("krill").unwrap(), "log", &"krill ".repeat(159)).unwrap().matches, 159);
     }
 
     #[test]

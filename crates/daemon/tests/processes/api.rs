@@ -149,3 +149,63 @@ async fn the_manual_and_openapi_name_the_same_requests() {
         assert!(description["components"]["schemas"][name].is_object(), "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_recall_of_an_older_edit_leaves_the_reach_of_the_last() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "0").await;
+    ada.reaches("everyone has the first", |status| status.reach == driftline_protocol::api::Reach::Everyone).await;
+    bo.stop();
+    let mut socket = Socket::open(&ada, "/v1/docs/log/live");
+    socket.next("text");
+    socket.send(json!({"type": "append", "id": "last", "text": "1"}));
+    socket.send(json!({"type": "recall", "id": "first"}));
+    socket.send(json!({"type": "watch"}));
+    for kind in ["change", "saved", "saved", "text"] {
+        socket.next(kind);
+    }
+    assert_eq!(socket.next("state")["reach"], "this-peer");
+}
+
+#[tokio::test]
+async fn a_run_is_lacking_until_all_of_it_has_come() {
+    let [ada] = fleet(["ada"], "0").await;
+    let Ids(ids) = ada.append("2", "1").await.unwrap().ids;
+    let (mut socket, longer) = (Socket::open(&ada, "/v1/live"), Ids(Span { len: 2, ..ids }));
+    socket.send(json!({"type": "watch", "doc": "log", "expects": [Ids(ids), longer]}));
+    assert_eq!(socket.next("text")["lacks"], json!([longer]));
+}
+
+#[tokio::test]
+async fn a_message_takes_little_more_memory_than_its_size() {
+    let [ada] = fleet(["ada"], "0").await;
+    let mut socket = Socket::open(&ada, "/v1/live");
+    let message = format!(r#"{{"type":"watch","doc":"log","unknown":[{}0]}}"#, "0,".repeat(8 << 20));
+    socket.0.send(Message::text(message)).unwrap();
+    socket.next("text");
+    let memory: Value = ada.client().get("/v1/memory").await.unwrap();
+    assert!(memory["peak_heap_bytes"].as_u64().unwrap() < 150 << 20, "{memory}");
+}
+
+#[tokio::test]
+async fn a_motion_that_may_have_left_is_never_called_rejected() {
+    let [mut ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "0").await;
+    ada.says("voters bo");
+    crate::council::hears_of(&ada, &["bo"]).await;
+    bo.kill();
+    let (client, body) = (ada.client(), json!({"names": ["cy"]}));
+    let fill_the_disk = async {
+        ada.reaches("the motion waits", |status| json!(status.waits).to_string().contains("\"motion\"")).await;
+        let full = rustix::process::Rlimit { current: Some(1), maximum: None };
+        rustix::process::prlimit(Some(ada.pid()), rustix::process::Resource::Fsize, full).unwrap();
+        ada.append("2", "1").await.unwrap_err();
+    };
+    let (answer, ()) = tokio::join!(client.post::<Value>("/v1/fleet/revoke?wait=600", &body), fill_the_disk);
+    assert_eq!(code(answer), Code::Undecided);
+    ada.kill();
+}
+
+#[tokio::test]
+async fn an_edit_that_changes_nothing_uses_one_id() {
+    let [ada] = fleet(["ada"], "0").await;
+    assert_eq!(ada.append("2", "").await.unwrap().ids.0.len, 1);
+}

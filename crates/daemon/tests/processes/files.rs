@@ -3,7 +3,7 @@
 use crate::station::{Station, fleet, until};
 use driftline::client::document_path;
 use driftline::http::documents::{Created, Listed, Saved};
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 use std::fs;
 use std::io::Write;
@@ -399,4 +399,22 @@ async fn a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_jus
     write(&ada, "big", "reading\n").await;
     write(&ada, "log", "1\n").await;
     ada.client().post::<Saved>("/v1/docs/big/edits", &edit).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
+    let [mut ada] = fleet(["ada"], "0\n").await;
+    for (peer_runs, saved) in [(true, "0\n1\n"), (false, "0\n1\nhalf1\n")] {
+        let mut append = ada.command("append log").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut pipe = append.stdin.take().unwrap();
+        pipe.write_all(b"1\nhalf").unwrap();
+        ada.shows(saved).await;
+        if !peer_runs {
+            ada.stop();
+        }
+        kill_process(Pid::from_child(&append), Signal::TERM).unwrap();
+        let output = append.wait_with_output().unwrap();
+        assert_eq!(output.status.success(), peer_runs);
+        assert_eq!(String::from_utf8(output.stderr).unwrap().contains("saved:\nhalf\n"), !peer_runs);
+    }
 }

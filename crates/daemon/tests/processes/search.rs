@@ -43,3 +43,10 @@ async fn a_search_sees_every_document_as_it_is_now_or_does_not_answer() {
     bo.start().await;
     assert_eq!(code(search(&bo, "krill").await), Code::Joining);
 }
+
+#[tokio::test]
+async fn the_command_line_lists_every_document_that_is_found() {
+    let [mut ada] = found(["ada"], (0..60).map(|number| (format!("net-{number}"), "krill".into())).collect());
+    ada.start().await;
+    assert_eq!(ada.says("search krill").matches("net-").count(), 60);
+}

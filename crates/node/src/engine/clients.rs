@@ -1,6 +1,6 @@
 //! Turns what clients ask into the peer's inputs, and its outputs into their answers.
 
-use super::handle::Answer;
+use super::handle::{Answer, undecided};
 use super::subscribers::{SubscriberId, Subscribers, WatchOptions};
 use super::supervisor::Supervisor;
 use crate::ids::{Ids, RevisionTag};
@@ -175,8 +175,14 @@ impl Clients {
                 }
             }
         }
-        self.motions.drain().for_each(|(_, answer)| drop(answer.send(Err(problem.clone()))));
+        self.motions.drain().for_each(|(_, answer)| drop(answer.send(Err(undecided(problem)))));
         self.subscribers.clear();
+    }
+
+    /// Closes every socket, though the peer lives on. It still answers all that it was asked.
+    pub fn dismiss_subscribers(&mut self, supervisor: &mut Supervisor, now: Time) {
+        let unwatches = self.subscribers.clear();
+        self.unwatch(supervisor, now, unwatches);
     }
 
     fn unwatch(&mut self, supervisor: &mut Supervisor, now: Time, requests: impl IntoIterator<Item = Request>) {

@@ -47,7 +47,7 @@ impl Handle {
 
     /// Returns once the council has decided.
     pub async fn submit(&self, motion: Motion) -> Result<(), Problem> {
-        self.ask(|answer| Command::Submit(motion, answer)).await
+        self.ask_or(|answer| Command::Submit(motion, answer), |problem| undecided(&problem)).await
     }
 
     /// The peer stands still meanwhile, so `look` must be quick.
@@ -90,11 +90,26 @@ impl Handle {
     }
 
     async fn ask<T>(&self, command: impl FnOnce(Answer<T>) -> Command) -> Result<T, Problem> {
+        self.ask_or(command, |problem| problem).await
+    }
+
+    async fn ask_or<T>(
+        &self,
+        command: impl FnOnce(Answer<T>) -> Command,
+        unanswered: impl FnOnce(Problem) -> Problem,
+    ) -> Result<T, Problem> {
         let (answer, answered) = oneshot::channel();
         let _ = self.0.send(command(answer)).await;
-        answered.await.unwrap_or_else(|_| match self.0.is_closed() {
-            true => Err(Code::Stopping.because("this peer is stopping")),
-            false => Err(Code::DiskFailed.because("the disk failed while this was being read; ask again")),
+        answered.await.unwrap_or_else(|_| {
+            Err(unanswered(match self.0.is_closed() {
+                true => Code::Stopping.because("this peer is stopping"),
+                false => Code::DiskFailed.because("the disk failed while this was being read; ask again"),
+            }))
         })
     }
+}
+
+/// The answer to a motion that may have left this peer before `problem` came. A rejection would say that nothing changes.
+pub fn undecided(problem: &Problem) -> Problem {
+    Code::Undecided.because(format!("the council has not answered, though it may still agree; {}", problem.detail))
 }

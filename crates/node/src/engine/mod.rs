@@ -250,8 +250,11 @@ impl Engine {
             tracing::info!("this machine has slept");
             self.wire.start_afresh(now);
         }
-        if self.supervisor.retry(now, &self.clock)? {
-            self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
+        let lives_on = self.supervisor.working().is_ok();
+        match self.supervisor.retry(now, &self.clock)? {
+            true if lives_on => self.clients.dismiss_subscribers(&mut self.supervisor, self.clock.now()),
+            true => self.abandon(&Code::Busy.because("the disk was opened again; ask again")),
+            false => {}
         }
         let stirred = self.take_packets(now) || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
         commands.drain(..).for_each(|command| self.take_command(command));

@@ -91,7 +91,8 @@ impl WatchOptions {
 
 struct Watch {
     options: WatchOptions,
-    last_saved: Option<Span>,
+    /// The newest of each stream. A retry or a recall may be of an older edit, and only within a stream can that be told.
+    last_saved: Vec<Span>,
     /// What it was last told: fresh, confirmed, and the reach of `last_saved`.
     told: Option<(bool, bool, Option<Reach>)>,
 }
@@ -132,9 +133,10 @@ impl Subscribers {
         self.all.contains_key(&id)
     }
 
-    /// Closes every socket, because the peer that they followed is gone.
-    pub fn clear(&mut self) {
-        *self = Subscribers { count: self.count, ..Subscribers::default() };
+    /// Closes every socket. Returns what the peer must stop watching, unless it is gone.
+    pub fn clear(&mut self) -> Vec<Request> {
+        let gone = std::mem::replace(self, Subscribers { count: self.count, ..Subscribers::default() }).all;
+        gone.into_values().flat_map(|it| it.watches).map(|(doc, watch)| watch.options.unwatch(doc)).collect()
     }
 
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
@@ -145,7 +147,7 @@ impl Subscribers {
 
     pub fn watch(&mut self, id: SubscriberId, doc: Arc<str>, options: WatchOptions) -> Option<Request> {
         let Some(subscriber) = self.all.get_mut(&id) else { return Some(options.unwatch(doc)) };
-        let last_saved = subscriber.watches.get(&doc).and_then(|watch| watch.last_saved);
+        let last_saved = subscriber.watches.get(&doc).map(|watch| watch.last_saved.clone()).unwrap_or_default();
         let replaced = subscriber.watches.insert(doc.clone(), Watch { options, last_saved, told: None });
         self.states.not_before = None;
         replaced.map(|watch| watch.options.unwatch(doc))
@@ -171,7 +173,12 @@ impl Subscribers {
         if let Some(watch) = self.all.get_mut(&id).and_then(|subscriber| subscriber.watches.get_mut(doc))
             && ids.len > 0
         {
-            (watch.last_saved, watch.told) = (Some(ids), None);
+            match watch.last_saved.iter_mut().find(|last| last.start.stream == ids.start.stream) {
+                Some(last) if last.start.counter > ids.start.counter => {}
+                Some(last) => *last = ids,
+                None => watch.last_saved.push(ids),
+            }
+            watch.told = None;
         }
     }
 
@@ -224,7 +231,7 @@ impl Subscribers {
         let confirmed = peer.is_confirmed();
         for Subscriber { outbox, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
-                let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.map(|ids| peer.reach(ids)));
+                let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.iter().map(|&ids| peer.reach(ids)).min());
                 if watch.told.replace((fresh, confirmed, reach)) != watch.told {
                     outbox.push(encode(&FromPeer::State { doc: doc.clone(), fresh, confirmed, reach }));
                 }

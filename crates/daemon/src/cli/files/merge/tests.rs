@@ -209,7 +209,7 @@ fn a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_charact
                 let start = their_text.find(&format!("m{identity}x")).unwrap();
                 let place = chars.iter().position(|(_, place)| *place == Some(start));
                 // A line that was changed, and given a look-alike beside it, may be typed anew.
-                let is_twin = |row: &Row| row.identity % 100 != 0 && row.identity / 100 == identity / 100;
+                let is_twin = |row: &Row| !row.identity.is_multiple_of(100) && row.identity / 100 == identity / 100;
                 let is_unclear = our_line != was && ours.rows.iter().any(is_twin);
                 assert!(place.map_or(is_unclear, |at| text[at..].starts_with(&format!("m{identity}x"))), "{story}");
                 let whole = their_text.find(line).map(|start| start..start + line.len()).unwrap();

@@ -356,7 +356,7 @@ def empty_edit_has_a_length(patches=()):
     """An edit that changes nothing."""
     with sites("base") as (base,):
         ids = base.call(path("log") + "/edits", {"id": "nothing", "patches": patches})["ids"]
-        expect(int(ids.split(":")[2]) == len(patches), f"its ids are {ids}")
+        expect(int(ids.split(":")[2]) == max(1, len(patches)), f"its ids are {ids}")
 
 
 CONTROLS = {

@@ -42,7 +42,8 @@ pub struct Import {
 impl Import {
     pub async fn run(&self, folder: &Folder, peer: &Client) -> Result<()> {
         // Two files with the same new lines may have no bases in common, and each must see what the other has done.
-        let turn = std::fs::File::open(folder.path())?;
+        // Every command can read the token's file, and nothing else locks it.
+        let turn = std::fs::File::open(folder.path().join("api-token"))?;
         take_turn(&turn, "another import on this peer")?;
         let (fleet, Status { key, .. }) = (peer.get("/v1/fleet").await?, peer.get("/v1/status?members=false").await?);
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;

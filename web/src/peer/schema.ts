@@ -30,6 +30,8 @@ export type Code =
   | "undecided"
   | "disk-full";
 
+export type Ids = string;
+
 export type Patch = [number, number, string];
 
 export type FromPeer =
@@ -83,8 +85,6 @@ export type FromPeer =
       type: "error";
     };
 
-export type Ids = string;
-
 export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled";
 
 export interface Acknowledgement {
@@ -127,6 +127,26 @@ export interface CatchUp {
   left: number;
   seconds_left: number | null;
   total: number;
+}
+
+export interface Compare {
+  earlier: Edition | null;
+}
+
+export interface Edition {
+  held: number;
+  ids: Ids[];
+  read: number;
+}
+
+export interface Compared {
+  confirmed: boolean;
+  discarded: boolean;
+  edition: Edition;
+  fresh: boolean;
+  lacks: Ids[];
+  text: string;
+  version: Version;
 }
 
 export interface Cost {

@@ -271,6 +271,15 @@ impl Importer<'_> {
             return Ok(Some(proposed));
         }
         match self.send(&mut proposed).await {
+            Err(error) if error.downcast_ref::<Problem>().is_some_and(|it| it.maybe_saved_before) => {
+                let Status { confirmed, .. } = self.peer.get("/v1/status?members=false").await?;
+                ensure!(
+                    confirmed || self.options.force,
+                    "an earlier import of it may have been saved on a disk that is gone, and may yet come back; \
+                     wait until this peer has caught up, or go on with --force"
+                );
+                Ok(Some(proposed))
+            }
             Err(error) if !Problem::may_pass(&error) => {
                 self.with_bases(|bases| bases.withdraw(self.file)).map(|()| None)
             }

@@ -144,7 +144,7 @@ impl Checkpoints {
         let after_last = |interval| last.map_or(Time::default(), |last| last + interval);
         let Some(uncut_since) = self.uncut_since else {
             let ledger = &turn.ledger;
-            let all_are_in = ledger.silence().stable_limit(&self.table(ledger, &cut), turn.age) >= ledger.news();
+            let all_are_in = ledger.silence().stable_limit(&self.table(ledger, &cut)) >= ledger.news();
             let interval = if all_are_in || ledger.epoch_is_new() { LEAST_INTERVAL } else { TABLE_INTERVAL };
             let record = turn.is_due(after_last(interval)).then(|| self.record(turn, waiting, &cut, None))??;
             self.last = Some(turn.now);
@@ -207,7 +207,7 @@ impl Checkpoints {
     fn record(&self, turn: &mut Turn, waiting: &Waiting, cut: &Version, read: Option<Index>) -> Option<Record> {
         let ledger = &*turn.ledger;
         let rows = self.table(ledger, cut);
-        let stable = waiting.newest_within(ledger.silence().stable_limit(&rows, turn.age));
+        let stable = waiting.newest_within(ledger.silence().stable_limit(&rows));
         let catches_up = rows.iter().zip(ledger.rows()).any(|(&new, old)| old < new.min(ledger.news()));
         let has_news = *cut != *ledger.newest().cut || ledger.epoch_is_new();
         if !(has_news || catches_up || stable.is_some() || ledger.silence().hides_blockers(turn.age)) {

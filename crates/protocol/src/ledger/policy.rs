@@ -12,14 +12,15 @@ pub struct Policy {
     pub warn_after: Duration,
     /// None leaves every removal to operators.
     pub remove_after: Option<Duration>,
-    /// The longest that cleanup waits for members to hand in what they hold of a removed peer's edits.
-    pub hand_in: Duration,
+    /// Whether cleanup waits for every member to hand in what it holds of a removed peer's edits. Safety does not rest
+    /// on that, so tests turn it off to make more edits die. An operator cannot.
+    pub awaits_hand_in: bool,
 }
 
 impl Policy {
     /// Warns after two days, and leaves every removal to operators.
     pub const NEVER_REMOVE: Policy =
-        Policy { warn_after: HOUR.saturating_mul(48), remove_after: None, hand_in: HOUR.saturating_mul(48) };
+        Policy { warn_after: HOUR.saturating_mul(48), remove_after: None, awaits_hand_in: true };
 
     /// Whether every removal would follow a warning.
     pub(crate) fn is_valid(&self) -> bool {

@@ -91,14 +91,14 @@ impl<'a> Silence<'a> {
     /// The newest checkpoint that may be called stable, given everyone's `rows`.
     ///
     /// Safety asks only for the least row of any member. As a courtesy a removed peer's row goes on counting until all
-    /// members have acknowledged its removal, and so handed in its edits that they hold, or until its time is up.
+    /// members have acknowledged its removal, and so handed in its edits that they hold, however long that takes.
     /// So does a retired peer's. Of a revoked one there is nothing to hand in.
-    pub(crate) fn stable_limit(self, rows: &[Index], age: Age) -> Index {
+    pub(crate) fn stable_limit(self, rows: &[Index]) -> Index {
         let rows = || self.ledger.roster.iter().zip(rows.iter().copied());
         let least = rows().filter(|(peer, _)| peer.is_member()).map(|(_, row)| row).min().unwrap_or_default();
         let awaited = |peer: &Member| {
             peer.standing != Standing::Revoked
-                && age.since(peer.since) < self.ledger.policy().hand_in
+                && self.ledger.policy().awaits_hand_in
                 && self.ledger.epoch_of(peer.id).is_some_and(|removal| least < removal.index)
         };
         rows().filter(|(peer, _)| !peer.is_member() && awaited(peer)).map(|(_, row)| row).fold(least, Index::min)

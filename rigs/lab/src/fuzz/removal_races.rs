@@ -42,7 +42,7 @@ impl<'a> RemovalRaces<'a> {
         let seats = if ships.len() > 5 && rng.random() { 3 } else { 1 };
         let mut council = ships.split_off(ships.len() - seats);
         council.sort_unstable();
-        fleet.order(council[0], Order::SetPolicy(Policy { hand_in: Duration::ZERO, ..Policy::NEVER_REMOVE }));
+        fleet.order(council[0], Order::SetPolicy(Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE }));
         fleet.order(council[0], Order::SetVoters(council.clone()));
         let is_seated =
             |voters: Vec<usize>| voters.len() == seats && voters.iter().all(|voter| council.contains(voter));

@@ -89,10 +89,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
         documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
         memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },
         thresholds,
-        policy: Policy {
-            hand_in: if rng.random_bool(0.7) { Duration::ZERO } else { Policy::default().hand_in },
-            ..Policy::NEVER_REMOVE
-        },
+        policy: Policy { awaits_hand_in: !rng.random_bool(0.7), ..Policy::NEVER_REMOVE },
         audit_chance: *[0.0, 0.05, 0.3].choose(&mut rng).unwrap(),
         trace,
     };

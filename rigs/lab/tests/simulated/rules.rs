@@ -7,7 +7,6 @@ use driftline_protocol::ledger::Policy;
 use driftline_rules::Rule;
 use rayon::prelude::*;
 use std::panic::catch_unwind;
-use std::time::Duration;
 
 /// The most seeds to try for a failure. The search stops at the first.
 const SEEDS: u64 = 20_000;
@@ -25,7 +24,7 @@ fn the_story_needs(rule: Rule, story: fn()) {
 
 /// A base that is the whole council, and waits for nobody after a removal, and two ships.
 fn hasty_fleet(text: &str) -> (Fleet, [usize; 3]) {
-    let policy = Policy { hand_in: Duration::ZERO, ..Policy::NEVER_REMOVE };
+    let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
     let mut fleet = Fleet::new(Plan { policy, ..Plan::new(&[0, 1, 2], text) });
     fleet.agree(0, Order::SetVoters(vec![0]));
     fleet.settle();

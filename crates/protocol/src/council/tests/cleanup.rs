@@ -88,7 +88,7 @@ fn stable_waits_for_the_edits_that_a_row_owes() {
 }
 
 #[test]
-fn a_removal_waits_two_days_at_most_for_another_silent_member_even_if_every_voter_changes() {
+fn a_removal_waits_for_every_member_to_acknowledge_it_even_if_every_voter_changes() {
     let mut fleet = Fleet::led(6, &[1; 12]);
     fleet.stop(11);
     type_for(&mut fleet, 0, 300);
@@ -99,8 +99,9 @@ fn a_removal_waits_two_days_at_most_for_another_silent_member_even_if_every_vote
     fleet.within(MINUTE * 10, |fleet| fleet.voters() == [5, 6, 7, 8, 9]);
 
     assert_eq!(fleet.ask(0, remove(&[11])), Ok(()));
-    fleet.run(HOUR * 47);
+    fleet.run(HOUR * 100);
     assert!(fleet.ledger().stable().cut.is_empty());
+    assert_eq!(fleet.ask(0, Motion::SetPolicy(Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE })), Ok(()));
     fleet.within(HOUR * 2, |fleet| fleet.ledger().stable().index == row);
     (0..10).for_each(|peer| fleet.stop(peer));
     assert!(fleet.counts["checkpoint-thinned"] > 0 && fleet.counts["checkpoint-recalled"] > 0);

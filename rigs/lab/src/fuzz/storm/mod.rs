@@ -166,7 +166,7 @@ impl Storm {
             policy: Policy {
                 warn_after: Duration::from_secs(40),
                 remove_after: rng.random_bool(0.2).then_some(Duration::from_secs(80)),
-                hand_in: if rng.random() { Duration::ZERO } else { Policy::default().hand_in },
+                awaits_hand_in: !rng.random::<bool>(),
             },
             // Looking loads documents, so some seeds go unwatched.
             audit_chance: *[0.0, 0.05, 0.3].choose(&mut rng).expect("not empty"),

@@ -3,9 +3,10 @@
 //! An insert is anchored to the visible character on its left, never to a marker. So an author who has seen a delete
 //! never names what it removed, which is what lets `purge` drop that.
 
+use crate::pieces::Piece;
 use crate::sequence::Place;
 use crate::sequence::run::{self, KEY_LIMIT, LIVE, LOWEST, Run};
-use crate::{Document, Edit, Error, Id, Span, utf8};
+use crate::{Document, Edit, Error, Id, Span, Version, utf8};
 use driftline_rules::Rule;
 use smallvec::SmallVec;
 
@@ -50,6 +51,21 @@ impl Document {
             missing -= len;
         }
         Ok(Edit::Delete { id, targets })
+    }
+
+    /// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn. It leaves
+    /// out any that a `settled` delete has removed, which may be purged. None, with no id taken, if that is all of them.
+    ///
+    /// Costs one pass over the document.
+    pub fn delete_again(&mut self, id: Id, ids: &Version, settled: &Version) -> Result<Option<Edit>, Error> {
+        let may_return = |piece: &Piece| {
+            !piece.is_live() && !piece.is_gap() && !piece.deletes.iter().any(|&delete| settled.contains(delete))
+        };
+        let markers = Version::from(Vec::from_iter(self.outline().pieces.drain().filter(may_return).map(|it| it.span)));
+        let targets: SmallVec<_> = ids.intersection(&markers).spans().collect();
+        let edit = (!targets.is_empty()).then_some(Edit::Delete { id, targets });
+        edit.iter().try_for_each(|edit| self.apply(edit))?;
+        Ok(edit)
     }
 }
 

@@ -4,10 +4,10 @@
 //! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make three times as dear.
 
 use super::read::shows;
-use super::rebase::rebase;
+use super::rebase::{Rebased, ids_at, rebase};
 use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
-use crate::documents::Documents;
+use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Reports, RequestHash, Stub};
@@ -38,7 +38,7 @@ pub fn create(
     name: &str,
 ) -> Result<Reply, Rejection> {
     let doc = documents.catalog.intern(env, name);
-    recovery.issue(env, documents, reports, doc, Vec::new(), None).map(|_| Reply::Done)
+    recovery.issue(env, documents, reports, doc, Patches::default(), None).map(|_| Reply::Done)
 }
 
 /// Unless an edit of that `id` is saved already. Either way the reply is the first one.
@@ -62,12 +62,12 @@ pub fn save(
         return reply;
     }
     let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
-    let splices = splices_of(env, documents, doc, draft).map_err(|rejection| match rejection {
+    let patches = patches_of(env, documents, doc, draft).map_err(|rejection| match rejection {
         Rejection::BaseTooOld if may_lack_receipts => Rejection::MaybeSavedBefore,
         rejection => rejection,
     })?;
-    let needs_stub = !has_base && !is_keystroke(&splices);
-    let (revision, ids) = recovery.issue(env, documents, reports, doc, splices, Some(&id))?;
+    let needs_stub = !has_base && !is_keystroke(&patches.splices);
+    let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
     if needs_stub {
         let name = documents.name(doc);
         reports.file_stub(env, documents, Stub::new(name, RequestHash::of(name, &id), ids));
@@ -95,10 +95,11 @@ fn is_keystroke(splices: &[Splice]) -> bool {
 }
 
 /// The draft as it applies to the visible text.
-fn splices_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft) -> Result<Vec<Splice>, Rejection> {
+fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft) -> Result<Patches, Rejection> {
     match draft {
         Draft::Append(text) => {
-            Ok(vec![Splice { position: documents.view(env, doc)?.document.len(), deleted: 0, inserted: text.into() }])
+            Ok(vec![Splice { position: documents.view(env, doc)?.document.len(), deleted: 0, inserted: text.into() }]
+                .into())
         }
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {
@@ -109,7 +110,8 @@ fn splices_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
                 None => Vec::new(),
             };
             view.awaits_patches_until = env.now;
-            rebase(patches, &unseen, view.document.len())
+            let Rebased { splices, gone } = rebase(patches, &unseen, view.document.len())?;
+            Ok(Patches { splices, gone: ids_at(gone, view.history.removed_since(base.unwrap_or(current))) })
         }
     }
 }

@@ -6,7 +6,8 @@
 
 use crate::api::Rejection;
 use crate::documents::Shift;
-use driftline_text::Splice;
+use driftline_text::{Span, Splice, Version};
+use std::ops::Range;
 
 const CLIENT: usize = 0;
 const PEER: usize = 1;
@@ -16,6 +17,22 @@ struct Piece {
     len: usize,
     seen_by: [bool; 2],
     displaced: bool,
+    /// If a named shift deleted it: how many characters those had deleted before.
+    removed_at: Option<u64>,
+}
+
+impl Piece {
+    fn new(len: usize, seen_by: [bool; 2]) -> Piece {
+        Piece { len, seen_by, displaced: false, removed_at: None }
+    }
+}
+
+/// A client's patches, for the current text.
+#[derive(Default)]
+pub(super) struct Rebased {
+    pub(super) splices: Vec<Splice>,
+    /// What they delete that is gone already, among all that the named shifts deleted.
+    pub(super) gone: Vec<Range<u64>>,
 }
 
 struct Pieces(Vec<Piece>);
@@ -27,7 +44,9 @@ impl Pieces {
         while position > 0 {
             let piece = *self.0.get(at)?;
             if piece.seen_by[side] && piece.len > position {
-                self.0.splice(at..=at, [position, piece.len - position].map(|len| Piece { len, ..piece }));
+                let removed_at = piece.removed_at.map(|before| before + position as u64);
+                let rest = Piece { len: piece.len - position, removed_at, ..piece };
+                self.0.splice(at..=at, [Piece { len: position, ..piece }, rest]);
             }
             position -= if piece.seen_by[side] { self.0[at].len } else { 0 };
             at += 1;
@@ -41,37 +60,41 @@ impl Pieces {
 }
 
 /// The patches as they apply to the current text of `len` code points.
-pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Result<Vec<Splice>, Rejection> {
+pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Result<Rebased, Rejection> {
     let len_then = unseen.iter().rev().fold(len, |len, shift| len + shift.deleted as usize - shift.inserted as usize);
     if !fit(&patches, len_then) {
         Err(Rejection::OutOfRange)
     } else if unseen.is_empty() {
-        Ok(patches)
+        Ok(Rebased { splices: patches, gone: Vec::new() })
     } else {
         rebase_over(patches, unseen, len_then).ok_or(Rejection::BaseTooOld)
     }
 }
 
-fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option<Vec<Splice>> {
-    let mut pieces = Pieces(vec![Piece { len: len_then, seen_by: [true, true], displaced: false }]);
+fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option<Rebased> {
+    let mut pieces = Pieces(vec![Piece::new(len_then, [true, true])]);
+    let mut removed = 0;
     for shift in unseen {
         let start = pieces.boundary(PEER, shift.position as usize)?;
         let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
         for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
             (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
+            if shift.is_named {
+                (piece.removed_at, removed) = (Some(removed), removed + piece.len as u64);
+            }
         }
         if shift.displaces && shift.inserted > 0 {
             // This may be deleted text coming back, because its delete was withdrawn.
             pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
         }
         // A piece for each keystroke would make a client that has fallen behind cost the square of its lag.
-        let typed = Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false };
+        let typed = Piece::new(shift.inserted as usize, [false, true]);
         match pieces.0[..start].last_mut() {
             Some(before) if before.seen_by == typed.seen_by => before.len += typed.len,
             _ => pieces.0.insert(start, typed),
         }
     }
-    let mut rebased = Vec::new();
+    let mut rebased = Rebased::default();
     for Splice { position, deleted, inserted } in patches {
         let (start, end) = (pieces.boundary(CLIENT, position)?, pieces.boundary(CLIENT, position + deleted)?);
         // An insert counts on the character to its left, and on the next that the client sees to its right.
@@ -84,18 +107,31 @@ fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Optio
         let mut position = place;
         for piece in &mut pieces.0[start..end] {
             match piece.seen_by {
-                [true, true] => rebased.push(Splice { position, deleted: piece.len, inserted: "".into() }),
+                [true, true] => rebased.splices.push(Splice { position, deleted: piece.len, inserted: "".into() }),
                 [false, true] => position += piece.len,
-                _ => {}
+                [true, false] => rebased.gone.extend(piece.removed_at.map(|at| at..at + piece.len as u64)),
+                [false, false] => {}
             }
             if piece.seen_by[CLIENT] {
                 piece.seen_by = [false, false];
             }
         }
-        pieces.0.insert(start, Piece { len: inserted.chars().count(), seen_by: [true, true], displaced: false });
-        rebased.push(Splice { position: place, deleted: 0, inserted });
+        pieces.0.insert(start, Piece::new(inserted.chars().count(), [true, true]));
+        rebased.splices.push(Splice { position: place, deleted: 0, inserted });
     }
     Some(rebased)
+}
+
+/// The ids at these places among the characters of `spans`.
+pub(super) fn ids_at(places: Vec<Range<u64>>, spans: impl Iterator<Item = Span>) -> Version {
+    let (mut ids, mut start) = (Version::default(), 0);
+    for span in spans.take_while(|_| !places.is_empty()) {
+        let end = start + span.len;
+        let parts = places.iter().map(|it| it.start.max(start)..it.end.min(end)).filter(|part| !part.is_empty());
+        ids.extend(parts.map(|part| Span { start: span.start.plus(part.start - start), len: part.end - part.start }));
+        start = end;
+    }
+    ids
 }
 
 fn fit(patches: &[Splice], len: usize) -> bool {
@@ -122,11 +158,12 @@ mod tests {
                 deleted: deleted as u32,
                 inserted: inserted.len() as u32,
                 displaces: false,
+                is_named: false,
             }
         };
         let unseen: Vec<_> = unseen.iter().map(shift).collect();
         let splice = |&(position, deleted, inserted): &Patch| Splice { position, deleted, inserted: inserted.into() };
-        for patch in rebase(patches.iter().map(splice).collect(), &unseen, text.len()).ok()? {
+        for patch in rebase(patches.iter().map(splice).collect(), &unseen, text.len()).ok()?.splices {
             text.replace_range(patch.position..patch.position + patch.deleted, &patch.inserted);
         }
         Some(text)
@@ -155,7 +192,8 @@ mod tests {
 
     #[test]
     fn a_patch_at_a_character_that_was_re_anchored_is_refused_rather_than_lost() {
-        let shift = |position, deleted, inserted| Shift { position, deleted, inserted, displaces: true };
+        let shift =
+            |position, deleted, inserted| Shift { position, deleted, inserted, displaces: true, is_named: false };
         let b_moves_to_the_end = [shift(1, 1, 0), shift(2, 0, 1)];
         let rebased = |position, deleted, inserted: &str| {
             rebase(vec![Splice { position, deleted, inserted: inserted.into() }], &b_moves_to_the_end, 3).map(drop)

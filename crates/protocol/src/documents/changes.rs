@@ -9,6 +9,7 @@ use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, highest_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
 use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version};
@@ -30,6 +31,21 @@ pub enum Arrival {
     Duplicate,
     /// Its basis is older than stable and no cut has it, so it may name a purged marker. It is dropped.
     Dead,
+}
+
+/// What a change that is made here is to do.
+#[derive(Default)]
+pub struct Patches {
+    /// They fit the visible text.
+    pub splices: Vec<Splice>,
+    /// What its client deleted, and another peer's change had deleted a moment before. That one may yet be withdrawn.
+    pub gone: Version,
+}
+
+impl From<Vec<Splice>> for Patches {
+    fn from(splices: Vec<Splice>) -> Patches {
+        Patches { splices, gone: Version::default() }
+    }
 }
 
 /// A change that was just made here, and is in the view.
@@ -59,12 +75,12 @@ impl Documents {
         }
     }
 
-    /// Makes one change of `splices`, which fit the visible text. `edit_id` is the client's name for it.
+    /// Makes one change. `edit_id` is the client's name for it.
     pub fn author(
         &mut self,
         env: &mut Env,
         doc: DocId,
-        mut splices: Vec<Splice>,
+        Patches { mut splices, gone }: Patches,
         edit_id: Option<&str>,
     ) -> Result<Authored, Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
@@ -78,7 +94,7 @@ impl Documents {
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
-        let change = self.edit_view(env, doc, first, &splices)?;
+        let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let ids = change.span();
         env.effects.observe(|| Observation::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
         self.catalog.note_edited(env, doc, env.wall);
@@ -94,8 +110,15 @@ impl Documents {
     }
 
     /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.
-    fn edit_view(&mut self, env: &mut Env, doc: DocId, first: Id, splices: &[Splice]) -> Result<Change, Rejection> {
-        let basis = self.shown(doc).index;
+    fn edit_view(
+        &mut self,
+        env: &mut Env,
+        doc: DocId,
+        first: Id,
+        splices: &[Splice],
+        gone: &Version,
+    ) -> Result<Change, Rejection> {
+        let Checkpoint { index: basis, cut } = self.shown(doc).clone();
         let (most_bytes, most_clock) =
             (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
         let document = &mut self.view(env, doc)?.document;
@@ -103,7 +126,7 @@ impl Documents {
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
             return Err(Rejection::TooLarge);
         }
-        let change = edits_of(document, first, splices).ok().map(|edits| Change { basis, edits });
+        let change = edits_of(document, first, splices, gone, &cut).ok().map(|edits| Change { basis, edits });
         // It must fit both as it is, and in whatever form it may be issued again.
         if let Some(change) = change.filter(|it| it.most_unpacked_bytes() <= most_bytes && it.clock() <= most_clock) {
             return Ok(change);
@@ -156,9 +179,19 @@ impl Documents {
     }
 }
 
-/// Applies `splices`. No splice at all makes the empty delete by which a document is created.
-fn edits_of(document: &mut Document, mut id: Id, splices: &[Splice]) -> Result<SmallVec<[Edit; 1]>, Error> {
+/// Deletes what is `gone`, unless that is `settled`, and applies `splices`. No splice at all makes the empty delete by which a document is created.
+fn edits_of(
+    document: &mut Document,
+    mut id: Id,
+    splices: &[Splice],
+    gone: &Version,
+    settled: &Version,
+) -> Result<SmallVec<[Edit; 1]>, Error> {
     let mut edits = SmallVec::new();
+    if !gone.is_empty() {
+        edits.extend(document.delete_again(id, gone, settled)?);
+        id = id.plus(edits.len() as u64);
+    }
     for splice in splices {
         if splice.deleted > 0 {
             edits.push(document.delete(id, splice.position, splice.deleted)?);

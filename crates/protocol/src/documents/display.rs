@@ -7,6 +7,7 @@ use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
 use crate::env::Env;
 use driftline_text::{Document, Span, Splice};
+use smallvec::SmallVec;
 
 impl Documents {
     /// Builds it if need be, which may evict others.
@@ -74,7 +75,17 @@ impl Documents {
             }
             (None, _) => {}
         }
+        let (from, deleted) = (self.catalog[doc].revision, splices.iter().map(|it| it.deleted as u64).sum::<u64>());
         self.announce(env, doc, splices, Some(change.span()), None);
+        if let Some(view) = self.views.get_mut(doc).filter(|_| deleted > 0) {
+            let mut removed = SmallVec::<[Span; 2]>::new();
+            change.edits.iter().for_each(|edit| view.document.for_each_removed_by(edit, |ids| removed.push(ids)));
+            // They differ only if the view was built again on the way.
+            match removed.iter().map(|ids| ids.len).sum::<u64>() == deleted {
+                true => view.history.name_removed(from, &removed),
+                false => view.history.forget_through(from),
+            }
+        }
     }
 
     fn show_on_shed_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {

@@ -45,7 +45,7 @@ mod streams;
 mod view;
 
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
-pub use changes::Arrival;
+pub use changes::{Arrival, Patches};
 pub use history::Shift;
 pub use progress::Progress;
 pub use state::{Documents, Visible};

@@ -5,11 +5,11 @@ use super::order::in_causal_order;
 use super::reanchor::{Reanchored, carrying, reanchor};
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, Provenance};
+use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::reports::{Reports, Restored};
-use driftline_text::{Carrying, Document, Outcome, Span, Splice, Version};
+use driftline_text::{Carrying, Document, Outcome, Span, Version};
 
 /// Changes on their way to the stranded list.
 #[derive(Default)]
@@ -68,17 +68,17 @@ pub(super) fn strand(
     documents.stranded.save(env, doc, &copy, &changes, provenance);
 }
 
-/// Makes one change of `splices`, and strands it if it is dead at birth.
+/// Makes one change of `patches`, and strands it if it is dead at birth.
 pub(super) fn issue(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
     claims: &mut Claims,
     doc: DocId,
-    splices: Vec<Splice>,
+    patches: Patches,
     edit_id: Option<&str>,
 ) -> Result<(Revision, Span), Rejection> {
-    let authored = documents.author(env, doc, splices, edit_id)?;
+    let authored = documents.author(env, doc, patches, edit_id)?;
     if let Some(change) = authored.dead {
         env.counts.bump("stranded from birth");
         claims.allow(authored.ids);

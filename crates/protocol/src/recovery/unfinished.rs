@@ -80,7 +80,9 @@ impl UnfinishedDeletes {
             let Ok(view) = documents.view(env, doc) else { continue };
             let live = Vec::from_iter(look.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
             env.counts.add("delete finished", u64::from(!live.is_empty()));
-            if delete_each(live, |splice| issue(env, documents, reports, claims, doc, vec![splice], None)).is_err() {
+            if delete_each(live, |splice| issue(env, documents, reports, claims, doc, vec![splice].into(), None))
+                .is_err()
+            {
                 continue;
             }
             let level = look.level;

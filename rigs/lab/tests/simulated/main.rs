@@ -27,3 +27,4 @@ mod rules;
 mod scenarios;
 mod shipmates;
 mod waits;
+mod withdrawals;

@@ -2,9 +2,11 @@
 //! markers they may discard. Each only moves forward, unless damage makes the peer forget them all.
 
 use crate::change::Index;
-use crate::ledger::{Checkpoint, Ledger, WriteOff};
+use crate::identity::{PeerId, PeerSet};
+use crate::ledger::{Checkpoint, Ledger, Standing, WriteOff};
 use crate::store::{Kind, Slot, Store};
 use driftline_rules::Rule;
+use driftline_text::Span;
 use std::collections::BTreeMap;
 
 const HELD: Slot = Kind::Progress.slot(0);
@@ -25,6 +27,7 @@ pub struct Progress {
     /// Oldest first.
     write_offs: Vec<WriteOff>,
     has_caught_up: bool,
+    revoked: PeerSet,
 }
 
 impl Progress {
@@ -46,8 +49,8 @@ impl Progress {
         let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
         let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
         let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
-        let (newest, write_offs) = Default::default();
-        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up }
+        let (newest, write_offs, revoked) = Default::default();
+        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, revoked }
     }
 
     /// How far the documents on this disk have heeded the ledger.
@@ -110,6 +113,16 @@ impl Progress {
     pub(super) fn begin_reading(&mut self, ledger: &Ledger) {
         self.write_offs.extend(ledger.write_offs_after(self.newest.index));
         self.newest = ledger.newest().clone();
+        ledger
+            .roster()
+            .iter()
+            .filter(|peer| peer.standing == Standing::Revoked)
+            .for_each(|it| self.revoked.insert(it.id));
+    }
+
+    /// Whether this change's author is revoked, and no cut has it. Then none ever will.
+    pub fn is_void(&self, ids: Span) -> bool {
+        self.revoked.contains(PeerId::author_of(ids.start.stream)) && !self.newest.cut.touches(ids)
     }
 
     /// Every part of the peer has heeded the ledger up to `read`, where its newest admission is `admitted`.

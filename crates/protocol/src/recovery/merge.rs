@@ -33,7 +33,7 @@ pub(super) fn select(
     let is_revoked = |stream| ledger.standing_of(stream) == Some(Standing::Revoked);
     theirs.changes.retain(|change| {
         let span = change.span();
-        !documents.holds(doc, span) && (ours.covers(span) || !ours.touches(span) && !is_revoked(span.start.stream))
+        !documents.holds(doc, span) && !is_revoked(span.start.stream) && (ours.covers(span) || !ours.touches(span))
     });
     let ids: Version = theirs.changes.iter().map(Change::span).collect();
     // Nobody passes on a revoked peer's text, so their order has no place for what deletes that.

@@ -44,10 +44,14 @@ pub(super) fn strand(
         // One that has died again is in `copy` even if a preview hid it, and its newer version is the one to keep.
         let dead: Version = changes.iter().map(Change::span).collect();
         let is_back = |span| dead.touches(span) || documents.holds(doc, span) && !documents.previews.hides(doc, span);
-        let (back, waiting): (_, Vec<_>) =
+        let (back, mut waiting): (_, Vec<_>) =
             stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
         let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
         let has_place: Version = placed.iter().map(Change::span).collect();
+        // A revoked author's changes go now. A delete of their text may be among those that are back, and name it no more.
+        let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
+        let dropped = Vec::from_iter(waiting.extract_if(.., |change| is_void(change.span())));
+        reports.report_dropped(env, documents, doc, dropped);
         let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
         let Reanchored { changes: rest, reordered } =
             reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);

@@ -4,6 +4,7 @@ use crate::reports::{call_ashore, fleet_with_a_vessel};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_text::Splice;
+use std::time::Duration;
 
 #[test]
 fn a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before() {
@@ -21,5 +22,32 @@ fn a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_befo
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "abcdEF");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete() {
+    let (mut fleet, [base, camp, ship, mate, thief]) = Fleet::with_text([0, 1, 2, 2, 2], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate, thief]);
+    fleet.append(thief, " Safe.");
+    fleet.settle();
+    fleet.delete(ship, " Safe.");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.connect(&[base, camp, mate]);
+    fleet.settle();
+    fleet.splice(camp, 0..0, "Camp. ");
+    fleet.isolate(&[camp]);
+    fleet.connect(&[camp, ship]);
+    fleet.run_for(Duration::from_secs(120));
+    assert_eq!(fleet.text(ship), "Camp. Day 1. Ice.");
+    fleet.heal();
+    fleet.settle();
     fleet.assert_promises_kept();
 }

@@ -162,9 +162,10 @@ impl Documents {
         }
     }
 
-    /// A user's own edits never vanish from before their eyes. Someone else's dead ones may, until issued again.
+    /// Edits do not vanish from before a user's eyes while they wait to be issued again. Only a revoked peer's do.
     pub fn shows_old_copy(&self, doc: DocId) -> bool {
-        self.stranded.get(doc).is_some_and(|stranded| stranded.provenance.must_show) || self.has_stranded_own(doc)
+        self.stranded.get(doc).is_some_and(|it| it.provenance.must_show || it.provenance.will_be_back)
+            || self.has_stranded_own(doc)
     }
 
     /// Whether its old copy, if it has one, can be merged with a shipmate's. Damage leaves too little to go by.

@@ -51,8 +51,9 @@ pub(super) fn reanchor(
             apply(&old, &changes, copy)
         });
     let Some(applied) = applied else { return Reanchored::default() };
-    // An old copy that is not shown has only others' changes. Their authors compare with the old copies that they saw.
-    let reordered = if documents.shows_old_copy(doc) { copy.reordered(&old) } else { Version::default() };
+    // Of changes that this peer merely holds, their authors compare with the old copies that they saw.
+    let reordered =
+        if provenance.must_show || documents.has_stranded_own(doc) { copy.reordered(&old) } else { Version::default() };
     let mut applied = applied.into_iter();
     let regroup = |change: &Change| {
         let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();

@@ -38,6 +38,7 @@ pub(super) fn strand(
         provenance.seen.merge(&earlier.seen);
         provenance.conflicts = earlier.conflicts.clone();
         provenance.must_show |= earlier.must_show;
+        provenance.will_be_back |= earlier.will_be_back;
         if earlier.fidelity != Fidelity::Exact {
             provenance.fidelity = Fidelity::Reconstructed;
         }

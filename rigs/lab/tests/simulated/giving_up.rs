@@ -81,7 +81,7 @@ fn edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_
     SHORE.into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 2"));
     SHORE.into_iter().for_each(|peer| fleet.start(peer));
     come_home(&mut fleet, MATE);
-    assert_eq!(fleet.text(MATE), "Day 1.");
+    assert_eq!(fleet.text(MATE), "Day 1.Soundings.");
 
     fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
     fleet.settle();

@@ -1,6 +1,6 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
-use crate::reports::{call_ashore, fleet_with_a_vessel};
+use crate::reports::{call_ashore, fleet_with_a_vessel, remove_and_outrun};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_text::Splice;
@@ -47,6 +47,24 @@ fn a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete() {
     fleet.connect(&[camp, ship]);
     fleet.run_for(Duration::from_secs(120));
     assert_eq!(fleet.text(ship), "Camp. Day 1. Ice.");
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_shipmates_edits_stay_in_sight_while_they_are_withdrawn() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.isolate(&[ship]);
+    call_ashore(&mut fleet, mate);
+    fleet.run_to_the_moment(|fleet| {
+        assert!(fleet.text(mate).ends_with("Day 1. Ice."), "{}", fleet.text(mate));
+        fleet.text(base) == "Log. Day 1. Ice."
+    });
     fleet.heal();
     fleet.settle();
     fleet.assert_promises_kept();

@@ -303,6 +303,9 @@ pub struct Report {
     pub text: String,
     /// Where it stood when the report was made.
     pub position: Option<usize>,
+    /// If it is refused: the parts of its text that had not been deleted, each with its position in the copy that they
+    /// were taken out of. In that order, one author's parts read as they did.
+    pub remains: Vec<(usize, String)>,
 }
 
 /// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks the last two.

@@ -361,6 +361,7 @@ export interface Report {
   outcome: "exact" | "moved" | "already-gone" | "refused" | "unchecked";
   position: number | null;
   provisional: boolean;
+  remains: [number, string][];
   stretches: [number, number][];
   text: string;
 }

@@ -15,6 +15,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     position: position + index,
     after: null,
     provisional: false,
+    remains: [[position + index, text]],
     stretches: [[position + index, position + index + 1]],
   }));
 }
@@ -36,7 +37,7 @@ test("ten thousand scattered edits are a few passages, and each is counted once"
 test("refused text is given back whole, and its document comes first", () => {
   const elsewhere = typed(0, "fine", "exact").map((report) => ({ ...report, doc: "other" }));
   const [first] = summarise([...elsewhere, ...typed(900, "seal", "refused"), ...typed(5, "krill", "refused")]);
-  expect(first.refused.map(({ text }) => text)).toEqual(["seal", "krill"]);
+  expect(first.refused.map(({ text }) => text)).toEqual(["krill", "seal"]);
 });
 
 test("edits with no place to show are still counted", () => {
@@ -68,4 +69,11 @@ test("edits whose place could not be checked are not among those that kept it", 
   const [summary] = summarise([...typed(10, "gale", "unchecked"), { ...deleted, stretches: [] }]);
   expect(summary).toMatchObject({ kept: [], placeless: 0, placelessUnchecked: 1 });
   expect(summary.unchecked).toMatchObject([{ edits: 4, stretches: [[10, 14]] }]);
+});
+
+test("refused text is given back as its author last saw it", () => {
+  const [five] = typed(6, "5", "refused");
+  const corrected = [{ ...five, remains: [] }, { ...five, text: "", remains: [] }, ...typed(11, "6 t", "refused")];
+  const [{ refused }] = summarise([...typed(0, "Fuel", "refused"), ...corrected, ...typed(4, " left: ", "refused")]);
+  expect(refused).toMatchObject([{ text: "Fuel left: 6 t", edits: 16 }]);
 });

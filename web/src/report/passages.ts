@@ -119,18 +119,23 @@ function join(passages: Passage[], widestGap: number): Passage[] {
   return joined;
 }
 
-/** In the order written. A jump to another place, or another author, starts a new passage. */
-function refusals(reports: Report[]): Refused[] {
-  const list: Refused[] = [];
-  let expected: number | null = null;
-  for (const { ids, author, position, text } of reports) {
-    const hasJumped = position !== null && expected !== null && Math.abs(position - expected) > NEAR;
-    const isAnothers = list.at(-1)?.author !== (author ?? undefined);
-    if (list.length === 0 || hasJumped || isAnothers)
-      list.push({ ids, author: author ?? undefined, edits: 0, text: "" });
-    list.at(-1)!.edits++;
-    list.at(-1)!.text += text;
-    if (position !== null) expected = position + countCodePoints(text);
-  }
-  return list;
+/** Each author's text as it last stood, without what had been deleted of it. Other text in between ends a passage. */
+function refusals(all: Report[]): Refused[] {
+  return [...new Set(all.map(({ author }) => author ?? undefined))].flatMap((author) => {
+    const reports = all.filter((report) => (report.author ?? undefined) === author);
+    const parts = reports.flatMap(({ ids, remains }) =>
+      remains.map(([position, text], index) => ({ ids: `${ids}@${position}`, position, text, edits: index ? 0 : 1 })),
+    );
+    const passages: Refused[] = [];
+    let expected = -1;
+    for (const { ids, position, text, edits } of parts.sort((a, b) => a.position - b.position)) {
+      if (position !== expected) passages.push({ ids, author, edits: 0, text: "" });
+      passages.at(-1)!.edits += edits;
+      passages.at(-1)!.text += text;
+      expected = position + countCodePoints(text);
+    }
+    if (passages.length === 0) passages.push({ ids: reports[0].ids, author, edits: 0, text: "" });
+    passages[0].edits += reports.filter(({ remains }) => remains.length === 0).length;
+    return passages;
+  });
 }

@@ -182,7 +182,7 @@ function Refusal({ doc, passage: { author, edits, text } }: { doc: string; passa
       <div class="about">
         <span class="tag">Refused</span>
         <span class="faint">
-          {count(edits, "edit")}
+          {edits > 0 ? count(edits, "edit") : "Part of a larger edit"}
           {author && ` by ${author}`}. {text ? "This text is not in the document." : "What you deleted is still there."}
         </span>
         {text && <CopyButton text={text} />}

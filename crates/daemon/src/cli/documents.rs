@@ -51,12 +51,13 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
             return "There is nothing to report: the fleet has lacked none of this peer's edits.".into();
         }
         let rows = all.chunk_by(is_same_passage).map(|edits| {
-            let (first, text) = (&edits[0], edits.iter().map(|edit| edit.text.as_str()).collect());
+            let (first, text) = (&edits[0], text_of(edits));
             let outcome = match first.outcome {
                 Outcome::Exact if edits.iter().any(|edit| edit.provisional) => "kept its place so far",
                 Outcome::Exact => "kept its place",
                 Outcome::Moved => "moved",
                 Outcome::AlreadyGone => "already deleted",
+                Outcome::Refused if first.provisional => "REFUSED, unless a shipmate delivers it",
                 Outcome::Refused => "REFUSED",
                 Outcome::Unchecked => "delivered, place not checked",
             };
@@ -74,5 +75,17 @@ fn is_same_passage(first: &Report, next: &Report) -> bool {
         (Some(first_at), Some(next_at)) => next_at.abs_diff(first_at + first.text.chars().count()) <= 1,
         _ => true,
     };
-    first.doc == next.doc && first.outcome == next.outcome && first.author == next.author && adjoins
+    let is_alike = first.doc == next.doc && first.outcome == next.outcome && first.author == next.author;
+    is_alike && (adjoins || first.outcome == Outcome::Refused)
+}
+
+/// Refused text is given as its author last saw it, with a gap where other text lay between.
+fn text_of(edits: &[Report]) -> String {
+    if edits[0].outcome != Outcome::Refused {
+        return edits.iter().map(|edit| edit.text.as_str()).collect();
+    }
+    let mut parts = Vec::from_iter(edits.iter().flat_map(|edit| &edit.remains));
+    parts.sort();
+    let passages = parts.chunk_by(|(at, text), (next, _)| at + text.chars().count() == *next);
+    Vec::from_iter(passages.map(|parts| String::from_iter(parts.iter().map(|(_, text)| text.as_str())))).join(" … ")
 }

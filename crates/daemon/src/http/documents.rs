@@ -250,6 +250,8 @@ pub struct Report {
     pub after: Option<Ids>,
     /// The start and end of each part of it that is still in the text.
     pub stretches: Vec<(usize, usize)>,
+    /// If it is refused: the parts of `text` that had not been deleted, each with the position that it had then.
+    pub remains: Vec<(usize, String)>,
 }
 
 /// What became of this peer's edits after a removal or a restore, and what it dropped of a revoked peer's
@@ -279,6 +281,7 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
                 position,
                 after,
                 stretches,
+                remains: it.remains,
             }
         });
         Ok(reports.collect())

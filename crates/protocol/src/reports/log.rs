@@ -60,7 +60,7 @@ impl ReportLog {
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
             let ids = documents.renames.current(report.ids);
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
-                report.outcome = outcomes.of(ids);
+                (report.outcome, report.remains) = (outcomes.of(ids), Vec::new());
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
             let Some(earlier) = reports.get_mut(place) else {
@@ -117,6 +117,7 @@ impl ReportLog {
         let saved_as = |change: &Change| documents.renames.original(change.span());
         let receipts = receipts.of(store, &changes.iter().map(|(change, _)| saved_as(change)).collect::<Version>());
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
+        let mut beyond = copy.len() + 1;
         for (change, outcome) in changes {
             let (ids, mut text, mut place) = (saved_as(&change), String::new(), None);
             for edit in &change.edits {
@@ -132,8 +133,24 @@ impl ReportLog {
             let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
             // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
             let outcome = if place.is_none() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
+            let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };
             let (doc, position) = (documents.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
-            store.push(SLOT, &Entry::Report(Report { id, ids, doc, outcome, text, position }));
+            store.push(SLOT, &Entry::Report(Report { id, ids, doc, outcome, text, position, remains }));
         }
     }
+}
+
+/// See [`Report::remains`]. Damage can leave a copy that lacks the text, which then goes `beyond` its end, as it was typed.
+fn remains(change: &Change, copy: &Document, beyond: &mut usize) -> Vec<(usize, String)> {
+    let mut parts = Vec::new();
+    for edit in &change.edits {
+        let Edit::Insert { id, text, .. } = edit else { continue };
+        if copy.position_of(*id).is_none() {
+            parts.push((*beyond, text.to_string()));
+            *beyond += text.chars().count();
+        }
+        parts
+            .extend(copy.stretches_of(edit.span()).into_iter().filter_map(|it| Some((it.start, copy.slice(it).ok()?))));
+    }
+    parts
 }

@@ -87,13 +87,14 @@ async fn still_shown(client: &Client, saved: &[(usize, Span)]) -> Result<Version
 }
 
 async fn reports(client: &Client) -> Result<Vec<Report>> {
-    let report = |documents::Report { id, ids, doc, outcome, text, position, .. }| Report {
+    let report = |documents::Report { id, ids, doc, outcome, text, position, remains, .. }| Report {
         id,
         ids: ids.0,
         doc,
         outcome,
         text,
         position,
+        remains,
     };
     Ok(client.get::<Vec<documents::Report>>("/v1/reports").await?.into_iter().map(report).collect())
 }

@@ -69,3 +69,22 @@ fn a_shipmates_edits_stay_in_sight_while_they_are_withdrawn() {
     fleet.settle();
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn refused_text_is_kept_as_its_author_last_saw_it() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, "Fuel: 5");
+    fleet.delete(ship, "5");
+    fleet.append(ship, "6 t");
+    fleet.insert_after(ship, "Fuel", " left");
+    fleet.agree(base, Order::Revoke(vec![ship]));
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    for peer in [ship, mate] {
+        let mut parts = Vec::from_iter(fleet.reports(peer).into_iter().flat_map(|report| report.remains));
+        parts.sort();
+        assert_eq!(parts, [(6, "Fuel"), (10, " left"), (15, ": "), (17, "6 t")].map(|(at, text)| (at, text.into())));
+    }
+}

@@ -26,5 +26,6 @@ mod retiring;
 mod rules;
 mod scenarios;
 mod shipmates;
+mod voyages;
 mod waits;
 mod withdrawals;

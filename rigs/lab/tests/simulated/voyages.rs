@@ -1,0 +1,43 @@
+//! A fixed share of the seeds of `driftline-lab fuzz --voyages`: crews that come and go, with no damage.
+
+use crate::reports::{call_ashore, fleet_with_a_vessel, remove_and_outrun};
+use driftline_lab::fuzz;
+use driftline_lab::host::Order;
+use driftline_protocol::api::State;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+const SEEDS: u64 = 100;
+
+#[test]
+fn crews_that_come_and_go_keep_what_they_typed_and_deleted() {
+    let mut tally = fuzz::run(0..SEEDS, fuzz::run_voyages, &AtomicU64::new(0));
+    // That is the known issue below. Which seeds meet it changes with every change to the protocol.
+    tally.failures.retain(|_, failures| !failures.iter().all(|failure| failure.starts_with("APART")));
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+/// The ship's second removal makes it forget that it was away with its mate, whose old copy it then does not take.
+#[test]
+#[should_panic(expected = "the crew writes apart")]
+fn known_issue_a_crew_writes_apart_after_one_of_it_is_removed_again() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[mate]);
+    fleet.append(mate, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    call_ashore(&mut fleet, mate);
+    fleet.run_to_the_moment(|fleet| fleet.state(mate) == Some(State::Rejoining));
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.run_for(Duration::from_secs(600));
+    assert!(fleet.text(ship).ends_with(" Ice."), "the crew writes apart");
+}

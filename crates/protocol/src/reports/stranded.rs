@@ -103,8 +103,12 @@ impl Reports {
         }
         // What this peer has found for itself says nothing of another's change, whose author may see it otherwise.
         add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
-        let moved = moved.without(&ordinary);
-        moved.spans().filter(|&span| documents.is_ours(span)).for_each(|span| self.outcomes.note(span, Outcome::Moved));
+        // One that was not issued again has gone nowhere: damage has stranded it with an anchor that moved before it was made.
+        for span in changes.iter().map(Change::span).filter(|&span| moved.touches(span)) {
+            if self.outcomes.is_claimed(span) || issued_here.touches(span) {
+                self.outcomes.note(span, Outcome::Moved);
+            }
+        }
 
         let mut settled =
             Version::from_iter(changes.iter().map(Change::span)).intersection(&provenance.conflicts.checked);

@@ -163,7 +163,10 @@ impl Case<'_> {
         let is_late =
             lost_an_anchor(edits, &deleted.passed_by) || targets(edits).any(|it| deleted.passed_by.touches(it));
         let (has_rival, has_rivals) = (lost_an_anchor(edits, &deleted.by_others), is_moot(edits, &deleted.by_others));
-        let unseen = self.deleted_before(original, peer, deleted);
+        // One that is kept away may be in mid-return, with reports that are provisional.
+        let is_out =
+            self.evidence.looks[peer].as_ref().is_some_and(|it| matches!(it.state, State::Retired | State::Revoked));
+        let unseen = if is_member || is_out { self.deleted_before(original, peer, deleted) } else { Vec::new() };
         let is_as_made = !self.history.was_reissued(original);
         let is_gone = self.fates.destroyed.covers(original.ids) || !self.fates.held.covers(original.ids);
         match report.outcome {

@@ -61,7 +61,7 @@ impl Pairing {
             is_rare
         });
         for (stretch, pair) in Stretch::whole(old.len(), new.len()).split(telling(&old, &new)) {
-            pairing.search([&old, &new], &|word| rare[word], &stretch, MAX_ROUNDS);
+            pairing.search([&old, &new], &|word| rare.get(word) == Some(&true), &stretch, MAX_ROUNDS);
             pairing.pairs.extend(pair);
         }
         pairing.slide_down(&old, &new);

@@ -261,3 +261,29 @@ fn whatever_git_merges_comes_out_the_same_and_no_new_word_is_ever_lost() {
     }
     assert!((100..250).contains(&clean), "git merged {clean}");
 }
+
+/// Few words and odd line ends, so that all lines look alike.
+#[test]
+fn any_text_comes_out_as_it_is_if_only_one_side_changed_it_and_no_new_word_is_lost() {
+    let bits = ["a", "b", "å", "1", "2", ". ", " ", " ", ":", "\n", "\n", "\n", "\r", "\r\n"];
+    for seed in 0..30_000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let base = Vec::from_iter((0..rng.random_range(0..80)).map(|_| *bits.choose(&mut rng).unwrap()));
+        let [theirs, ours] = [" THEIRS ", " OURS "].map(|word| {
+            let mut text = base.clone();
+            for _ in 0..rng.random_range(0..12) {
+                let at = rng.random_range(0..=text.len());
+                text.splice(at..text.len().min(at + rng.random_range(0..3)), bits.choose(&mut rng).copied());
+            }
+            text.insert(rng.random_range(0..=text.len()), word);
+            text.concat()
+        });
+        let base = base.concat();
+        for (their_text, our_text) in [(&base, &ours), (&ours, &base), (&ours, &ours)] {
+            assert_eq!(merged(&base, their_text, our_text).0, ours, "seed {seed}");
+        }
+        let text = merged(&base, &theirs, &ours).0;
+        assert_eq!(["THEIRS", "OURS"].map(|word| text.matches(word).count()), [1, 1], "seed {seed}: {text:?}");
+        assert_eq!(apply(&base, &super::super::diff::diff(&base, &ours)), ours, "seed {seed}");
+    }
+}

@@ -11,7 +11,8 @@ three restored voters. With members in contact, a restored disk served its old t
 **Cause.** Any neighbour with nothing to send confirmed a peer. Reads waited only once the peer's own row had come back, and then only while a feed ran.
 
 **Fix.** Each neighbour says what it can vouch for (`replication/witness.rs`, `peer/currency.rs`). Confirmation begins with half of the voters on disks that
-are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact.
+are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact,
+or was in the last half minute: without that, `old_disk` 579007050 and 579007052 got an old answer as the tree was formed anew.
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
 others are, a restored laptop answers reads with 503 for four minutes. Edits and the page do not wait. The formats of the disk and the wire change.

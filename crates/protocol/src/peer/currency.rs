@@ -15,6 +15,9 @@ use std::time::Duration;
 /// link may come up minutes after its laptops. It may also stay down for weeks, and the crew must read meanwhile.
 const PATIENCE: Duration = Duration::from_secs(240);
 
+/// Contact breaks for a moment when the tree is formed anew, as it is just when the fleet comes within reach.
+const LINGER: Duration = Duration::from_secs(30);
+
 /// Who is in contact.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Company {
@@ -33,6 +36,8 @@ pub(super) struct Currency {
     /// Followed only while it does not vouch.
     company: Company,
     company_grew: Time,
+    /// With nobody in contact since, it is alone from then on.
+    alone_from: Time,
 }
 
 /// The parts of a peer that bear on it.
@@ -65,7 +70,12 @@ impl Currency {
     /// Says whether the peer is now confirmed, and can confirm others. It `is_alone` in a fleet of one.
     pub fn review(&mut self, now: Time, is_alone: bool, it: &Situation) -> bool {
         let (company, documents) = (it.company(), &it.replica.documents);
-        if std::mem::replace(&mut self.company, company) < company {
+        if company > Company::Nobody {
+            self.alone_from = now + LINGER;
+        }
+        if (company > Company::Nobody || now >= self.alone_from)
+            && std::mem::replace(&mut self.company, company) < company
+        {
             self.company_grew = now;
         }
         let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
@@ -84,7 +94,7 @@ impl Currency {
         if it.knows_it_is_behind() && freshness.is_some_and(|freshness| !has_come(freshness)) {
             return true;
         }
-        if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody {
+        if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
             return false;
         }
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());

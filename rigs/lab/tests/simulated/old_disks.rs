@@ -186,3 +186,19 @@ fn a_lost_receipt_is_noticed_though_the_rest_of_its_stream_is_stranded() {
     fleet.settle();
     assert_eq!(fleet.append_as(ship, "reading-1", FUEL), ids);
 }
+
+#[test]
+fn a_copy_does_not_take_a_short_break_in_contact_for_being_alone() {
+    let (mut fleet, [_, _, _, ship, mate]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    fleet.stop(mate);
+    fleet.isolate(&[ship, mate]);
+    fleet.restore_copy(ship, &backup);
+    [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(A_MINUTE);
+    fleet.stop(mate);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |peer| peer.network().contact().len() <= 1) == Some(true));
+    assert_eq!(reading(&mut fleet, ship), None);
+    fleet.run_for(A_MINUTE);
+    assert_eq!(reading(&mut fleet, ship), Some(("wind".into(), false)));
+}

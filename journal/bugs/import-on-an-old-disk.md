@@ -1,7 +1,7 @@
 # `import` typed in again what the peer had yet to get back
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Cases: `import_on_an_old_disk`
 - Test: `an_import_on_an_old_disk_waits_for_what_that_lacks` in `crates/daemon/tests/processes/files.rs`
 
@@ -13,3 +13,7 @@
 lost for good. A file with no base cannot be checked: until the peer is `confirmed`, `--replace` needs `--force`, and a plain import warns.
 
 **Cost.** Such an import waits for contact, or needs `--force`.
+
+**Tried.** A plain import of a file with no base still doubles its text, after that warning: see
+`known_issue_a_file_with_no_base_is_typed_again_on_an_old_disk`. Such a file names no edits, and any laptop that was started at sea is not
+`confirmed`, so to refuse would stop every new file there.

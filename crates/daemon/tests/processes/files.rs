@@ -418,3 +418,15 @@ async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
         assert_eq!(String::from_utf8(output.stderr).unwrap().contains("saved:\nhalf\n"), !peer_runs);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the second day stands twice")]
+async fn known_issue_a_file_with_no_base_is_typed_again_on_an_old_disk() {
+    let [ada, mut bo] = with_an_old_disk().await;
+    put_file(&ada, "log", "Day 1.\nDay 2.\n");
+    assert!(warnings(&ada, "import log").contains("has not caught up"));
+    bo.start().await;
+    let caught_up =
+        until("it catches up", async || ada.read("log").await.ok().filter(|it| it.confirmed && it.fresh)).await;
+    assert!(caught_up.text.matches("Day 2").count() == 1, "the second day stands twice");
+}

@@ -153,6 +153,14 @@ def fleet_goes_back_to_monday():
         yield peers
 
 
+def put_the_fleet_back(*peers):
+    """As operating.md says: a council of copies goes on once an operator has restored it."""
+    put_back(*peers)
+    voters = peers[0].voters()
+    peers[0].cli("restore-council", "--reason", "put back", "--yes")
+    until("the voters sit again", lambda: peers[0].voters() == voters)
+
+
 def keep_fridays(laptop):
     stop(laptop)
     shutil.copytree(laptop.dir, f"{laptop.dir}.friday")
@@ -172,7 +180,7 @@ def one_laptops_backup_wipes_the_fleets_edits(takes_the_newest=TRIGGER):
         a_week_passes(a, b, c)
         clean_up(*peers)
         keep_fridays(laptop)
-        put_back(*peers)
+        put_the_fleet_back(*peers)
         a.write("log", "Written after the restore.\n")
         clean_up(*peers)
         laptop_dies(laptop, "friday" if takes_the_newest else "backup")
@@ -189,7 +197,7 @@ def one_laptops_backup_differs_for_good(takes_the_newest=TRIGGER):
         laptop.edit("manual", [8, 3, "140"])
         clean_up(laptop, a, b, c)
         keep_fridays(laptop)
-        put_back(*peers)
+        put_the_fleet_back(*peers)
         a_week_passes(a, b, c)
         laptop_dies(laptop, "friday" if takes_the_newest else "backup")
         until("it catches up", lambda: "Entry 11" in laptop.text() or has_forked(*peers))

@@ -31,7 +31,7 @@ const KINDS: [Kind; 10] = [
     Kind::File("contacts.json"),
     Kind::File("key"),
     Kind::File("api-token"),
-    Kind::File("birthmark"),
+    Kind::Spare("birthmark"),
     Kind::Spare("key.spare"),
     Kind::Spare("contacts.json.spare"),
 ];

@@ -111,7 +111,7 @@ fn spare_of(name: &str) -> String {
     format!("{name}.spare")
 }
 
-fn checksum(json: &str) -> String {
+pub(super) fn checksum(json: &str) -> String {
     format!("{:08x}", crc32fast::hash(json.as_bytes()))
 }
 

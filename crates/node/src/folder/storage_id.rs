@@ -5,9 +5,13 @@
 //! data is swapped, when it is swapped back, and when the whole folder is copied. Only a snapshot that is rolled back
 //! beneath the file system leaves it as it was.
 //!
+//! That note is kept twice, and made anew at each start and clean stop. The one inside the data so differs from that in
+//! any backup, and shows a restore that writes over the files in place. If one is damaged, the other stands in.
+//!
 //! `chmod` and `chown` change an inode too. So a clean stop also notes when each file was made and last written, and
 //! data that is found like that is the same, whatever has happened to its inodes.
 
+use super::spares::checksum;
 use super::{Folder, PRIVATE};
 use crate::{disk, random};
 use anyhow::Result;
@@ -15,11 +19,12 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Metadata};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-const STORAGE_ID: &str = "birthmark";
+const NOTE: &str = "birthmark";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Note {
     #[serde(rename = "birthmark")]
     storage_id: u64,
@@ -27,7 +32,8 @@ struct Note {
     born: u128,
     /// A copy that replaces only the files that differ shows in the first, and one that overwrites them in the second.
     blobs_born: u128,
-    format_changed: (i64, i64),
+    /// None while `format` is damaged, since the peer itself then writes it again.
+    format_changed: Option<(i64, i64)>,
     /// Only between a clean stop and the next start.
     at_rest: Option<Vec<Stamp>>,
 }
@@ -41,6 +47,9 @@ impl Folder {
         let now = self.observe(u64::from_le_bytes(random()))?;
         match self.note() {
             Some(it) if (it.blobs_born, it.format_changed) == (now.blobs_born, now.format_changed) => Ok(it.storage_id),
+            Some(Note { storage_id, blobs_born, format_changed: None, .. }) if blobs_born == now.blobs_born => {
+                self.write_note(Note { storage_id, ..now })
+            }
             _ => self.write_note(now),
         }
     }
@@ -56,46 +65,130 @@ impl Folder {
 
     /// Call it before the data is opened.
     pub fn note_start(&self) -> Result<()> {
-        let Some(note) = self.note().filter(|note| note.at_rest.is_some()) else { return Ok(()) };
-        let is_untouched = note.at_rest == self.stamps();
-        self.write_note(if is_untouched { self.observe(note.storage_id)? } else { Note { at_rest: None, ..note } })?;
-        Ok(())
+        let Some(note) = self.note() else { return Ok(()) };
+        let was_at_rest = note.at_rest.is_some();
+        let is_untouched = was_at_rest && note.at_rest == self.stamps();
+        let mut note = if is_untouched { self.observe(note.storage_id)? } else { Note { at_rest: None, ..note } };
+        note.format_changed.take_if(|_| disk::is_format_sound(&self.data()).is_ok_and(|is_sound| !is_sound));
+        // After a crash the old note will do, so a full disk need not keep the peer from starting.
+        self.write_note(note).map(drop).or_else(|error| if was_at_rest { Err(error) } else { Ok(()) })
     }
 
     fn observe(&self, storage_id: u64) -> Result<Note> {
         let [format, blobs] = [disk::FORMAT_FILE, disk::BLOBS].map(|file| self.data().join(file).metadata());
-        let format_changed = format.map(|format| (format.ctime(), format.ctime_nsec()))?;
+        let format_changed = format.map(|format| Some((format.ctime(), format.ctime_nsec())))?;
         Ok(Note { storage_id, born: 0, blobs_born: born(&blobs?), format_changed, at_rest: None })
     }
 
     /// None where the file system keeps no time of birth.
     fn stamps(&self) -> Option<Vec<Stamp>> {
         let stamp = |file: Metadata| Some((file.created().ok()?, file.modified().ok()?, file.len()));
-        let files = fs::read_dir(self.data()).ok()?.map(|file| stamp(file.ok()?.metadata().ok()?));
+        let files = fs::read_dir(self.data()).ok()?.flatten();
+        let files = files.filter(|file| file.path().file_stem() != Some(NOTE.as_ref()));
+        let files = files.map(|file| stamp(file.metadata().ok()?));
         let mut stamps: Vec<Stamp> = files.collect::<Option<_>>()?;
         stamps.sort_unstable();
         Some(stamps)
     }
 
+    /// In the order in which they are written.
+    fn notes(&self) -> [PathBuf; 2] {
+        [self.data().join(NOTE), self.path.join(NOTE)]
+    }
+
+    /// None if either is missing or is a copy, if they are of different data, or if both are damaged.
     fn note(&self) -> Option<Note> {
-        let note: Note = serde_json::from_str(&self.read(STORAGE_ID).ok()?).ok()?;
-        (note.born == born(&self.path.join(STORAGE_ID).metadata().ok()?)).then_some(note)
+        let mut newest: Option<Note> = None;
+        for path in self.notes() {
+            let file = path.metadata().ok()?;
+            let Some(note) = read(&path) else { continue };
+            if note.born != born(&file) || note.storage_id != newest.get_or_insert(note.clone()).storage_id {
+                return None;
+            }
+        }
+        newest
     }
 
     fn write_note(&self, note: Note) -> Result<u64> {
-        let draft = self.path.join(STORAGE_ID).with_extension("new");
-        let _unless_there_is_none = fs::remove_file(&draft);
-        let mut file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;
-        let note = Note { born: born(&file.metadata()?), ..note };
-        file.write_all(&serde_json::to_vec(&note)?)?;
-        file.sync_all()?;
-        disk::rename(&draft, &self.path.join(STORAGE_ID))?;
+        self.notes().iter().try_for_each(|path| write(path, note.clone()))?;
         Ok(note.storage_id)
     }
+}
+
+/// None if it is damaged.
+fn read(path: &Path) -> Option<Note> {
+    let line = fs::read_to_string(path).ok()?;
+    let (_, json) = line.split_once(' ').filter(|(sum, json)| *sum == checksum(json))?;
+    serde_json::from_str(json).ok()
+}
+
+fn write(path: &Path, note: Note) -> Result<()> {
+    let draft = path.with_extension("new");
+    let _unless_there_is_none = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;
+    let json = serde_json::to_string(&Note { born: born(&file.metadata()?), ..note })?;
+    file.write_all(format!("{} {json}", checksum(&json)).as_bytes())?;
+    file.sync_all()?;
+    Ok(disk::rename(&draft, path)?)
 }
 
 /// Where the file system keeps no time of birth, the inode's number stands in.
 fn born(file: &Metadata) -> u128 {
     let birth = file.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
     birth.map_or(file.ino().into(), |time| time.as_nanos())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::FileDisk;
+    use crate::folder::Settings;
+
+    fn new_folder() -> (tempfile::TempDir, Folder) {
+        let home = tempfile::tempdir().unwrap();
+        let folder = Folder::new(&home.path().join("peer"));
+        folder.create(&Settings::new("ada", "base")).unwrap();
+        (home, folder)
+    }
+
+    /// Starts as a node does, and stops again.
+    fn run(folder: &Folder, stops_cleanly: bool) -> u64 {
+        // File times are only as fine as the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        folder.note_start().unwrap();
+        let id = FileDisk::open(&folder.data()).map(|_disk| folder.storage_id()).unwrap().unwrap();
+        if stops_cleanly {
+            folder.note_clean_stop().unwrap();
+        }
+        id
+    }
+
+    #[test]
+    fn data_that_is_put_back_in_place_is_a_copy() {
+        for stops_cleanly in [true, false] {
+            let (_home, folder) = new_folder();
+            let id = run(&folder, stops_cleanly);
+            let paths = fs::read_dir(folder.data()).unwrap().map(|file| file.unwrap().path());
+            let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+            assert_eq!(run(&folder, stops_cleanly), id);
+            for (bytes, path) in backup.iter().filter(|(bytes, path)| fs::read(path).unwrap() != *bytes) {
+                fs::write(path, bytes).unwrap();
+            }
+            assert_ne!(run(&folder, stops_cleanly), id);
+        }
+    }
+
+    #[test]
+    fn a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does() {
+        for stops_cleanly in [true, false] {
+            let (_home, folder) = new_folder();
+            let id = run(&folder, stops_cleanly);
+            for name in ["birthmark", "data/birthmark", "data/format"] {
+                fs::write(folder.path.join(name), [0; 100]).unwrap();
+                assert_eq!(run(&folder, stops_cleanly), id, "{name}");
+            }
+            fs::remove_file(folder.path.join(NOTE)).unwrap();
+            assert_ne!(run(&folder, stops_cleanly), id);
+        }
+    }
 }

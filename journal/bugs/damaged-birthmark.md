@@ -1,0 +1,14 @@
+# One damaged sector made a lone voter take its data for a copy
+
+- Class: promise
+- State: mended
+- Cases: `damaged_birthmark`
+- Test: `a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does` in `crates/node/src/folder/storage_id.rs`
+
+**How it showed.** With `birthmark` or `format` damaged, cleanup stopped until an operator restored the council.
+
+**Cause.** A note that could not be read counted as none. Mending `format` changed a time that the note had.
+
+**Fix.** The note is kept twice, with a checksum, and one stands in for the other. The time of a damaged `format` is taken anew.
+
+**Cost.** None.

@@ -11,7 +11,7 @@ Two stations on one side exchanged nothing while the other side was in reach.
 **Cause.** Ledgers were compared only on a link, and only with a believed key. With equal epochs no link is made to a removed peer. And the
 network knew nothing of forks, so it chose the same parent again and again.
 
-**Fix.** A solicitation of a removed peer says where its sender's ledger ends. So do all solicitations and offers of a peer that has met a fork. The peer with the longer
+**Fix.** A solicitation of a removed or absent peer says where its sender's ledger ends. So do all solicitations and offers of a peer that has met a fork. The peer with the longer
 ledger compares, makes and takes no offer, and tells the other. A retired peer is named for as long as it keeps calling. Two sides that have each *retired*
 the other do not call, and are two fleets by their operators' own word.
 

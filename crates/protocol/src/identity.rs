@@ -51,6 +51,20 @@ pub struct Profile {
     pub down_kbit: u32,
     /// What its uplink was found to carry, if that is far less than is configured, or if nothing is, far more than usual.
     pub found_kbit: Option<u32>,
+    /// Which copy of its folder acknowledges for it. The peer keeps this up to date itself.
+    pub instance: Instance,
+}
+
+/// Tells the copies of one peer's folder apart, since they share its key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Instance {
+    /// As far as it can tell.
+    #[default]
+    Original,
+    /// With the storage id under which it found itself to be one.
+    Copy(u64),
+    /// Two are running, and neither may acknowledge.
+    Disputed,
 }
 
 /// No peer may have such a name, since operators give a key in place of one.

@@ -106,6 +106,8 @@ pub enum Cause {
     CopiedDisk,
     /// Most voters' disks are copies or empty, so the council waits for every member. They have not answered.
     CopiedDisks,
+    /// The same, and they all have. But a removed peer, or one that the copies never met, may know more.
+    CopiedCouncil,
 
     /// Nobody in contact seems to hold all of the newest cut. They may, and it is written off if none does.
     CutLost,
@@ -173,7 +175,7 @@ impl Cause {
             }
             Cause::Sponsored | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => Remedy::AskThem,
             Cause::Damaged => Remedy::ConnectOrGiveUp,
-            Cause::CopiedDisk => Remedy::RestoreCouncil,
+            Cause::CopiedDisk | Cause::CopiedCouncil => Remedy::RestoreCouncil,
             Cause::NobodyToAsk => Remedy::RestoreBackup,
             Cause::DiskFailed => Remedy::MendDisk,
             Cause::Refused(_) => Remedy::JoinAgain,
@@ -206,7 +208,7 @@ impl Cause {
         Duration::from_secs(match self {
             Cause::UnderWay { .. } => 120,
             Cause::OldRoster | Cause::CutLost => 60,
-            Cause::CopiedDisks => 30,
+            Cause::CopiedDisks | Cause::CopiedCouncil => 30,
             Cause::UnknownToNeighbour | Cause::UnknownNeighbour => 10,
             _ => 0,
         })

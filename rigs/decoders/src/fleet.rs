@@ -48,6 +48,7 @@ pub fn profile(number: u8) -> Profile {
         up_kbit: 352,
         down_kbit: 352,
         found_kbit: None,
+        instance: Default::default(),
     }
 }
 

@@ -84,6 +84,9 @@ pub struct Fuzz {
     /// Draws nothing but crews that come and go, and holds them to what their clients did.
     #[arg(long)]
     voyages: bool,
+    /// Puts any peers back from backups of different days, and holds them to what their users see.
+    #[arg(long, conflicts_with = "voyages")]
+    backups: bool,
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -133,7 +136,11 @@ fn publish(report: &Report, scenario: &Path, json: Option<PathBuf>) -> Result<bo
 impl Fuzz {
     pub fn execute(self) -> Result<bool> {
         let seeds = self.first..self.first.saturating_add(self.seeds);
-        let run_seed = if self.voyages { fuzz::run_voyages } else { fuzz::run_seed };
+        let run_seed = match (self.voyages, self.backups) {
+            (true, _) => fuzz::run_voyages,
+            (_, true) => fuzz::run_backups,
+            _ => fuzz::run_seed,
+        };
         if self.trace {
             let tallies = seeds.map(|seed| run_seed(seed, true)).inspect(|tally| println!("{tally}"));
             return Ok(tallies.filter(|tally| !tally.failures.is_empty()).count() == 0);

@@ -139,6 +139,9 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::CopiedDisks => {
             format!("most voters' data was copied, moved or lost, so the council must first hear from {them}")
         }
+        Cause::CopiedCouncil => {
+            "most voters' data was copied, moved or lost, so the council may lack what it once decided".into()
+        }
         Cause::PolicyLimit => {
             format!("the policy will not remove {them}, since it never removes more than a quarter of the members")
         }

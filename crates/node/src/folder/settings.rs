@@ -122,6 +122,7 @@ impl Settings {
             up_kbit: self.up_kbit,
             down_kbit: self.down_kbit,
             found_kbit: None,
+            instance: Default::default(),
         }
     }
 

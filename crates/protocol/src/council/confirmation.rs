@@ -17,7 +17,7 @@ use super::message::{ConfirmReply, ConfirmRequest, Memory, Message};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Member, Position, Standing};
+use crate::ledger::Position;
 use crate::time::Time;
 use crate::wait::{Cause, Reason};
 use rand::Rng;
@@ -70,6 +70,9 @@ impl Confirmation {
             let respondents = self.respondents(turn, log);
             let has_enough = match turn.other_voters().is_empty() {
                 true => self.has_enough_alone(turn, log, &respondents, lost_cut),
+                false if self.is_majority(turn, log, Memory::Blank) => {
+                    self.has_enough_witnesses(turn, log, &respondents)
+                }
                 false => self.has_enough(turn, &respondents),
             };
             has_enough.inspect_err(|_| self.repeat(turn, &respondents))?;
@@ -83,18 +86,40 @@ impl Confirmation {
         }
     }
 
-    /// The other voters. But if a whole majority may have forgotten, only the members' ledgers remember what it
-    /// decided.
+    /// Whether a whole majority of the voters remembers no more than this.
+    fn is_majority(&self, turn: &Turn, log: &RaftLog, memory: Memory) -> bool {
+        let others = turn.other_voters().into_iter().filter_map(|voter| Some(self.answers.get(&voter)?.memory));
+        others.chain([memory_of(turn, log)]).filter(|&theirs| theirs <= memory).count() >= turn.majority()
+    }
+
+    /// The other voters. But if a whole majority may have forgotten, only the other peers' ledgers remember what it
+    /// decided, and a peer that it takes for removed may have come back.
     fn respondents(&self, turn: &Turn, log: &RaftLog) -> Vec<PeerId> {
         let others = turn.other_voters();
-        let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
-        let forgetful = others.iter().filter(is_blank).count() + usize::from(log.is_foreign(turn.storage_id));
-        if !others.is_empty() && forgetful < turn.majority() {
+        if !others.is_empty() && !self.is_majority(turn, log, Memory::Blank) {
             return others;
         }
-        // A lone voter's disk may be from before a removed peer came back.
-        let may_know = |peer: &&Member| peer.is_member() || (others.is_empty() && peer.standing == Standing::Removed);
-        turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
+        let peers = turn.ledger.roster().iter().filter(|peer| !peer.standing.is_final());
+        peers.map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
+    }
+
+    /// For a majority that may have forgotten. If it knows that it has, removed peers count too. They cannot answer, and
+    /// must bring a ledger in which they are back. A copy's contacts may also lack those who joined later, so
+    /// among copies no number of answers will do, unless somebody has brought a ledger that is newer than all of them.
+    fn has_enough_witnesses(&self, turn: &Turn, log: &RaftLog, respondents: &[PeerId]) -> Result<(), Reason> {
+        turn.knows_every_contact()?;
+        let roster = turn.ledger.roster();
+        let silent = respondents.iter().copied().filter(|respondent| !self.answers.contains_key(respondent));
+        let (members, removed): (Vec<_>, Vec<_>) = silent.partition(|&peer| roster.is_member(peer));
+        let mut copies = self.answers.values().map(|answer| answer.copied_at).chain([turn.copied_at]).flatten();
+        let may_lack_more = !removed.is_empty() || copies.any(|copy| copy >= turn.ledger.position());
+        if !members.is_empty() {
+            Err(Cause::CopiedDisks.about_peers(roster, members))
+        } else if may_lack_more && self.is_majority(turn, log, Memory::Lost) {
+            Err(Cause::CopiedCouncil.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn has_enough(&mut self, turn: &mut Turn, respondents: &[PeerId]) -> Result<(), Reason> {
@@ -154,9 +179,7 @@ impl Confirmation {
         let is_member = |peer: &PeerId| turn.ledger.roster().is_member(*peer);
         let awaits_members = silent.clone().any(|peer| is_member(&peer));
         let silent = silent.filter(|peer| is_member(peer) || !awaits_members);
-        let voters = turn.ledger.voters();
-        let asks_everyone = voters.len() > 1 && respondents.iter().any(|respondent| !voters.contains(respondent));
-        if asks_everyone { Cause::CopiedDisks } else { Cause::Unconfirmed }.about_peers(turn.ledger.roster(), silent)
+        Cause::Unconfirmed.about_peers(turn.ledger.roster(), silent)
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {
@@ -183,7 +206,17 @@ impl Confirmation {
     }
 }
 
+/// Of a voter that is not confirmed, or is below its floor.
+pub(super) fn memory_of(turn: &Turn, log: &RaftLog) -> Memory {
+    match log.storage_id {
+        Some(storage_id) if storage_id == turn.storage_id => Memory::Doubtful,
+        None if !log.was_emptied && turn.copied_at.is_none() => Memory::Blank,
+        _ => Memory::Lost,
+    }
+}
+
 pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
     let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
-    turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term: last.term, last, voters, memory: Memory::Blank }));
+    let (memory, copied_at) = (Memory::Blank, turn.copied_at);
+    turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term: last.term, last, voters, memory, copied_at }));
 }

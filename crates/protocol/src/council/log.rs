@@ -22,6 +22,8 @@ pub(super) struct RaftLog {
     /// The [`Config::storage_id`](crate::config::Config) of the disk on which it was last known to have caught up. None
     /// for a new voter, or on an empty disk.
     pub storage_id: Option<u64>,
+    /// It had its seat in the first ledger that came to an empty disk.
+    pub was_emptied: bool,
     pub term: u64,
     pub vote: u64,
     /// The highest term for which this voter has seen a pre-vote. No term begins before a majority has seen one.

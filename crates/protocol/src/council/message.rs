@@ -98,12 +98,16 @@ pub(super) struct ConfirmReply {
     /// Which list of voters it goes by.
     pub voters: Index,
     pub memory: Memory,
+    /// See [`Turn::copied_at`](super::turn::Turn::copied_at).
+    pub copied_at: Option<Position>,
 }
 
 /// How far a respondent's answer can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Memory {
-    /// It knows only the ledger, or its log is a copy of any age.
+    /// Its disk has been emptied or damaged, or is a copy of any age.
+    Lost,
+    /// It knows only the ledger, as a voter does that has just taken its seat.
     Blank,
     /// From a log that is not confirmed or is below its floor, or while the voters may be changing.
     Doubtful,

@@ -6,6 +6,7 @@ use crate::store::{Kind, Slot};
 pub(super) const LOG_SLOT: Slot = Kind::Council.slot(0);
 pub(super) const ROWS_SLOT: Slot = Kind::Council.slot(1);
 pub(super) const WAITING_SLOT: Slot = Kind::Council.slot(2);
+pub(super) const HOME_SLOT: Slot = Kind::Council.slot(3);
 
 /// For the cut of one waiting checkpoint.
 pub(super) fn cut_slot(index: Index) -> Slot {

@@ -4,7 +4,7 @@ use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
-use crate::ledger::{Age, Ledger};
+use crate::ledger::{Age, Ledger, Position};
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
@@ -56,6 +56,10 @@ pub(super) struct Turn<'a, 'cx> {
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
     pub storage_id: u64,
+    /// If this disk is a copy that no council has heard of, where its ledger ended at the start.
+    pub copied_at: Option<Position>,
+    /// The disk had no ledger until now.
+    pub is_first_ledger: bool,
     pub write_off: &'a mut Option<Index>,
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mailbox,

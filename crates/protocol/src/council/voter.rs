@@ -4,7 +4,7 @@
 //! any message leaves.
 
 use super::checkpoints::Checkpoints;
-use super::confirmation::Confirmation;
+use super::confirmation::{Confirmation, memory_of};
 use super::consensus::Consensus;
 use super::election::Election;
 use super::leader::Leader;
@@ -18,7 +18,7 @@ use super::waiting::Waiting;
 use crate::identity::PeerId;
 use crate::ledger::{Entry, Ledger, Position, Record};
 use crate::store::Store;
-use crate::wait::{Cause, Reason};
+use crate::wait::{Reason, Remedy};
 use driftline_rules::Rule;
 
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
@@ -92,7 +92,8 @@ impl Voter {
         }
         if is_voter {
             let voter = voter.get_or_insert_with(|| {
-                let log = RaftLog::load(turn.cx.store, turn.ledger, turn.storage_id);
+                let mut log = RaftLog::load(turn.cx.store, turn.ledger, turn.storage_id);
+                log.was_emptied |= turn.is_first_ledger;
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
                 Box::new(Voter { confirmation, has_sat_before: log.storage_id.is_some(), ..Voter::new(turn, log) })
             });
@@ -105,7 +106,7 @@ impl Voter {
     }
 
     pub fn needs_restoring(&self) -> bool {
-        self.obstacle().is_some_and(|reason| reason.cause == Cause::CopiedDisk)
+        self.obstacle().is_some_and(|reason| reason.cause.remedy() == Remedy::RestoreCouncil)
     }
 
     pub fn obstacle(&self) -> Option<&Reason> {
@@ -237,11 +238,11 @@ impl Voter {
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
             true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
-            _ if log.is_foreign(turn.storage_id) => Memory::Blank,
-            _ => Memory::Doubtful,
+            _ => memory_of(turn, log),
         };
         let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());
-        turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term, last, voters, memory }));
+        let copied_at = turn.copied_at;
+        turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term, last, voters, memory, copied_at }));
     }
 
     fn step(&mut self, turn: &mut Turn, from: PeerId, packet: RaftMessage) {

@@ -104,9 +104,9 @@ impl Member {
     }
 
     pub(super) fn withhold(&mut self) {
-        let (name, site, address, local_address, up_kbit, down_kbit, found_kbit) = Default::default();
+        let (name, site, address, local_address, up_kbit, down_kbit, found_kbit, instance) = Default::default();
         let key = self.profile.key;
-        self.profile = Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit };
+        self.profile = Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, instance };
         (self.former_names, self.former_sites) = Default::default();
     }
 

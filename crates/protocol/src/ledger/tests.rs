@@ -16,7 +16,17 @@ pub(crate) fn profile(number: u16) -> Profile {
     key.0[..2].copy_from_slice(&number.to_le_bytes());
     let kbit = if number < 20 { 10_000 } else { 352 };
     let (name, site) = (format!("peer {number}"), format!("site {}", number / 5));
-    Profile { key, name, site, address: None, local_address: None, up_kbit: kbit, down_kbit: kbit, found_kbit: None }
+    Profile {
+        key,
+        name,
+        site,
+        address: None,
+        local_address: None,
+        up_kbit: kbit,
+        down_kbit: kbit,
+        found_kbit: None,
+        instance: Default::default(),
+    }
 }
 
 /// Only the first peer is an operator.

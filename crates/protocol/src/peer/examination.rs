@@ -73,6 +73,7 @@ impl Examination {
             up_kbit: 1,
             down_kbit: 1,
             found_kbit: None,
+            instance: Default::default(),
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
         let replica = Replica::open(&mut env, &config, None);

@@ -2,7 +2,7 @@
 
 use crate::change::Index;
 use crate::config::Config;
-use crate::identity::Profile;
+use crate::identity::{Instance, Profile};
 use crate::ledger::{Member, Roster};
 use crate::network::Uplink;
 use crate::wait::{Cause, Reason};
@@ -21,9 +21,16 @@ pub struct OwnProfile {
 }
 
 impl OwnProfile {
+    pub fn note_clone(&mut self) {
+        self.has_clone = true;
+    }
+
+    pub fn has_clone(&self) -> bool {
+        self.has_clone
+    }
+
     /// What to ask the council for, if anything. No earlier request may be undecided.
     pub fn correction(&mut self, config: &Config, me: &Member, roster: &Roster, changed: Index) -> Option<Profile> {
-        // Two copies that each put their own profile back would never stop.
         self.has_clone |= self.agreed.as_ref().is_some_and(|agreed| *agreed != me.profile);
         let found_kbit = match self.uplink {
             Some(Uplink::Found(kbit)) => Some(kbit),
@@ -34,9 +41,13 @@ impl OwnProfile {
                 .found_kbit
                 .filter(|_| (&me.profile.site, me.profile.up_kbit) == (&config.profile.site, config.profile.up_kbit)),
         };
-        let wanted = Profile { found_kbit, ..wanted(config, me, roster) };
+        let wanted = match self.has_clone {
+            // Two copies that each put their own profile back would never stop. On this they agree.
+            true => Profile { instance: Instance::Disputed, ..me.profile.clone() },
+            false => Profile { found_kbit, ..wanted(config, me, roster) },
+        };
         let asking = Some((wanted.clone(), changed));
-        if self.has_clone || wanted == me.profile || asking == self.asked {
+        if wanted == me.profile || asking == self.asked {
             return None;
         }
         (self.asked, self.agreed) = (asking, None);

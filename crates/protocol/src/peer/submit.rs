@@ -4,7 +4,7 @@
 use super::Peer;
 use super::submissions::{Applicant, Purpose};
 use crate::api::{Output, RequestId};
-use crate::identity::Key;
+use crate::identity::{Instance, Key};
 use crate::ledger::{Denial, Member, Motion};
 use crate::network::LinkId;
 use crate::replication::LinkContext;
@@ -82,8 +82,12 @@ impl Peer {
     }
 
     pub(super) fn keep_profile_current(&mut self) {
+        if self.has_twin() && !self.own_profile.has_clone() {
+            self.own_profile.note_clone();
+            self.submissions.retract(&mut self.council, Purpose::Profile);
+        }
         // Each copy overwrites the council's answer to the other, so both would ask again for ever.
-        if self.has_twin() {
+        if self.own_profile.has_clone() && self.me().is_some_and(|me| me.profile.instance == Instance::Disputed) {
             return self.submissions.retract(&mut self.council, Purpose::Profile);
         }
         let Some(ledger) = self.council.ledger().filter(|_| !self.submissions.is_pending(Purpose::Profile)) else {

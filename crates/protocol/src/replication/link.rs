@@ -15,7 +15,7 @@ use super::trust::Trust;
 use crate::change::{DocId, Index};
 use crate::config::Config;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Denial, Ledger, Standing};
+use crate::ledger::{Denial, Ledger, Position, Standing};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
@@ -47,8 +47,8 @@ pub struct Link {
     is_listed: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
-    /// How far it had read when it greeted this peer.
-    pub(super) first_read: Option<Index>,
+    /// Where its ledger ended when it greeted this peer.
+    pub(crate) first_read: Option<Position>,
     /// The stable checkpoint that it went by when it last subscribed.
     pub(super) their_stable: Index,
     /// Where in the ledger this peer was last admitted.
@@ -163,7 +163,9 @@ impl Link {
 
     /// Such a neighbour sends no documents, and never says what it owes.
     fn has_not_read_of_us(&self) -> bool {
-        self.trust == Trust::Member && self.feed.is_none() && self.first_read.is_some_and(|read| read < self.admitted)
+        self.trust == Trust::Member
+            && self.feed.is_none()
+            && self.first_read.is_some_and(|read| read.index < self.admitted)
     }
 
     /// Nothing, unless the neighbour is a member that can be heard.
@@ -184,7 +186,7 @@ impl Link {
 
     /// Why no documents pass, if one end has not read of the other or they do not fit. This peer has `read` so far.
     pub fn obstacle(&self, read: Index) -> Option<Cause> {
-        let first_read = self.first_read?;
+        let first_read = self.first_read?.index;
         if self.trust == Trust::Stranger {
             return (first_read > read).then_some(Cause::UnknownNeighbour);
         }
@@ -242,7 +244,7 @@ impl Link {
             !(self.is_out_of_step && self.trust.passes_documents()),
             "a link that cannot be decoded passes no document"
         );
-        assert!(self.first_read <= self.their_read, "a neighbour's ledger never goes back");
+        assert!(self.first_read.map(|read| read.index) <= self.their_read, "a neighbour's ledger never goes back");
     }
 
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {

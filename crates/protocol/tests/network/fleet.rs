@@ -124,6 +124,7 @@ impl Fleet {
                     up_kbit: site.configured_kbit,
                     down_kbit: site.configured_kbit,
                     found_kbit: None,
+                    instance: Default::default(),
                 }));
             }
         }

@@ -192,6 +192,12 @@ impl Fleet {
         self.machines[peer].host.mark_as_copy();
     }
 
+    /// [`Fleet::restore_copy`] of the whole folder, so that the peer's contacts are as old as its disk.
+    pub fn restore_folder(&mut self, peer: usize, backup: &Backup) {
+        self.restore_copy(peer, backup);
+        self.machines[peer].host.restore_contacts(backup);
+    }
+
     pub fn set_clock(&mut self, peer: usize, off_by_seconds: i64) {
         self.say(format_args!("{peer}'s wall clock is off by {off_by_seconds} s"));
         self.machines[peer].host.clock_off_by_seconds = off_by_seconds;

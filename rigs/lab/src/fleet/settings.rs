@@ -7,7 +7,7 @@ use driftline_protocol::time::Time;
 use driftline_protocol::wait::Wait;
 use std::collections::BTreeSet;
 
-/// A second process with a peer's key. It has no clients, and the checker does not see it.
+/// A second process with a peer's key. It has no clients, and the checker sees only what it holds.
 pub(super) struct Twin {
     host: Host,
     /// The peers that have heard from it since they last heard from the original. Like the daemon, they answer there.
@@ -49,9 +49,18 @@ impl Fleet {
 
     /// Starts a copy of this peer's folder at another address, in place of any earlier one.
     pub fn start_twin(&mut self, peer: usize, copy: &Backup) {
+        self.start_twin_at(peer, copy, Some(format!("twin-of-{peer}:7420")));
+    }
+
+    /// The same, with settings that are equal to the original's.
+    pub fn start_exact_twin(&mut self, peer: usize, copy: &Backup) {
+        self.start_twin_at(peer, copy, self.profile(peer).address.clone());
+    }
+
+    fn start_twin_at(&mut self, peer: usize, copy: &Backup, address: Option<String>) {
         self.say(format_args!("a copy of {peer} starts"));
         let mut host = self.machines[peer].host.twin(copy);
-        host.config.profile.address = Some(format!("twin-of-{peer}:7420"));
+        host.config.profile.address = address;
         host.start(self.now);
         self.twin = Some(Twin { host, answered_by: BTreeSet::new() });
     }
@@ -73,6 +82,9 @@ impl Fleet {
         let Some(Twin { host, .. }) = &mut self.twin else { return };
         let (mut heard, from) = (Heard::default(), host.number);
         host.poll(self.now, &mut heard);
+        // What it has is on a disk at the original's site, as `reach` may say.
+        let have = host.inspect(|inspector| inspector.have().clone()).unwrap_or_default();
+        self.machines[from].host.record.arrived(self.now, &have);
         for (at, to, bytes) in heard.packets {
             self.send(at, Packet { from, to, bytes, is_from_twin: true });
         }

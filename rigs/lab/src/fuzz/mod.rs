@@ -1,5 +1,6 @@
 //! Small fleets and their faults, drawn from a seed. A seed replays exactly.
 
+mod backups;
 mod moves;
 mod places;
 mod removal_races;
@@ -46,6 +47,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for crews that come and go.
 pub fn run_voyages(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || voyages::run(seed, trace))
+}
+
+/// Like [`run_seed`], for fleets that are put back from backups.
+pub fn run_backups(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || backups::run(seed, trace))
 }
 
 fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str, u64>) + UnwindSafe) -> Tally {

@@ -4,16 +4,19 @@ use super::{FleetSetup, Host};
 use crate::chance::generator;
 use crate::check;
 use driftline_protocol::api::Observation;
+use driftline_protocol::change::Index;
 use driftline_protocol::council::Council;
 use driftline_protocol::ledger::{EpochKind, Ledger, Standing};
 use driftline_protocol::store::{MemoryDisk, Store};
 use driftline_protocol::time::Time;
+use std::collections::BTreeSet;
 
 /// A copy of a disk's synced state. The default is an empty disk.
 #[derive(Clone, Default)]
 pub struct Backup {
     disk: MemoryDisk,
     storage_id: u64,
+    met: (BTreeSet<usize>, Index),
     entrusted: check::Backup,
     doubts: Vec<(Time, Observation)>,
 }
@@ -48,7 +51,8 @@ impl Backup {
 impl Host {
     pub fn backup(&mut self) -> Backup {
         let (disk, storage_id) = (self.disk.fork(), self.config.storage_id);
-        Backup { disk, storage_id, entrusted: self.record.backup(), doubts: self.doubts.clone() }
+        let met = (self.met.clone(), self.met_as_of);
+        Backup { disk, storage_id, met, entrusted: self.record.backup(), doubts: self.doubts.clone() }
     }
 
     /// Swaps the disk of a stopped peer and leaves no trace, as when a file system is rolled back to a snapshot.
@@ -56,6 +60,10 @@ impl Host {
         (self.disk, self.config.storage_id, self.doubts) =
             (backup.disk.fork(), backup.storage_id, backup.doubts.clone());
         self.record.lose_disk(backup.entrusted.clone());
+    }
+
+    pub fn restore_contacts(&mut self, backup: &Backup) {
+        (self.met, self.met_as_of) = backup.met.clone();
     }
 
     /// Another machine, with this one's key and settings and a copy of its disk. It is not running yet.

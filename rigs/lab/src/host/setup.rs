@@ -51,6 +51,7 @@ impl FleetSetup {
                 up_kbit,
                 down_kbit,
                 found_kbit: None,
+                instance: Default::default(),
             }
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();

@@ -318,3 +318,23 @@ fn a_peer_that_hears_before_its_sponsor_that_it_was_let_in_and_removed_again_sti
     fleet.settle();
     assert_eq!(fleet.standing(base, ship), Some(Standing::Member));
 }
+
+#[test]
+fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
+    let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    let copy = fleet.backup(ship);
+    fleet.start_exact_twin(ship, &copy);
+    fleet.settle();
+    fleet.pause(ship);
+    fleet.delete(base, "40 ");
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 3);
+
+    fleet.stop_twin();
+    fleet.start(ship);
+    fleet.stop(ship);
+    fleet.start(ship);
+    fleet.assert_promises_kept();
+}

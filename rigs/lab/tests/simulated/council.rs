@@ -196,6 +196,72 @@ fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
 }
 
 #[test]
+fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_member() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let [base, camp, newcomer] = [0, 1, 2];
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.join(newcomer, base);
+    fleet.settle();
+
+    backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));
+    [base, camp].into_iter().for_each(|voter| fleet.start(voter));
+    let read = has_read(&mut fleet, base);
+    fleet.delete(base, "40 ");
+    fleet.run_for(DAY / 24);
+    assert_eq!(has_read(&mut fleet, base), read);
+    assert_eq!(fleet.waits(base, Work::Council), [(Cause::CopiedCouncil, vec![])]);
+}
+
+#[test]
+#[should_panic = "the copies have decided"]
+fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
+    let [base, camp, ship, newcomer] = [0, 1, 2, 3];
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.append(base, " 40 kn");
+    fleet.settle();
+    let read = has_read(&mut fleet, ship);
+    fleet.stop(ship);
+    fleet.join(newcomer, base);
+    fleet.settle();
+
+    backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));
+    [base, camp, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert_eq!(has_read(&mut fleet, base), read, "the copies have decided");
+}
+
+#[test]
+fn a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_roster_lacks() {
+    for is_newcomer in [false, true] {
+        let mut fleet = Fleet::new(Plan { founders: 4 - usize::from(is_newcomer), ..Plan::new(&[0, 1, 2, 3], "wind") });
+        let [base, camp, stale, ship] = [0, 1, 2, 3];
+        fleet.agree(base, Order::SetVoters(vec![base, camp]));
+        if !is_newcomer {
+            fleet.stop(ship);
+            fleet.agree(base, Order::Remove(vec![ship]));
+        }
+        fleet.settle();
+        fleet.stop(stale);
+        fleet.join(ship, base);
+        fleet.settle();
+
+        fleet.isolate(&[ship]);
+        [base, camp].into_iter().for_each(|voter| fleet.restore(voter, &Backup::default()));
+        [base, camp, stale].into_iter().for_each(|peer| fleet.start(peer));
+        let read = has_read(&mut fleet, stale);
+        fleet.append(stale, " 40 kn");
+        fleet.run_for(DAY / 24);
+        assert_eq!(has_read(&mut fleet, base), read);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
 fn voters_that_are_rolled_back_together_wait_for_a_contact_that_their_roster_lacks() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
     let [base, camp, ship] = [0, 1, 2];

@@ -1,6 +1,6 @@
 //! Stories of a fleet with two histories.
 
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::wait::{Cause, Work};
@@ -84,6 +84,22 @@ fn a_side_that_has_retired_the_other_names_the_fork_for_as_long_as_that_one_runs
         fleet.run_for(Duration::from_secs(3700));
         assert_eq!(named_by(&mut fleet, retirer), [0; 0]);
     }
+}
+
+#[test]
+fn a_member_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() {
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") });
+    let [base, ship] = [0, 1];
+    fleet.settle();
+    let backup = fleet.backup(base);
+    fleet.join(ship, base);
+    fleet.settle();
+    fleet.restore_folder(base, &backup);
+    fleet.start(base);
+    fleet.settle();
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.settle();
+    assert_eq!(named_by(&mut fleet, ship), [base]);
 }
 
 #[test]

@@ -15,3 +15,9 @@ fn the_first_seeds_pass() {
 fn a_seed_replays_exactly() {
     (0..10).for_each(|seed| assert_eq!(fuzz::run_seed(seed, false), fuzz::run_seed(seed, false)));
 }
+
+#[test]
+fn the_first_seeds_with_backups_put_back_pass() {
+    let tally = fuzz::run(0..200, fuzz::run_backups, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty(), "{tally}");
+}

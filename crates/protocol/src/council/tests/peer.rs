@@ -82,5 +82,15 @@ pub fn profile(number: usize, site: usize) -> Profile {
     let mut key = Key([0; 32]);
     key.0[..8].copy_from_slice(&number.to_le_bytes());
     let (name, site) = (format!("peer {number}"), format!("site {site}"));
-    Profile { key, name, site, address: None, local_address: None, up_kbit: 352, down_kbit: 352, found_kbit: None }
+    Profile {
+        key,
+        name,
+        site,
+        address: None,
+        local_address: None,
+        up_kbit: 352,
+        down_kbit: 352,
+        found_kbit: None,
+        instance: Default::default(),
+    }
 }

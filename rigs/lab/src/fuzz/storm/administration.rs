@@ -55,7 +55,7 @@ impl Storm {
         self.order(Order::SetPolicy(Policy { warn_after, remove_after, ..self.plan.policy }), &[])
     }
 
-    /// In a fleet at rest, since a copy would acknowledge edits that the original lacks. Nor may it vote twice.
+    /// In a fleet at rest, and not of a voter. Then others write while the original sleeps, which the copy must not answer for.
     pub(super) fn clone_a_folder(&mut self) -> bool {
         let members = self.fleet.in_good_standing();
         let (Some(&via), Some(&peer)) = (members.first(), members.get(1..).and_then(<[_]>::last)) else { return false };
@@ -66,7 +66,11 @@ impl Storm {
         }
         let copy = self.fleet.backup(peer);
         let mut roster = RosterWatch::new(&mut self.fleet, via, peer);
-        self.fleet.start_twin(peer, &copy);
+        if self.restorer.random() {
+            self.fleet.start_twin(peer, &copy)
+        } else {
+            self.fleet.start_exact_twin(peer, &copy)
+        }
         let deadline = self.fleet.elapsed() + LONG_WAIT;
         roster.watch_until(&mut self.fleet, deadline);
         let is_noticed = self.fleet.stated_by(peer).iter().any(|wait| wait.cause == Cause::Cloned)
@@ -78,8 +82,12 @@ impl Storm {
             let what = if is_noticed { "the two keep changing the roster" } else { "neither says so" };
             self.fleet.fail(peer, format!("has a clone, and {what}"));
         }
+        self.fleet.pause(peer);
+        (0..5).for_each(|_| _ = self.write(via));
+        self.fleet.settle();
         // As the advice says.
         self.fleet.stop_twin();
+        self.fleet.start(peer);
         self.restart_if_awake(peer);
         true
     }

@@ -1,0 +1,18 @@
+# A running copy of a folder acknowledged for its original
+
+- Class: wrong
+- State: partly mended
+- Cases: none
+- Test: `a_copy_of_a_folder_does_not_acknowledge_for_its_original` in `rigs/lab/tests/simulated/administration.rs`
+
+**How it showed.** With equal settings and different parents, nobody noticed two copies of one folder. Either acknowledged for both, so markers went that the other had not seen.
+
+**Cause.** The fleet knew a peer by its key alone.
+
+**Fix.** A folder that finds itself to be a copy has the roster record its storage id, and only the one that the roster names acknowledges. So two copies always differ in their
+profiles, which was already noticed. The first to notice marks the line as disputed, and neither acknowledges until one is stopped and the other restarted.
+
+**Cost.** A byte in each line of the roster. One motion after each restore or move. Cleanup waits while two copies run.
+
+**Tried.** A copy still acknowledges until its original has read of it, and so for as long as that is away. No program can do better: it is then just what a restored backup is, which must
+go on without an operator. The original comes back as an old disk does, and its edits are kept and reported.

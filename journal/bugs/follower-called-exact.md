@@ -9,6 +9,7 @@
 
 **Cause.** It was judged by its own anchor alone. That was there, but had been issued again somewhere else, past text that the author never had.
 
-**Fix.** An edit that is issued again is `moved` if its anchor is the text of one that moved, whoever wrote or carried that.
+**Fix.** An edit that is issued again is `moved` if its anchor is the text of one that moved, whoever wrote or carried that. A look that was due before the edit died no longer
+makes its report final, since only the old copy shows what it went along with.
 
 **Cost.** A passage that moves has a `moved` for each keystroke, where it had one for the first.

@@ -97,14 +97,16 @@ impl Reports {
             for (change, found) in changes.into_iter().zip(outcomes) {
                 let (span, told) = (change.span(), told.get(&change.span().start).copied());
                 let is_cut = documents.level(doc).cut.covers(span);
-                let outcome = match told.unwrap_or_else(|| self.outcomes.of(span)) {
+                let outcome = match told.filter(|it| it.is_a_conflict()).unwrap_or_else(|| self.outcomes.of(span)) {
                     known if known.is_a_conflict() => known,
                     _ if found == Outcome::Exact && is_last_chance && !is_cut => Outcome::Unchecked,
                     _ => found,
                 };
-                if is_cut || is_last_chance {
+                // Another's version of one that died may stand elsewhere, which only its old copy can show.
+                let has_died = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span));
+                if is_cut && !has_died || is_last_chance {
                     settled.insert(span);
-                } else if !outcome.is_a_conflict() {
+                } else if !has_died && !outcome.is_a_conflict() {
                     waiting.push(change.clone());
                 }
                 env.counts.add("returned unharmed", u64::from(told.is_none()));

@@ -4,6 +4,7 @@ use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remo
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
+use driftline_protocol::api::State;
 use std::time::Duration;
 
 /// Each outcome, and whether it is provisional.
@@ -151,4 +152,34 @@ fn a_refusal_that_a_shipmate_can_still_undo_is_provisional() {
         fleet.settle();
         assert_eq!(told(&mut fleet, ship), [(Outcome::Refused, is_retired)]);
     }
+}
+
+/// The ship keeps its edits for a look at its first return. They die after that, and it holds the mate's versions
+/// before it has let go of its own.
+#[test]
+fn a_look_that_was_due_before_an_edit_died_does_not_make_its_report_final() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice");
+    fleet.append(ship, " ahead.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(State::Rejoining));
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Petrel. ");
+    fleet.keep_away(None);
+    fleet.connect(&[0, 1, 2, camp]);
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.connect(&[0, 1, 2, mate, camp]);
+    fleet.settle();
+    assert!(fleet.counts().contains_key("carried for another"));
+
+    fleet.heal();
+    fleet.settle();
+    assert!(outcomes(&mut fleet, ship).contains(&(" ahead.".into(), Moved)));
+    fleet.assert_promises_kept();
 }

@@ -22,5 +22,6 @@ others are, a restored laptop answers reads with 503 for four minutes. Edits and
 - *An old disk in contact never gives an old answer.* With only a stale shipmate in reach for weeks, it either answers or breaks the promise that reading needs no link. It waits
   four minutes, and then answers unconfirmed. The story's partition lasts two, so the story does not see that.
 - *A confirmed text has all that this peer and another had shown.* In `lost_cut` three disks are lost together, with text that only those three had. Nobody can bring it
-  back, and they must be confirmed in the end. They are confirmed with all that any surviving disk has.
+  back, and they must be confirmed in the end. So 7 of 12 runs still break it. In the three that were traced, no surviving peer had shown any of what
+  the confirmed texts lacked.
 - A disk that is rolled back beneath the file system is, byte for byte, a restart. A running neighbour that is just as stale confirms it, until a newer ledger comes.

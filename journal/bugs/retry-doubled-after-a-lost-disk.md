@@ -15,7 +15,8 @@ A peer notes any sign of lost receipts, and for a day adds `maybe_saved_before` 
 comes back after its retry, the peer reports a loss of kind `doubled`.
 
 **Cost.** About 7 bytes on each link, and 35 on every disk for a day, for each append or other edit without `base` that is more than a keystroke. Keystrokes and the
-page's edits cost nothing more. The formats of the disk and the wire change.
+page's edits leave no stub. The lab's typists name no base, so their appends, pastes and range deletes all do: with 32 peers and the usual mix at 1,000 edits a second,
+`bytes_per_edit` rose from 4.19 to 4.89 (simulated, one run each). `peak.toml` has not been run since. The formats of the disk and the wire change.
 
 **Tried.** Two retries still take effect twice, and are told that they may have.
 

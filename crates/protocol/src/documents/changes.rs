@@ -87,8 +87,8 @@ impl Documents {
         // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
         let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
-        if stranded && self.views.has_shed(doc) {
-            // It is about to become the old copy.
+        if (stranded || !gone.is_empty()) && self.views.has_shed(doc) {
+            // It is about to become the old copy, or the change names markers.
             self.make_view_whole(env, doc)?;
         }
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);

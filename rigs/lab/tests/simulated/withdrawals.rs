@@ -1,24 +1,38 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
 use crate::reports::{call_ashore, fleet_with_a_vessel, remove_and_outrun};
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::config::Thresholds;
 use driftline_text::Splice;
 use std::time::Duration;
 
 #[test]
 fn a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before() {
-    let (mut fleet, [base, ship, thief, _]) = fleet_with_a_vessel("ab1234cdEF");
+    deleted_by_a_thief_first(Thresholds::USUAL);
+}
+
+#[test]
+fn it_stays_though_the_view_has_let_go_of_those_markers() {
+    deleted_by_a_thief_first(Thresholds { view_bytes: 0, ..Thresholds::TINY });
+}
+
+fn deleted_by_a_thief_first(thresholds: Thresholds) {
+    let (mut fleet, [base, ship, thief]) =
+        (Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 1], "ab1234cdEF") }), [0, 1, 2]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.toggle_watch(ship, Fleet::LOG, true);
     fleet.isolate(&[ship, thief]);
     let read = fleet.read(ship, Fleet::LOG).unwrap();
     fleet.delete(thief, "F");
     fleet.delete(thief, "b1234c");
     assert!(fleet.run_until(|fleet| fleet.text(ship) == "adE"));
+    fleet.run_for(Duration::from_secs(5));
     assert!(fleet.edit_from(ship, &read, Splice { position: 2, deleted: 4, inserted: "".into() }));
     fleet.isolate(&[thief]);
     fleet.agree(base, Order::Revoke(vec![thief]));
     fleet.settle();
-    call_ashore(&mut fleet, ship);
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "abcdEF");

@@ -52,21 +52,6 @@ impl Document {
         }
         Ok(Edit::Delete { id, targets })
     }
-
-    /// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn. It leaves
-    /// out any that a `settled` delete has removed, which may be purged. None, with no id taken, if that is all of them.
-    ///
-    /// Costs one pass over the document.
-    pub fn delete_again(&mut self, id: Id, ids: &Version, settled: &Version) -> Result<Option<Edit>, Error> {
-        let may_return = |piece: &Piece| {
-            !piece.is_live() && !piece.is_gap() && !piece.deletes.iter().any(|&delete| settled.contains(delete))
-        };
-        let markers = Version::from(Vec::from_iter(self.outline().pieces.drain().filter(may_return).map(|it| it.span)));
-        let targets: SmallVec<_> = ids.intersection(&markers).spans().collect();
-        let edit = (!targets.is_empty()).then_some(Edit::Delete { id, targets });
-        edit.iter().try_for_each(|edit| self.apply(edit))?;
-        Ok(edit)
-    }
 }
 
 /// A key that puts an insert in `gap` on every replica. It must be above the keys that the characters on both sides had
@@ -98,4 +83,19 @@ pub fn push_span(spans: &mut SmallVec<[Span; 1]>, span: Span) {
         Some(last) if last.end() == span.start => last.len += span.len,
         _ => spans.push(span),
     }
+}
+
+/// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn. It leaves
+/// out any that a `settled` delete has removed, which may be purged. None, with no id taken, if that is all of them.
+///
+/// Costs one pass over the document.
+pub fn delete_again(document: &mut Document, id: Id, ids: &Version, settled: &Version) -> Result<Option<Edit>, Error> {
+    let may_return = |piece: &Piece| {
+        !piece.is_live() && !piece.is_gap() && !piece.deletes.iter().any(|&delete| settled.contains(delete))
+    };
+    let markers = Version::from(Vec::from_iter(document.outline().pieces.drain().filter(may_return).map(|it| it.span)));
+    let targets: SmallVec<_> = ids.intersection(&markers).spans().collect();
+    let edit = (!targets.is_empty()).then_some(Edit::Delete { id, targets });
+    edit.iter().try_for_each(|edit| document.apply(edit))?;
+    Ok(edit)
 }

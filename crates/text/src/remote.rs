@@ -23,20 +23,6 @@ impl Document {
         integrate(self, edit, Some(splices))
     }
 
-    /// Visits the characters that an edit, which was just applied, took out of the text, in the order of its splices.
-    pub fn for_each_removed_by(&mut self, edit: &Edit, mut visit: impl FnMut(Span)) {
-        let (Edit::Delete { targets, .. }, Some(delete)) = (edit, self.sequence.streams.name(edit.id())) else {
-            return;
-        };
-        for &target in targets {
-            self.for_each_present(target, |document, _, run| {
-                if run.deleted_by == delete {
-                    visit(Span { start: document.sequence.streams.id(run.name), len: run.len });
-                }
-            });
-        }
-    }
-
     #[inline]
     pub(crate) fn check_target(&mut self, target: Span) -> Result<(), Error> {
         let mut found = 0;
@@ -151,4 +137,18 @@ fn integrate_delete(
         });
     }
     Ok(())
+}
+
+/// Visits the characters that an edit, which was just applied, took out of the text, in the order of its splices.
+pub fn for_each_removed_by(document: &mut Document, edit: &Edit, mut visit: impl FnMut(Span)) {
+    let (Edit::Delete { targets, .. }, Some(delete)) = (edit, document.sequence.streams.name(edit.id())) else {
+        return;
+    };
+    for &target in targets {
+        document.for_each_present(target, |document, _, run| {
+            if run.deleted_by == delete {
+                visit(Span { start: document.sequence.streams.id(run.name), len: run.len });
+            }
+        });
+    }
 }

@@ -12,7 +12,7 @@ use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
-use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version};
+use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again};
 use smallvec::SmallVec;
 
 /// A change crosses a link in one piece, and all other changes wait behind it.
@@ -189,7 +189,7 @@ fn edits_of(
 ) -> Result<SmallVec<[Edit; 1]>, Error> {
     let mut edits = SmallVec::new();
     if !gone.is_empty() {
-        edits.extend(document.delete_again(id, gone, settled)?);
+        edits.extend(delete_again(document, id, gone, settled)?);
         id = id.plus(edits.len() as u64);
     }
     for splice in splices {

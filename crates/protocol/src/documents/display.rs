@@ -6,7 +6,7 @@ use super::view::{TIME_TO_PATCH, View, ViewState};
 use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
 use crate::env::Env;
-use driftline_text::{Document, Span, Splice};
+use driftline_text::{Document, Span, Splice, for_each_removed_by};
 use smallvec::SmallVec;
 
 impl Documents {
@@ -79,7 +79,7 @@ impl Documents {
         self.announce(env, doc, splices, Some(change.span()), None);
         if let Some(view) = self.views.get_mut(doc).filter(|_| deleted > 0) {
             let mut removed = SmallVec::<[Span; 2]>::new();
-            change.edits.iter().for_each(|edit| view.document.for_each_removed_by(edit, |ids| removed.push(ids)));
+            change.edits.iter().for_each(|edit| for_each_removed_by(&mut view.document, edit, |ids| removed.push(ids)));
             // They differ only if the view was built again on the way.
             match removed.iter().map(|ids| ids.len).sum::<u64>() == deleted {
                 true => view.history.name_removed(from, &removed),

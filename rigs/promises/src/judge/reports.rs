@@ -99,14 +99,14 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         view.text.windows(2).any(|pair| {
             fate.inserted.contains(&pair[1])
                 && !fate.inserted.contains(&pair[0])
-                && (facts.may_be_gone(pair[0], at) || facts.origin(pair[0]).was("moved"))
+                && (facts.may_be_gone(pair[0], at) || may_have_moved(facts, facts.origin(pair[0])))
         })
     };
     // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
     // something that a later patch of the same edit deleted. Or it was issued again, `exact`, and that version died too.
     let lost_a_neighbour = || {
         let mut earlier = facts.views.iter().take_while(|view| Some(view.at) < fate.first_reported);
-        edit.patches.len() > 1 && fate.deleted.iter().any(was_gone)
+        edit.patches.len() > 1 && fate.deleted.iter().any(|it| was_gone(it) || may_have_moved(facts, facts.origin(*it)))
             || fate.made.is_none_or(|view| follows_the_lost(&facts.views[view]))
             || fate.outcomes[0] == "exact" && earlier.any(follows_the_lost)
     };
@@ -127,6 +127,12 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),
     }
+}
+
+/// It is reported as moved, or its author can no longer say: its disk is lost, or it is retired or revoked.
+fn may_have_moved(facts: &Facts, fate: &Fate) -> bool {
+    let expels = |event: &&Event| matches!(event, Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } if peers.contains(&fate.edit.peer));
+    fate.was("moved") || facts.lost_its_disk(fate) || facts.events[fate.sent..].iter().any(expels)
 }
 
 /// Its author cannot catch up, or has lost a disk. Or the edit names what its own side deleted, and cleanup has passed that.

@@ -201,6 +201,13 @@ pub enum Observation {
         change: Change,
         /// Whether it waits to be issued again.
         stranded: bool,
+        /// How far its author had read the ledger.
+        read: Index,
+    },
+    /// Damage has left changes to this document no true old copy, so they are placed by their anchors alone.
+    Loosened {
+        /// Its name.
+        doc: Arc<str>,
     },
     /// Issued again, under the claim at that place in the ledger. Only what was issued under the newest claim counts.
     Reissued {
@@ -264,7 +271,7 @@ pub enum Observation {
 pub struct Kept {
     /// The newest that its copy showed in full.
     pub checkpoint: Index,
-    /// The edits in that copy, among those of other documents.
+    /// The edits in that copy besides that checkpoint's, among those of other documents.
     pub ids: Version,
     /// Then its markers are lost too.
     pub was_preview: bool,

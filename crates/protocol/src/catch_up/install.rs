@@ -48,7 +48,7 @@ impl Installing {
         }
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
         let old = match form {
-            Form::Image | Form::PreviewImage | Form::Missing => None,
+            Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant => None,
             _ if since.index > Index(0) && purged_here.index > since.index => return Err(Unfit),
             _ if since.index > Index(0) && documents.catalog[doc].base.purged > purged.index => {
                 // It counts on markers that have gone here, and its sender may stay that far behind.

@@ -12,18 +12,21 @@ pub mod cost;
 mod encoder;
 mod install;
 mod net_change;
+mod remnant;
 mod resume;
 mod thin;
 
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base};
 pub use net_change::{Form, NetChange, Priority, Recipient};
+pub use remnant::Remnant;
 pub use resume::Fingerprint;
 
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use encoder::Encoder;
+use remnant::Remnants;
 use resume::{InterruptedBases, PartialBases};
 
 /// The net changes that outlast a link or a poll.
@@ -34,6 +37,8 @@ pub struct NetChanges {
     pub interrupted: InterruptedBases,
     /// Those of which a part has arrived.
     pub partial: PartialBases,
+    /// Those that were too old to mend their documents.
+    pub remnants: Remnants,
 }
 
 impl NetChanges {
@@ -43,6 +48,7 @@ impl NetChanges {
             encoder: Encoder::default(),
             interrupted: InterruptedBases::default(),
             partial: PartialBases::load(env),
+            remnants: Remnants::default(),
         }
     }
 
@@ -50,12 +56,14 @@ impl NetChanges {
     pub fn note_given_up(&mut self, env: &mut Env, doc: DocId, at: Index) {
         self.encoder.forget(env, doc);
         self.interrupted.note_given_up(at);
+        self.remnants.take(doc);
     }
 
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.
     pub fn review(&mut self, env: &mut Env, documents: &Documents) {
         let stable = documents.stability.stable();
         self.encoder.review(env);
+        self.remnants.forget_mended(documents);
         self.interrupted.expire(env.now, stable);
         self.partial.expire(&mut env.store, stable);
     }

@@ -31,6 +31,7 @@ impl NetChange {
             Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
             Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
             Form::Missing => self.bytes.is_empty(),
+            Form::Remnant => true,
         }
     }
 }
@@ -48,6 +49,8 @@ pub enum Form {
     PreviewImage,
     /// No bytes: the sender's base is damaged, and the receiver is to do without.
     Missing,
+    /// Not the base that was asked for, but all that the sender has: a [`Remnant`](super::Remnant).
+    Remnant,
 }
 
 impl Form {

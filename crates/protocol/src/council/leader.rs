@@ -111,7 +111,7 @@ impl Leader {
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
         // Members are not to blame for silence while the cut is lost, which nobody can acknowledge, or before this
         // leader's first poll, until which no row counts.
-        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_silent_itself(turn);
+        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_to_blame(turn);
         let mut overdue = if judges { turn.ledger.silence().to_remove(turn.age) } else { Vec::new() };
         // The leader never removes itself: its row is only waiting for the next checkpoint. And if it gave up its seat
         // to be removed, its successor might hand that back.
@@ -147,7 +147,8 @@ impl Leader {
     fn write_off(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
         // What this peer holds says nothing until it has withdrawn what is dead.
         if self.undecided.is_empty() && turn.write_off.is_none() && turn.cx.read == turn.ledger.index() {
-            let (after, ids) = (turn.ledger.newest().index, turn.ledger.newest().cut.without(turn.cx.have));
+            let kept = turn.cx.have.intersection(turn.cx.remnants_cut.unwrap_or(turn.cx.have));
+            let (after, ids) = (turn.ledger.newest().index, turn.ledger.newest().cut.without(&kept));
             *turn.write_off = Some(Index(consensus.log().last().index.0 + 1));
             self.propose(turn, consensus, Subject::Exclusive, Record::WriteOff { after, ids });
         }
@@ -213,8 +214,13 @@ impl Leader {
 }
 
 /// Whether the leader has long been unable to hold the newest checkpoint.
-fn is_silent_itself(turn: &Turn) -> bool {
+/// Nor can those in contact acknowledge what only a damaged leader had.
+fn is_to_blame(turn: &Turn) -> bool {
     let is_long = |since| turn.age.since(since) >= turn.ledger.policy().warn_after / 2;
-    turn.cx.held < turn.ledger.news()
-        && turn.ledger.silence().behind().any(|(peer, since)| peer == turn.me && is_long(since))
+    let is_held_up = |peer| match peer == turn.me {
+        true => turn.cx.held < turn.ledger.news(),
+        false => turn.cx.is_damaged && turn.cx.contact.contains(peer),
+    };
+    (turn.cx.held < turn.ledger.news() || turn.cx.is_damaged)
+        && turn.ledger.silence().behind().any(|(peer, since)| is_held_up(peer) && is_long(since))
 }

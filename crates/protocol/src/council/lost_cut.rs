@@ -60,7 +60,9 @@ impl LostCut {
     }
 
     pub fn advance(&mut self, turn: &mut Turn) {
-        let (held, stable) = (turn.cx.held, turn.ledger.stable().index);
+        // A damaged peer goes on holding each new checkpoint while others type, and is none the better for it.
+        let held = if turn.cx.remnants_cut.is_some() { self.held } else { turn.cx.held };
+        let stable = turn.ledger.stable().index;
         if (self.held, self.stable) != (held, stable) {
             *self = LostCut { held, stable, ..LostCut::default() };
         }

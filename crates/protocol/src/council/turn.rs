@@ -31,8 +31,12 @@ pub struct Context<'a> {
     pub read: Index,
     /// The newest checkpoint that it holds in full.
     pub held: Index,
-    /// `held` is not the newest checkpoint, and yet no link has anything to bring this peer, or to take from it.
+    /// It lacks part of the newest cut, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
+    /// Some document is damaged here, so that others may not be able to get all of the cut.
+    pub is_damaged: bool,
+    /// If damaged documents wait to be pieced together, only this much of `have` is sure to be in them.
+    pub remnants_cut: Option<&'a Version>,
     /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself.
     pub awaits_backlog: bool,
     /// It holds no checkpoint, and a document on its disk is from a later one than the ledger has.

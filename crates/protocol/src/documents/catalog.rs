@@ -9,6 +9,7 @@ use crate::time::{Time, Wall};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops;
 use std::sync::Arc;
 
@@ -77,6 +78,8 @@ pub struct Metadata {
     pub fetch: Fetch,
     /// Saved with the name.
     pub base: BaseInfo,
+    /// Where the ledger last gave it up, or zero. Saved with the name.
+    pub given_up: Index,
     /// Worked out from the journal at each start.
     pub journal: Journal,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
@@ -120,7 +123,13 @@ impl Metadata {
     /// Its [`StoredMetadata`], as bytes.
     pub(super) fn encode(&self) -> Vec<u8> {
         let is_incomplete = self.condition == Condition::Incomplete;
-        store::encode(&StoredMetadata { name: self.name.clone(), base: self.base, is_incomplete, edited: self.edited })
+        store::encode(&StoredMetadata {
+            name: self.name.clone(),
+            base: self.base,
+            given_up: self.given_up,
+            is_incomplete,
+            edited: self.edited,
+        })
     }
 }
 
@@ -129,6 +138,7 @@ impl Metadata {
 pub struct StoredMetadata {
     name: Arc<str>,
     base: BaseInfo,
+    given_up: Index,
     is_incomplete: bool,
     edited: Wall,
 }
@@ -138,6 +148,8 @@ pub struct StoredMetadata {
 pub struct Catalog {
     pub(super) all: Vec<Metadata>,
     by_name: FxHashMap<Arc<str>, DocId>,
+    /// Those that have been damaged since the start. Every poll asks, and there are seldom any.
+    once_damaged: BTreeSet<DocId>,
 }
 
 impl Catalog {
@@ -164,9 +176,10 @@ impl Catalog {
             self.push(env, "".into());
         }
         self.by_name.insert(stored.name.clone(), doc);
+        self.once_damaged.extend(stored.is_incomplete.then_some(doc));
         let meta = &mut self[doc];
         meta.condition = if stored.is_incomplete { Condition::Incomplete } else { Condition::Sound };
-        (meta.name, meta.base) = (stored.name, stored.base);
+        (meta.name, meta.base, meta.given_up) = (stored.name, stored.base, stored.given_up);
         (meta.edited, meta.edited_on_disk) = (stored.edited, stored.edited);
     }
 
@@ -186,6 +199,7 @@ impl Catalog {
             condition: Condition::Absent,
             fetch: Fetch::Difference,
             base: BaseInfo::default(),
+            given_up: Index(0),
             journal: Journal::default(),
             revision: Revision(env.rng.random::<u64>() >> 1),
             edited: Wall::default(),
@@ -220,6 +234,11 @@ impl Catalog {
         self.iter().filter(move |(_, meta)| test(meta)).map(|(doc, _)| doc)
     }
 
+    /// Whether any document is damaged.
+    pub fn has_damage(&self) -> bool {
+        self.once_damaged.iter().any(|&doc| self[doc].is_damaged())
+    }
+
     /// Makes an absent document exist.
     pub fn create(&mut self, store: &mut Store, doc: DocId) {
         if !self[doc].exists() {
@@ -238,6 +257,7 @@ impl Catalog {
         assert!(self[doc].exists(), "only a document that exists has a base");
         if !self[doc].is_damaged() {
             self[doc].condition = Condition::Damaged;
+            self.once_damaged.insert(doc);
             env.counts.bump("damaged base");
             env.effects.raise(DocEvent::Retracted);
         }
@@ -245,6 +265,7 @@ impl Catalog {
 
     /// From now on nobody is sent the journal as though it began before `level`, and nobody reads it by itself.
     pub fn mark_incomplete(&mut self, store: &mut Store, doc: DocId, level: Index) {
+        self.once_damaged.insert(doc);
         let meta = &mut self[doc];
         (meta.condition, meta.base.changed) = (Condition::Incomplete, meta.base.changed.max(level));
         self.save(store, doc);

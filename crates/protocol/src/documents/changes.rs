@@ -96,7 +96,12 @@ impl Documents {
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let ids = change.span();
-        env.effects.observe(|| Observation::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
+        env.effects.observe(|| Observation::Issued {
+            doc: self.name(doc).clone(),
+            change: change.clone(),
+            stranded,
+            read: self.progress.read(),
+        });
         self.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
         self.streams.advance(fate, ids, env.now);

@@ -60,6 +60,8 @@ pub struct Provenance {
     pub fidelity: Fidelity,
     /// Others' changes that a reconstructed copy leaves out, since they name what is missing.
     pub left_out: Version,
+    /// Those that damage has taken out of a journal. Unless they have been claimed, no other version of them can live.
+    pub journalled: Version,
     /// Some of the user's own stand at a guess in it.
     pub has_guesses: bool,
     /// The user sees the old copy even if none of them is its own. It has a shipmate's text, or some were withdrawn alive.

@@ -3,6 +3,7 @@
 //! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
+use crate::api::Observation;
 use crate::catch_up::{Installed, Installing, NetChanges, Unfit};
 use crate::change::DocId;
 use crate::cleanup::{Cleanup, LargeBases};
@@ -77,9 +78,10 @@ impl Replica {
         for (index, claim) in ledger.claims_after(self.documents.progress.read()) {
             let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
             self.net_changes.note_given_up(env, doc, index);
-            // Only a peer that has lost its place in the ledger can have a later base.
-            if self.documents.catalog[doc].base.at < index {
-                repair::give_up(env, &mut self.documents, &mut self.reports, doc);
+            // Only a peer that has lost its place in the ledger reads one again, and may have the new text by then.
+            let meta = &self.documents.catalog[doc];
+            if meta.given_up.max(meta.base.at) < index {
+                repair::give_up(env, &mut self.documents, &mut self.reports, doc, index);
                 self.cleanup.acknowledger.renew_row();
             }
         }
@@ -102,6 +104,12 @@ impl Replica {
 
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
+        while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
+            if let Some(installed) = repair::complete(env, &mut self.documents, &mut self.reports, ledger, doc, remnant)
+            {
+                self.note_installed(env, installed);
+            }
+        }
         if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
             self.hold(env, newest);
         }
@@ -135,11 +143,20 @@ impl Replica {
 
     /// This peer proposed the write-off that made `checkpoint`, and so holds it with whatever it has.
     pub(super) fn hold_as_it_is(&mut self, env: &mut Env, checkpoint: Checkpoint) {
-        write_off::observe(env, &self.documents, &checkpoint);
+        env.counts.bump("cut written off");
+        let mut docs = Vec::new();
         for doc in Vec::from_iter(self.documents.catalog.docs()) {
-            let installed = write_off::keep_as_it_is(env, &mut self.documents, &mut self.reports, doc, &checkpoint);
+            let Replica { documents, reports, net_changes, .. } = self;
+            let remnant = net_changes.remnants.take(doc);
+            let (installed, kept) = write_off::keep_as_it_is(env, documents, reports, doc, remnant, &checkpoint);
+            docs.push((documents.name(doc).clone(), kept));
             self.note_installed(env, installed);
         }
+        env.effects.observe(|| Observation::WrittenOff {
+            checkpoint: checkpoint.index,
+            cut: checkpoint.cut.clone(),
+            docs,
+        });
         self.note_held(env, checkpoint);
     }
 

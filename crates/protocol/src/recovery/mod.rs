@@ -32,4 +32,4 @@ pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
 pub use erase::{erase, erase_if_unwritten};
 pub use order::in_causal_order;
-pub use reconstruct::strand_loose;
+pub use reconstruct::{put_back, strand_loose};

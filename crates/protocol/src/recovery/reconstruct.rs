@@ -5,21 +5,24 @@
 //! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
 
 use super::order::in_causal_order;
-use crate::change::{Change, DocId};
+use crate::api::Observation;
+use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};
 use crate::documents::{Condition, Documents, journal};
 use crate::env::Env;
 use crate::store::Kind;
-use driftline_text::{Document, Edit, Id, Span, Version};
+use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version};
 use std::collections::BTreeSet;
 
-/// Makes `changes` the document's stranded ones, in place of any that were. The caller sees to the view.
-pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>) {
+/// Makes `changes` the document's stranded ones, in place of any that were. `journalled` is as in
+/// [`Provenance`](stranded::Provenance). The caller sees to the view.
+pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>, journalled: &Version) {
     let changes = in_causal_order(changes);
     let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
     let mut provenance = documents.stranded.take_provenance(doc);
+    provenance.journalled.merge(journalled);
     let (mut copy, guide) = match ground {
         Some(ground) => {
             (provenance.others, provenance.level) = (documents.shown_ids(doc), documents.shown(doc).index);
@@ -39,6 +42,7 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
         copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
     }
     env.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
+    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });
     provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
     // The fleet's copy cannot be shown, and this is better than nothing.
     provenance.must_show |= documents.catalog[doc].condition() == Condition::Incomplete;
@@ -49,7 +53,7 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
 pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: DocId) {
     if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
         let changes = stranded::changes(&mut env.store, doc);
-        strand_loose(env, documents, doc, changes);
+        strand_loose(env, documents, doc, changes, &Version::default());
         documents.rebuild_view(env, doc);
         documents.observe_growth(env, doc);
     }
@@ -73,6 +77,29 @@ pub(super) fn guess_old_copy(copy: &Document, changes: &mut Vec<&Change>, guide:
     let left_out = old.patch_in(changes.iter().flat_map(|change| &change.edits), guide);
     changes.retain(|change| !left_out.touches(change.span()));
     old
+}
+
+/// Applies changes of a cut to `copy`, which may lack some that they name. Returns those that had to be anchored anew, as they
+/// are now, and those that found no place. No other replica would agree with the result.
+pub fn put_back(
+    copy: &mut Document,
+    changes: &[Change],
+    guide: &Document,
+    basis: Index,
+) -> (Vec<(Change, Outcome)>, Vec<Change>) {
+    let mut rest = apply_those_that_fit(copy, changes);
+    let misfits = rest.clone();
+    let old = guess_old_copy(copy, &mut rest, guide);
+    let edits = Vec::from_iter(rest.iter().flat_map(|change| change.edits.iter().cloned()));
+    let mut carrying = Carrying { arrivals: rest.iter().map(|change| change.span()).collect(), ..Carrying::default() };
+    let mut applied = copy.reanchor(&old, &edits, &mut carrying).inspect_err(|_| rest.clear()).into_iter().flatten();
+    let regroup = |change: &&Change| {
+        let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();
+        (Change { basis, edits }, Outcome::of_all(&outcomes))
+    };
+    let placed: Version = rest.iter().map(|change| change.span()).collect();
+    let left_out = misfits.into_iter().filter(|change| !placed.touches(change.span()));
+    (rest.iter().map(regroup).collect(), left_out.cloned().collect())
 }
 
 /// Base and journal, even if they are known to lack something. None if the base cannot be read.

@@ -87,7 +87,7 @@ pub(super) fn withdraw(
             strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance, ..Dead::default() });
         } else {
             changes.extend(stranded::changes(&mut env.store, doc));
-            strand_loose(env, documents, doc, changes);
+            strand_loose(env, documents, doc, changes, &Version::default());
         }
         documents.strike(&mut env.store, doc, &ids);
         documents.streams.abandon(&ids);

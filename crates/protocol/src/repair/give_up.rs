@@ -16,7 +16,7 @@ use crate::reports::{Losses, Reports};
 use driftline_text::Version;
 
 /// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
-pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
+pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId, at: Index) {
     if documents.catalog[doc].exists() {
         env.counts.bump("document given up");
         report_texts(env, documents, &mut reports.losses, doc);
@@ -36,7 +36,7 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
     erase(&mut env.store, reports, doc);
     let meta = &mut documents.catalog[doc];
     (meta.base, meta.journal) = (BaseInfo::default(), Journal::default());
-    (meta.fetch, meta.edited) = (Fetch::Difference, env.wall);
+    (meta.fetch, meta.edited, meta.given_up) = (Fetch::Difference, env.wall, at);
     documents.catalog.save_as_sound(&mut env.store, doc);
     // Compactions are not in the log, and a crash must not bring one back.
     env.store.want_flush();

@@ -1,14 +1,16 @@
 //! Going on after data is lost: from this peer's disk (`startup`, `salvage`), or from every disk in the fleet (`give_up`,
-//! `write_off`).
+//! `write_off`, `piece_together`).
 //!
 //! It guarantees that every change which can still be read is journalled, stranded or handed to the user as text, that no
 //! neighbour takes what is left for the whole, and that each loss is [reported](crate::reports::Losses). It keeps no state.
 
 mod give_up;
+mod piece_together;
 mod salvage;
 mod startup;
 pub mod write_off;
 
 pub use give_up::give_up;
-pub use salvage::{readable_changes, readable_text};
+pub use piece_together::{complete, piece_together};
+pub use salvage::{readable_changes, readable_reports, readable_text};
 pub use startup::load;

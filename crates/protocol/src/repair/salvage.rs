@@ -1,8 +1,10 @@
 //! Reading whatever changes a damaged store still has.
 
+use crate::api::Report;
 use crate::change::{Change, DocId};
 use crate::codec::JournalReader;
 use crate::recovery::in_causal_order;
+use crate::reports::{REPORTS_SLOT, ReportEntry};
 use crate::store::{Damaged, Kind, Orphan, Store, Write};
 use driftline_text::Document;
 use serde::de::DeserializeOwned;
@@ -101,6 +103,12 @@ pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
         all.extend(kept.flatten().chain(orphans.changes(doc)).map(|change| (name.clone(), change)));
     }
     all
+}
+
+/// Every report that can be read from a store which no peer is using. An edit may have several.
+pub fn readable_reports(store: &mut Store) -> Vec<Report> {
+    let entries = store.load_each(REPORTS_SLOT).into_iter().flatten();
+    entries.filter_map(|entry| if let ReportEntry::Report(report) = entry { Some(report) } else { None }).collect()
 }
 
 fn entries_of(reader: &mut JournalReader, mut bytes: &[u8]) -> Vec<Result<Change, Damaged>> {

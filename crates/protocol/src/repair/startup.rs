@@ -14,6 +14,7 @@ use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, ReportEntry, Reports};
 use crate::store::{Kind, StoreLoss};
+use driftline_text::Version;
 use std::collections::BTreeSet;
 
 /// How much of a journal is known to rest on what its base has.
@@ -61,8 +62,8 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         to_strand.extend(load_changes(env, documents, &mut reports.losses, doc, trust, &orphans).map(|it| (doc, it)));
     }
     // Only now, because an old copy notes all that the peer has.
-    for (doc, changes) in to_strand {
-        strand_loose(env, documents, doc, changes);
+    for (doc, (changes, journalled)) in to_strand {
+        strand_loose(env, documents, doc, changes, &journalled);
     }
     // Applying its journal shows which changes a preview hides.
     for doc in Vec::from_iter(documents.previews.iter().map(|(doc, _)| doc)) {
@@ -71,7 +72,8 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     load_records(env, documents, reports, &orphans);
 }
 
-/// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded.
+/// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded, and
+/// which of that was in the journal.
 fn load_changes(
     env: &mut Env,
     documents: &mut Documents,
@@ -79,7 +81,7 @@ fn load_changes(
     doc: DocId,
     trust: Credence,
     orphans: &Orphans,
-) -> Option<Vec<Change>> {
+) -> Option<(Vec<Change>, Version)> {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
     let has_hole = trust == Credence::UpToAHole && documents.index_journal(env, doc).is_err();
     let is_broken = has_hole || trust == Credence::Nothing;
@@ -111,7 +113,9 @@ fn load_changes(
     let mut later = orphans.changes(doc);
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
-    needs_stranding.then(|| loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect())
+    let journalled = loose.iter().map(Change::span).collect();
+    needs_stranding
+        .then(|| (loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect(), journalled))
 }
 
 /// Receipts and reports. Each stands by itself, so a hole costs only what was in it.

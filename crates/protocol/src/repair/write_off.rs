@@ -4,8 +4,9 @@
 //! the peer that proposed it had it. So every other peer takes every base whole, as after a long absence, and holds the
 //! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
 
-use crate::api::{Kept, Observation};
-use crate::catch_up::{Installed, install_base};
+use super::piece_together;
+use crate::api::Kept;
+use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
 use crate::env::{DocEvent, Env};
@@ -16,36 +17,28 @@ use crate::reports::Reports;
 use crate::store::Kind;
 use driftline_text::{Document, Edit};
 
-/// For the peer that proposed the write-off which made `checkpoint`: tells the checker what it has.
-pub fn observe(env: &mut Env, documents: &Documents, checkpoint: &Checkpoint) {
-    env.counts.bump("cut written off");
-    let kept = |doc| Kept {
-        checkpoint: documents.shown(doc).index,
-        ids: documents.shown_ids(doc),
-        was_preview: documents.previews.get(doc).is_some(),
-    };
-    env.effects.observe(|| Observation::WrittenOff {
-        checkpoint: checkpoint.index,
-        cut: checkpoint.cut.clone(),
-        docs: documents.catalog.docs().map(|doc| (documents.name(doc).clone(), kept(doc))).collect(),
-    });
-}
-
-/// For the same peer: takes whatever it has of a document to be all of that checkpoint, which every neighbour then lacks.
+/// For the peer that proposed the write-off which made `checkpoint`: takes whatever it has of a document to be all of that
+/// checkpoint, which every neighbour then lacks. Also returns what that is, for the checker.
 pub fn keep_as_it_is(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
     doc: DocId,
+    remnant: Option<Remnant>,
     checkpoint: &Checkpoint,
-) -> Installed {
+) -> (Installed, Kept) {
+    let was_preview = documents.previews.get(doc).is_some();
+    if let Some(remnant) = remnant.filter(|_| documents.catalog[doc].is_damaged() && !was_preview) {
+        return piece_together(env, documents, reports, doc, remnant, checkpoint);
+    }
+    let kept = Kept { checkpoint: documents.shown(doc).index, ids: documents.shown_ids(doc), was_preview };
     // A stranded change may have been issued again, and cut, on disks that are gone.
     if let Some(copy) = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
         reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);
     }
     let installed = make_preview_the_base(env, documents, reports, doc, checkpoint);
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
-    installed.unwrap_or(Installed::Nothing)
+    (installed.unwrap_or(Installed::Nothing), kept)
 }
 
 /// If there is one. Its markers will never come, so the changes that need them can never be placed.

@@ -4,7 +4,7 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
-use crate::catch_up::{Fingerprint, Installing, NetChange, NetChanges, Recipient, Unfit};
+use crate::catch_up::{Fingerprint, Form, Installing, NetChange, NetChanges, Recipient, Remnant, Unfit};
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
@@ -104,6 +104,9 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
+        if change.form == Form::Remnant {
+            return self.net_changes.remnants.add(self.documents, doc, change).map(|()| None);
+        }
         Installing::begin(self.env, self.documents, doc, change)
     }
 }
@@ -134,6 +137,10 @@ impl DocAccess<'_> {
 
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
         self.net_changes.encoder.image(self.env, self.documents, self.reports, doc)
+    }
+
+    pub(super) fn remnant(&mut self, doc: DocId) -> Option<NetChange> {
+        Remnant::encode(self.env, self.documents, doc)
     }
 
     pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {

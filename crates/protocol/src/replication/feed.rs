@@ -57,6 +57,13 @@ pub struct Transfer {
     pub level: Checkpoint,
 }
 
+/// A remnant is sent again only if this peer has since got more of what was missing then.
+pub struct Offer {
+    level: Index,
+    lacking: Version,
+    pub is_due: bool,
+}
+
 /// What the neighbour was last told of its progress.
 #[derive(Default)]
 pub struct ProgressSent {
@@ -90,6 +97,8 @@ pub struct Feed {
     pub(super) transfers: [Option<Transfer>; 2],
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
+    /// The documents that this peer cannot mend for the neighbour, and has offered a remnant of instead.
+    pub(super) remnants: BTreeMap<DocId, Offer>,
     pub(super) told: ProgressSent,
     pub(super) old_copies: OldCopiesSent,
 }
@@ -148,6 +157,9 @@ impl Feed {
 
     /// The neighbour has this base, or has been sent it.
     pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, form: Form) {
+        if form == Form::Remnant {
+            return;
+        }
         let (whole, preview) = (self.whole_level(doc).clone(), form.is_preview());
         if at.index > self.level(doc).index {
             self.hiding.remove(&doc);
@@ -216,6 +228,23 @@ impl Feed {
         }
     }
 
+    /// For a peer that is starved: what it cannot mend for the neighbour, it sends a remnant of.
+    pub fn offer_remnants(&mut self, documents: &Documents, wanted: &BTreeSet<DocId>) {
+        for doc in Vec::from_iter(self.theirs.lost.keys().copied()) {
+            let (level, have) = (documents.level(doc).index, documents.have());
+            let is_due = match self.remnants.get(&doc) {
+                Some(offer) => offer.level < level || offer.lacking.overlaps(have),
+                None => self.parked.contains(&doc),
+            };
+            if is_due {
+                let lacking = documents.progress.newest().cut.without(have);
+                self.remnants.insert(doc, Offer { level, lacking, is_due });
+                self.owe(doc, &Checkpoint::default(), wanted);
+                self.unpark();
+            }
+        }
+    }
+
     pub fn has_backlog(&self) -> bool {
         let queued = self.wanted_queue.len() + self.queue.len() + self.marker_queue.len();
         queued > 0 || self.transfers.iter().any(Option::is_some)
@@ -263,9 +292,13 @@ impl Feed {
             || documents.catalog[doc].journal.goes_beyond(known)
     }
 
-    /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again.
+    /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again. So they do
+    /// after a remnant, for as long as the neighbour holds a later checkpoint than this peer.
     pub(super) fn owes_whole(&self, doc: DocId, documents: &Documents) -> bool {
-        self.theirs.lost.contains_key(&doc) && !documents.catalog[doc].is_damaged()
+        let has_sent_all = |offer: &Offer| !offer.is_due && documents.level(doc).index < self.level(doc).index;
+        self.theirs.lost.contains_key(&doc)
+            && !documents.catalog[doc].is_damaged()
+            && !self.remnants.get(&doc).is_some_and(has_sent_all)
     }
 }
 

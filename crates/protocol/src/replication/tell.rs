@@ -4,6 +4,7 @@ use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
 use super::message::Message;
 use crate::change::DocId;
+use crate::ledger::Checkpoint;
 use crate::time::Time;
 use std::time::Duration;
 
@@ -15,12 +16,20 @@ impl Feed {
         if settled { Time::NEVER } else { self.told.progress_at }
     }
 
+    /// With a newer checkpoint, this peer may be able to send what it could not. If not, that is parked again in the same
+    /// turn, so that the link still counts as idle.
+    pub(super) fn retry_if_newer(&mut self, turn: &FeedContext) {
+        if self.told.looked < turn.cx.docs.progress.held().index {
+            self.unpark();
+            for doc in Vec::from_iter(self.remnants.keys().copied().filter(|doc| self.theirs.lost.contains_key(doc))) {
+                self.owe(doc, &Checkpoint::default(), turn.wanted);
+            }
+        }
+    }
+
     pub(super) fn tell_holds(&mut self, turn: &mut FeedContext) {
         let held = turn.cx.docs.progress.held();
         let newer = std::mem::replace(&mut self.told.looked, held.index) < held.index;
-        if newer {
-            self.unpark();
-        }
         let indebted = !self.owed.is_empty() || !self.theirs.previews.is_empty();
         if held.index <= self.theirs.held.index || (indebted && !newer) {
             return;

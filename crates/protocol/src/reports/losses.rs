@@ -1,8 +1,8 @@
 //! What damage has cost this peer. Each loss stays on the disk until someone dismisses it.
 
-use super::receipts::Receipts;
+use super::receipts::{Receipt, Receipts};
 use crate::api::{Loss, Lost};
-use crate::change::{DocId, Index};
+use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::store::{Kind, Slot, Store};
@@ -17,6 +17,8 @@ pub struct Losses {
     next_number: u64,
     /// This peer's own edits that it has called saved, and then could not find. They may have come back since.
     edits: Version,
+    /// Those of them that were written off. Cuts go on covering them, and they never come back.
+    void: Version,
     /// There is new damage, and the receipts have yet to be held against what is left.
     is_unaudited: bool,
 }
@@ -24,21 +26,21 @@ pub struct Losses {
 impl Losses {
     pub(super) fn load(store: &mut Store) -> Losses {
         let state = store.try_load(STATE).inspect_err(|_| store.delete(STATE));
-        let (next_number, edits, is_unaudited) =
-            state.unwrap_or(Some((0, Version::default(), true))).unwrap_or_default();
+        let (next_number, edits, void, is_unaudited) =
+            state.unwrap_or(Some((0, Version::default(), Version::default(), true))).unwrap_or_default();
         let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
         let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
-        Losses { list, next_number, edits, is_unaudited }
+        Losses { list, next_number, edits, void, is_unaudited }
     }
 
     fn save(&self, store: &mut Store) {
-        store.save(STATE, &(self.next_number, &self.edits, self.is_unaudited));
+        store.save(STATE, &(self.next_number, &self.edits, &self.void, self.is_unaudited));
     }
 
     /// Oldest first, leaving out the edits that another peer has brought back, and a double of which one never came.
     pub fn iter<'a>(&'a self, documents: &'a Documents) -> impl Iterator<Item = &'a Loss> {
         self.list.iter().filter(|loss| match loss.what {
-            Lost::Edit { ids, .. } => {
+            Lost::Edit { ids, .. } if !self.void.touches(ids) => {
                 !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), ids)
             }
             Lost::Doubled(both) => both.iter().all(|&ids| is_kept(documents, None, ids)),
@@ -109,6 +111,27 @@ impl Losses {
         self.report_written_off(env, documents.name(doc), text);
     }
 
+    /// Gives the user the text of changes for which no place could be found.
+    pub fn hand_back(&mut self, env: &mut Env, doc: &str, changes: &[Change]) {
+        if !changes.is_empty() {
+            env.counts.bump("handed back as text");
+            let mut copy = Document::new();
+            copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
+            self.report(env, Some(doc), Lost::Text(copy.text()));
+        }
+    }
+
+    /// For a saved edit that a cut covers, and that no disk has.
+    pub(super) fn report_void(&mut self, env: &mut Env, doc: &str, Receipt { id, ids, .. }: Receipt) {
+        if !self.void.touches(ids) {
+            env.counts.bump("saved edit of a cut lost");
+            self.edits.insert(ids);
+            self.void.insert(ids);
+            self.report(env, Some(doc), Lost::Edit { id, ids });
+            self.save(&mut env.store);
+        }
+    }
+
     /// Unless there is no text.
     pub fn report_written_off(&mut self, env: &mut Env, doc: &str, text: String) {
         if !text.is_empty() {
@@ -147,7 +170,7 @@ impl Losses {
 
     /// Whether an edit that was saved under these ids is gone, so that a retry must take effect.
     pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: Span) -> bool {
-        self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
+        self.void.touches(ids) || self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
     }
 }
 

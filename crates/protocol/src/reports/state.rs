@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Standing;
 use crate::store::Store;
-use driftline_text::Version;
+use driftline_text::{Span, Version};
 use rustc_hash::FxHashMap;
 
 /// This peer's account of its own edits.
@@ -132,6 +132,23 @@ impl Reports {
     /// After new damage, reports each saved edit that is gone.
     pub fn audit_receipts(&mut self, env: &mut Env, documents: &Documents) {
         self.losses.audit(env, documents, &self.receipts);
+    }
+
+    /// At a write-off, names each edit among `doubtful` that was saved here in this document, and `is_lost`.
+    pub fn report_lost_edits(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        doubtful: &Version,
+        is_lost: impl Fn(Span) -> bool,
+    ) {
+        for receipt in self.receipts.of(&mut env.store, &documents.renames.all_original(doubtful.clone())) {
+            let ids = documents.renames.current(receipt.ids);
+            if receipt.doc == doc && doubtful.touches(ids) && is_lost(ids) {
+                self.losses.report_void(env, documents.name(doc), receipt);
+            }
+        }
     }
 
     /// Drops old receipts, unless a report may yet need one to name its edit.

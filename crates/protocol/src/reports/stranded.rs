@@ -125,6 +125,22 @@ impl Reports {
         moved
     }
 
+    /// For changes that a write-off has anchored anew in `copy`, since they named or followed what is lost.
+    pub fn report_put_back(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        changes: Vec<(Change, driftline_text::Outcome)>,
+        copy: &Document,
+    ) {
+        changes.iter().for_each(|(change, outcome)| self.outcomes.note(change.span(), (*outcome).into()));
+        let changes = Vec::from_iter(changes.into_iter().map(|(change, _)| change));
+        let own = changes.iter().map(Change::span).filter(|&span| documents.is_ours(span)).collect();
+        self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
+        self.log.settle(&mut env.store, documents, own);
+    }
+
     /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
     pub fn report_dropped(&mut self, env: &mut Env, documents: &Documents, doc: DocId, mut changes: Vec<Change>) {
         changes.retain(|change| change.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. })));

@@ -2,7 +2,7 @@
 
 use super::history::{History, Original};
 use super::survival::Fates;
-use super::{Evidence, LastLook, show};
+use super::{Evidence, LastLook, show, write_off};
 use driftline_protocol::api::{Loss, Lost};
 use driftline_text::{Edit, Span, Version};
 
@@ -10,6 +10,8 @@ use driftline_text::{Edit, Span, Version};
 #[derive(Clone, Default)]
 pub struct Damage {
     pub is_any: bool,
+    /// Text may be gone that `spoilt` does not name, such as that of a base.
+    pub may_lack_text: bool,
     /// The changes that could be read before, and not after. One that a later blow found readable again is not among them.
     pub spoilt: Version,
     /// Those that can still be read, but the name of their document cannot.
@@ -57,14 +59,23 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         let (damage, name) = (&evidence.records[peer].damage, evidence.name(peer));
         // Text that was written off comes back as a loss too.
         let has_written_off = !evidence.fleet_record.agreed().write_offs.is_empty();
-        let needs_damage = |loss: &&Loss| !(has_written_off && matches!(loss.what, Lost::Text(_)));
+        let needs_damage = |loss: &&Loss| {
+            let is_given_up = loss.doc.as_ref().is_some_and(|doc| evidence.fleet_record.is_given_up(doc));
+            match loss.what {
+                Lost::Text(_) => !has_written_off && !is_given_up,
+                Lost::GivenUp(_) | Lost::Edit { .. } => !is_given_up,
+                Lost::Unknown | Lost::Records | Lost::Doubled(_) => true,
+            }
+        };
         if let Some(loss) = look.losses.iter().find(needs_damage).filter(|_| !damage.is_any) {
             return Err(format!("{name} reports {loss:?}, and its disk was never damaged"));
         }
         // A revoked peer may still have a member's edit, but nobody may take it from there.
         let can_tell = look.island.is_some() && evidence.all_in_contact && !evidence.someone_is_away;
         let is_out_of_reach = |ids| can_tell && evidence.records[peer].saved.covers(ids) && !fates.held.covers(ids);
-        let is_lost = |ids| fates.destroyed.covers(ids) || is_out_of_reach(ids);
+        // An edit may have come back from a neighbour, and then have been given up with its document.
+        let is_given_up = |ids| write_off::given_up(&evidence.fleet_record.agreed()).covers(ids);
+        let is_lost = |ids| (fates.destroyed.covers(ids) || is_out_of_reach(ids)) && !is_given_up(ids);
         for original in history.originals.iter().filter(|original| damage.is_any && is_lost(original.ids)) {
             let is_spoilt = damage.spoilt.covers(original.ids);
             if is_spoilt && !look.losses.iter().any(|loss| damage.is_told_by(loss, doc, original.ids)) {

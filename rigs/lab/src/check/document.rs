@@ -4,7 +4,7 @@ use super::cleanup::Cleanup;
 use super::history::{History, Origin, Original};
 use super::replica::Replica;
 use super::survival::Fates;
-use super::write_off::{lost_its_markers, void_in};
+use super::write_off::{self, lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
 use driftline_text::{Edit, Span, Version};
@@ -23,6 +23,7 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
     findings.failures.extend(case.uninvited());
     findings.failures.extend(reports::check(doc, evidence, &history, fates).err());
     findings.failures.extend(damage::check(doc, evidence, &history, fates).err());
+    findings.failures.extend(write_off::check(doc, evidence, &history).err());
     findings.failures.truncate(MAX_FAILURES);
     for original in history.originals.iter().filter(|original| matches!(original.entry.origin, Origin::Saved { .. })) {
         let troubled = |author: usize| fates.was_removed[author] || evidence.records[author].lost_a_disk;
@@ -71,7 +72,7 @@ impl Case<'_> {
         };
         let (mut case, mut due) = (None, Err(String::new()));
         for (at, peer, holds, read, shown, is_preview) in seen {
-            let void = void_in(doc, read, &evidence.fleet_record.agreed().write_offs);
+            let void = void_in(doc, read, &evidence.fleet_record.agreed());
             let is_preview = is_preview || lost_its_markers(doc, read, &evidence.fleet_record.agreed().write_offs);
             let holds = if void.is_empty() { Cow::Borrowed(holds) } else { Cow::Owned(holds.without(&void)) };
             // Peers that agree share one replica.
@@ -81,10 +82,12 @@ impl Case<'_> {
                 let replica = Replica::new(history, &holds, read, discardable, &postponed(at));
                 (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
+            // A document that is given up stays, though it may have no edit.
+            let needs_an_edit = at == evidence.ends && !evidence.fleet_record.is_given_up(doc);
             let what = match (&due, shown) {
                 (Err(impossible), _) => impossible.clone(),
                 (Ok(_), None) if history.originals.iter().any(|o| holds.covers(o.ids)) => "lacks the document".into(),
-                (Ok(_), Some(_)) if at == evidence.ends && !history.originals.iter().any(|o| holds.covers(o.ids)) => {
+                (Ok(_), Some(_)) if needs_an_edit && !history.originals.iter().any(|o| holds.covers(o.ids)) => {
                     "has the document, and none of its edits".into()
                 }
                 (Ok((text, _)), Some(shown)) if shown.text != *text => format!("shows {} for {text}", shown.text),

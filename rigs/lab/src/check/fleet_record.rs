@@ -31,6 +31,8 @@ pub(super) struct Agreed {
     pub retired: BTreeSet<usize>,
     pub revoked: BTreeSet<usize>,
     pub write_offs: BTreeMap<Index, WriteOff>,
+    /// For each document that was given up, where in the ledger, and the edits of all who had not read that far.
+    pub give_ups: BTreeMap<Arc<str>, BTreeMap<Index, Version>>,
     disagreements: BTreeSet<String>,
 }
 
@@ -91,13 +93,25 @@ impl FleetRecord {
         }
     }
 
-    /// Whether a write-off up to this checkpoint gave up that change.
+    /// Whether a write-off or a give-up, up to this place in the ledger, gave up that change.
     pub fn is_void(&self, doc: &str, ids: Span, checkpoint: Index) -> bool {
-        void_in(doc, checkpoint, &self.agreed().write_offs).covers(ids)
+        void_in(doc, checkpoint, &self.agreed()).covers(ids)
     }
 
-    pub(super) fn write_off(&self, checkpoint: Index, write_off: WriteOff) {
+    /// The ledger gives this document up `at` that index, and these edits were made by peers that had not read it.
+    pub fn give_up(&self, doc: &Arc<str>, at: Index, ids: Version) {
+        self.agreed().give_ups.entry(doc.clone()).or_default().insert(at, ids);
+    }
+
+    pub(super) fn is_given_up(&self, doc: &str) -> bool {
+        self.agreed().give_ups.contains_key(doc)
+    }
+
+    pub(super) fn write_off(&self, checkpoint: Index, mut write_off: WriteOff) {
         let agreed = &mut *self.agreed();
+        for kept in write_off.docs.values_mut() {
+            agreed.cuts.get(&kept.checkpoint).into_iter().for_each(|cut| kept.ids.merge(cut));
+        }
         if agreed.write_offs.insert(checkpoint, write_off).is_some() {
             agreed.disagreements.insert(format!("checkpoint {} was written off twice", checkpoint.0));
         }

@@ -104,6 +104,8 @@ pub struct Record {
     pub(super) passed_by: Arc<Version>,
     /// The edits that it is known to have shown and then withdrawn, on its present disk.
     pub withdrawn: Version,
+    /// The edits whose text that disk had when it read of a give-up or a write-off.
+    pub at_stake: Version,
     pub(super) damage: Damage,
     /// What damage has spoilt on any of its disks.
     pub(super) ever_spoilt: Version,
@@ -147,6 +149,7 @@ impl Record {
             returns: Vec::new(),
             passed_by: Arc::default(),
             withdrawn: Version::default(),
+            at_stake: Version::default(),
             damage: Damage::default(),
             ever_spoilt: Version::default(),
             forgotten_targets: Version::default(),
@@ -247,8 +250,10 @@ impl Record {
                 self.acknowledge(at, *checkpoint);
             }
             Observation::WrittenOff { checkpoint, cut, docs } => {
-                fleet_record
-                    .write_off(*checkpoint, WriteOff { cut: cut.clone(), docs: docs.iter().cloned().collect() });
+                let mut docs = BTreeMap::from_iter(docs.iter().cloned());
+                docs.values_mut().for_each(|kept| kept.ids = self.renames.first_ids(&kept.ids).into_owned());
+                let cut = Arc::new(self.renames.first_ids(cut).into_owned());
+                fleet_record.write_off(*checkpoint, WriteOff { cut, docs });
             }
             Observation::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
                 fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
@@ -263,7 +268,10 @@ impl Record {
                     );
                 }
             }
-            Observation::MayDiscard { .. } | Observation::Withdrawn { .. } | Observation::Grew { .. } => {}
+            Observation::MayDiscard { .. }
+            | Observation::Loosened { .. }
+            | Observation::Withdrawn { .. }
+            | Observation::Grew { .. } => {}
         }
     }
 
@@ -358,6 +366,16 @@ impl Record {
         self.forgotten_targets = self.ever_spoilt.clone();
     }
 
+    /// It lacks text whose ids it holds, or damage may have taken such text or a report of it.
+    pub fn may_lack_text(&mut self) {
+        self.damage.may_lack_text = true;
+    }
+
+    /// How far it had read the ledger after its last poll.
+    pub fn read(&self) -> Index {
+        self.read
+    }
+
     /// Whether it saved these ids on its present disk.
     pub fn remembers(&self, ids: Span) -> bool {
         self.remembered.covers(ids)
@@ -421,7 +439,7 @@ impl Record {
         self.arrivals.look_again();
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
-        self.in_old_copies = in_old_copies;
+        (self.in_old_copies, self.at_stake) = (in_old_copies, Version::default());
     }
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.

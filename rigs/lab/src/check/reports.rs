@@ -140,7 +140,11 @@ impl Case<'_> {
             let remembers = record.remembered.covers(ids) && !is_forgotten;
             is_owed && evidence.all_in_contact && remembers && !fates.destroyed.covers(ids)
         });
-        let is_kept = self.is_dropped(original) && !inserted(original).is_empty() && evidence.all_in_contact;
+        // If its document was given up first, its text is in that report.
+        let is_kept = self.is_dropped(original)
+            && !fates.void.covers(ids)
+            && !inserted(original).is_empty()
+            && evidence.all_in_contact;
         let members = is_kept.then(|| evidence.looks().filter(|(_, look)| look.island.is_some())).into_iter().flatten();
         members.map(|(peer, _)| peer).filter(move |&peer| evidence.records[peer].withdrawn.covers(ids)).chain(author)
     }
@@ -174,7 +178,9 @@ impl Case<'_> {
             Outcome::Refused => None,
             // It was true when it was made. If some member's disk had the edit after all, it fails as a lost one.
             _ if is_gone && record.ever_spoilt.covers(original.ids) => None,
-            _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
+            _ if is_member && !self.fates.held.covers(original.ids) && !self.fates.void.covers(original.ids) => {
+                Some("though no member holds it")
+            }
             Outcome::Moved if is_as_made && !has_rival => {
                 Some("though it was never issued again, and nobody else deleted its anchor")
             }
@@ -187,6 +193,8 @@ impl Case<'_> {
             Outcome::Exact if unseen.iter().any(|unseen| is_moot(edits, unseen)) => {
                 Some("though the fleet had deleted all that already")
             }
+            // The markers went with the rest of the document.
+            Outcome::Unchecked if self.fates.void.covers(original.ids) => None,
             Outcome::Unchecked if is_member && !is_late && !record.damage.is_any => {
                 Some("though cleanup waited for it to look at the markers")
             }

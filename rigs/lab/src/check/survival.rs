@@ -12,7 +12,7 @@ pub struct Fates {
     pub held: Version,
     /// Saved, but every disk that had them was lost.
     pub destroyed: Version,
-    /// Given up by a write-off. They count as held, and did nothing.
+    /// Given up by a write-off or an operator. They may count as held, and did nothing.
     pub void: Version,
     pub refused: Version,
     /// Of authors who have been revoked. These alone may die on a member's disk.
@@ -62,11 +62,20 @@ impl Fates {
 
     pub fn failures(&self, evidence: &Evidence) -> Vec<String> {
         let mut failures = Vec::new();
+        // No cut need cover those.
+        let given_up = self.void.without(&self.held);
+        let written_off = self.void.without(&write_off::given_up(&evidence.fleet_record.agreed()));
         let mut due: BTreeMap<u32, Version> = BTreeMap::new();
         for (peer, look) in evidence.looks() {
             let Some(island) = look.island else { continue };
             let due = due.entry(island).or_default();
-            due.merge(&evidence.records[peer].answers_for().intersection(&self.saved).without(&self.outlawed));
+            due.merge(
+                &evidence.records[peer]
+                    .answers_for()
+                    .intersection(&self.saved)
+                    .without(&self.outlawed)
+                    .without(&given_up),
+            );
             due.merge(&look.have);
         }
         // Hundreds of peers can be late for one reason, which must not crowd other failures out of the report.
@@ -75,11 +84,11 @@ impl Fates {
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
             if let Some(ids) =
-                record.remembered.intersection(&self.void).spans().next().filter(|_| look.losses.is_empty())
+                record.remembered.intersection(&written_off).spans().next().filter(|_| look.losses.is_empty())
             {
                 failures.push(format!("{} was written off though {name} had it, and that reports no loss", show(ids)));
             }
-            let mut own = record.remembered.without(&self.refused);
+            let mut own = record.remembered.without(&self.refused).without(&self.void);
             if record.damage.is_any {
                 // What it had compacted would come back, if it could be in contact.
                 own = own.without(&self.held);

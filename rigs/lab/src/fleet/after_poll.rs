@@ -161,6 +161,7 @@ impl Fleet {
     }
 
     pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
+        self.note_give_ups(peer, outputs);
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
             let Output::Observation(observation) = output else { continue };
@@ -185,6 +186,7 @@ impl Fleet {
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
+                Observation::Loosened { doc } => _ = self.loosened.insert(doc.clone()),
                 Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }
         }

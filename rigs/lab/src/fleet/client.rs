@@ -35,6 +35,8 @@ struct Sent {
     tries: Vec<(Arc<str>, Span)>,
     /// The disk that has its receipt has been lost or damaged since.
     may_be_forgotten: bool,
+    /// Its document, and how far the peer had read when it was first sent.
+    made_on: (Arc<str>, Index),
 }
 
 impl Sent {
@@ -215,6 +217,7 @@ impl Fleet {
         is_right: impl Fn(&str) -> bool,
     ) -> bool {
         let (doc, read) = (ask.doc.clone(), Request::Read { doc: ask.doc.clone() });
+        let made_on = (doc.clone(), self.machines[peer].host.record.read());
         let number = self.machines[peer].host.record.ask(ask);
         let request = request(edit_id(number));
         self.machines[peer].client.after_own_edit = None;
@@ -230,7 +233,7 @@ impl Fleet {
 
         let Machine { host, client, .. } = &mut self.machines[peer];
         let mut sent =
-            Sent { number, at: self.now, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false };
+            Sent { number, at: self.now, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false, made_on };
         sent.note_tries(&host.record, &lookalikes);
         match replies {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
@@ -264,7 +267,10 @@ impl Fleet {
 
     /// Sends again each edit that got no answer, and the last that did. Each must take effect once.
     pub fn retry(&mut self, peer: usize) {
+        self.poll_for_input(peer);
         let mut all = std::mem::take(&mut self.machines[peer].client.sent);
+        // A retry of an edit to a text that has been given up is a new edit.
+        all.retain(|Sent { made_on: (doc, read), .. }| !self.has_given_up(peer, doc, *read));
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
         all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
         all.retain_mut(|sent| {

@@ -3,10 +3,10 @@
 use super::trace::ids;
 use super::{Crash, Fleet};
 use crate::check::Aftermath;
-use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Request};
+use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
-use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
+use driftline_protocol::{readable_changes, readable_reports};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -23,6 +23,7 @@ struct Survey {
     nameless: Version,
     /// The reports of earlier losses, which may have text that was handed back.
     losses: Vec<Loss>,
+    reports: Vec<Report>,
     /// The ids of each change in `named`.
     changes: Vec<Span>,
     /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
@@ -51,19 +52,25 @@ impl Survey {
         }
         let named = changes.iter().copied().collect();
         let losses = store.load_each(Kind::Losses.slot(0)).into_iter().flatten().collect();
+        let reports = readable_reports(&mut store);
         let entries = store.numbers(Kind::Metadata).into_iter().map(|number| Kind::Metadata.slot(number));
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
         let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
         let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded, holed }
+        Survey { logs, has_loss, damaged, names, named, nameless, losses, reports, changes, stranded, holed }
     }
 
     fn next_loss(&self) -> u64 {
         self.losses.last().map_or(0, |loss| loss.number + 1)
     }
 
+    fn may_lack_text(&self) -> bool {
+        let matters = [Kind::Base, Kind::Losses, Kind::Progress, Kind::Ledger, Kind::Metadata];
+        self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
+    }
+
     fn may_lack_reports(&self) -> bool {
-        let matters = [Kind::Reports, Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Metadata];
+        let matters = [Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Metadata];
         self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
     }
 }
@@ -121,6 +128,11 @@ impl Fleet {
             record.may_lack_reports();
         }
         record.may_lack_reports_of(&before.stranded.without(&after.stranded));
+        if after.may_lack_text() {
+            record.may_lack_text();
+        }
+        let lost_reports = before.reports.iter().filter(|report| !after.reports.contains(report));
+        record.may_lack_reports_of(&lost_reports.map(|report| report.ids).collect());
         if after.has_loss || after.damaged.contains(&Kind::Losses) {
             record.may_forget_deletes();
         }
@@ -165,6 +177,7 @@ impl Fleet {
     pub fn damage_base(&mut self, peer: usize, number: u32) {
         self.say(format_args!("{peer}'s base {number} is damaged"));
         self.machines[peer].is_damaged = true;
+        self.machines[peer].host.record.may_lack_text();
         self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
@@ -179,8 +192,10 @@ impl Fleet {
 
     /// A newcomer whose neighbour has a damaged document does without it, as though it were damaged there too.
     pub(super) fn note_missing_documents(&mut self, peer: usize) {
-        if !self.machines[peer].is_damaged && self.machines.iter().any(|machine| machine.is_damaged) {
-            self.machines[peer].is_damaged = self.machines[peer].host.has_counted("joined without a document");
+        let is_any_damaged = self.machines.iter().any(|machine| machine.is_damaged);
+        if is_any_damaged && self.machines[peer].host.has_counted("joined without a document") {
+            self.machines[peer].is_damaged = true;
+            self.machines[peer].host.record.may_lack_text();
         }
     }
 

@@ -7,6 +7,7 @@ mod after_poll;
 mod client;
 mod damage;
 mod faults;
+mod give_ups;
 mod modems;
 mod settings;
 mod trace;
@@ -130,6 +131,9 @@ pub struct Fleet {
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
     vanished: Version,
+    give_ups: give_ups::GiveUps,
+    /// The documents in which damage has left changes with no true old copy.
+    pub loosened: BTreeSet<Arc<str>>,
     pub(crate) versions: versions::Versions,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
@@ -193,6 +197,8 @@ impl Fleet {
             polls: 0,
             epochs_read: 0,
             vanished: Version::default(),
+            give_ups: Default::default(),
+            loosened: BTreeSet::new(),
             versions: versions::Versions::new(&setup.fleet_record),
             changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
             texts: BTreeMap::new(),

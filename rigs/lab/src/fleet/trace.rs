@@ -42,7 +42,7 @@ fn edits(edits: &[Edit]) -> String {
 
 fn tell(output: &Output) -> Option<String> {
     Some(match output {
-        Output::Observation(Observation::Issued { doc, change, stranded }) => {
+        Output::Observation(Observation::Issued { doc, change, stranded, .. }) => {
             let how = if *stranded { "issues, stranded," } else { "issues" };
             format!("{how} in {doc} on basis {}: {}", change.basis.0, edits(&change.edits))
         }
@@ -68,6 +68,11 @@ fn tell(output: &Output) -> Option<String> {
         }
         Output::Observation(Observation::Renamed(renaming)) => {
             format!("reads that {} are now {}", ids(renaming.ids()), ids(renaming.inverse().ids()))
+        }
+        Output::Observation(Observation::WrittenOff { checkpoint, docs, .. }) => {
+            let kept =
+                docs.iter().map(|(doc, kept)| format!("{doc} at {} with [{}]", kept.checkpoint.0, ids(&kept.ids)));
+            format!("holds the write-off {}: {}", checkpoint.0, Vec::from_iter(kept).join(", "))
         }
         Output::Changed { doc, splices, .. } => format!("changes {doc}: {splices:?}"),
         Output::Reply { result: Ok(Reply::Text { text, .. }), .. } => format!("reads {text:?}"),

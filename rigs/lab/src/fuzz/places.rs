@@ -93,11 +93,11 @@ impl Places {
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
         moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
-        // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
-        // Only damage is a reason for that, whatever the peers count.
-        let has_patchwork = fleet.peers().any(|peer| fleet.was_damaged(peer))
-            && fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
-        let idle = moved.iter().filter(|_| !has_patchwork).filter(|report| {
+        // In such a document an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
+        // Only damage is a reason for that, whatever the peers say.
+        let is_any_damaged = fleet.peers().any(|peer| fleet.was_damaged(peer));
+        let is_loosened = |doc: &str| is_any_damaged && fleet.loosened.contains(doc);
+        let idle = moved.iter().filter(|report| !is_loosened(&report.doc)).filter(|report| {
             let mut texts = fleet.texts[&*report.doc].clone();
             let arrival = fleet.versions.text_on_arrival(&report.doc, report.ids);
             texts.insert(arrival.clone());
@@ -107,7 +107,9 @@ impl Places {
         });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         let is_anchored = |pair: &Pair| pair.leads_in && !self.unmoored.contains(&pair.right);
-        for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| is_anchored(it) || !has_patchwork) {
+        for Pair { doc, author, left, right, .. } in
+            self.pairs.iter().filter(|it| is_anchored(it) || !is_loosened(&it.doc))
+        {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

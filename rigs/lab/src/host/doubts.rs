@@ -26,7 +26,9 @@ impl Host {
     pub(super) fn doubt(&mut self, now: Time, listener: &mut impl Listener) {
         for output in &self.outputs {
             match output {
-                Output::Observation(issued @ (Observation::Issued { .. } | Observation::Renamed(_))) => {
+                Output::Observation(
+                    issued @ (Observation::Issued { .. } | Observation::Renamed(_) | Observation::Loosened { .. }),
+                ) => {
                     self.record.observe(&self.setup.fleet_record, now, issued);
                     listener.output(now, output, &mut self.record);
                 }

@@ -70,6 +70,10 @@ impl Host {
         !self.pending_orders.is_empty()
     }
 
+    pub fn is_asking_to_restore(&self) -> bool {
+        self.pending_orders.iter().any(|pending| pending.order == Order::RestoreCouncil)
+    }
+
     pub fn undecided_motions(&self) -> impl Iterator<Item = RequestId> {
         self.pending_orders.iter().filter_map(|pending| pending.request)
     }

@@ -29,7 +29,12 @@ impl Case<'_> {
         let insert =
             Edit::Insert { id: Id { stream: StreamId(7), counter: 0 }, anchor: None, clock: 999, text: text.into() };
         let change = Change { basis: Index(1), edits: [insert].into() };
-        self.observe(Observation::Issued { doc: Fleet::LOG.into(), change: change.clone(), stranded: false });
+        self.observe(Observation::Issued {
+            doc: Fleet::LOG.into(),
+            change: change.clone(),
+            stranded: false,
+            read: Index(0),
+        });
         change
     }
 

@@ -3,6 +3,7 @@
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
 fn jobs(fleet: &mut Fleet) -> u64 {
@@ -86,4 +87,19 @@ fn edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_
     fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
     fleet.settle();
     assert!(format!("{:?}", fleet.losses(MATE)).contains("Soundings."));
+}
+
+#[test]
+fn a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.heal();
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, "Anew.");
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHORE[0]), "Anew.");
+    fleet.assert_promises_kept();
 }

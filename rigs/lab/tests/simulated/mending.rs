@@ -34,21 +34,99 @@ fn a_damaged_ship_that_can_never_return_gets_its_sound_edits_back() {
     }
 }
 
-#[test]
-fn a_lone_voter_that_loses_an_edit_of_its_cut_gets_the_others_back_when_it_gives_up() {
-    let (mut fleet, [ada, ship]) = Fleet::with_text([0, 1], "Day 1.");
+/// The only voter has cut days 3 to 5 alone. The ship, which is off, has written day 2.
+fn with_a_cut_on_one_disk(thresholds: Thresholds) -> (Fleet, [usize; 2]) {
+    let (mut fleet, [ada, ship]) = (Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1], "Day 1.") }), [0, 1]);
     fleet.agree(ada, Order::SetVoters(vec![ada]));
     fleet.settle();
+    fleet.append(ship, "Day 2.");
+    fleet.run_to_the_moment(|fleet| fleet.text(ada).contains("Day 2"));
     fleet.stop(ship);
-    for day in 2..=4 {
+    for day in 3..=5 {
         fleet.append(ada, &format!("Day {day}."));
         fleet.settle();
     }
-    fleet.flip_a_bit(ada, "Day 3");
+    (fleet, [ada, ship])
+}
+
+#[test]
+fn a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has() {
+    for (damaged, left, lost) in [
+        ("Day 1", "Day 1.Day 2.Day 3.Day 4.Day 5.", 0),
+        ("Day 2", "Day 1.Day 2.Day 3.Day 4.Day 5.", 0),
+        ("Day 4", "Day 1.Day 2.Day 3.Day 5.", 1),
+        ("Day 5", "Day 1.Day 2.Day 3.Day 4.", 1),
+    ] {
+        let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
+        fleet.flip_a_bit(ada, damaged);
+        [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+        assert_eq!([ada, ship].map(|peer| fleet.text(peer)), [left; 2]);
+        assert_eq!((lost_edits(&mut fleet, ada), fleet.losses(ship).len()), (lost, 0));
+        assert_eq!(fleet.counts().contains_key("cut written off"), lost > 0);
+        let moved = fleet.reports(ada).into_iter().filter(|report| report.outcome == Outcome::Moved);
+        assert_eq!(String::from_iter(moved.map(|report| report.text)), if damaged == "Day 4" { "Day 5." } else { "" });
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_lone_voter_whose_base_is_ahead_keeps_that_or_else_the_edits_after_it() {
+    for damaged in ["Day 1", "Day 6"] {
+        let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::TINY);
+        fleet.append(ada, &"Fog. ".repeat(100));
+        fleet.settle();
+        fleet.append(ada, "Day 6.");
+        fleet.splice(ada, 0..0, "Log: ");
+        fleet.settle();
+        fleet.flip_a_bit(ada, damaged);
+        [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+        let text = fleet.text(ship);
+        assert!(text.starts_with("Log: Day 1.Day 2."), "{text}");
+        assert_eq!([text.contains("Day 5.Fog."), text.contains("Day 6.")], [damaged == "Day 6", damaged == "Day 1"]);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_lone_voter_is_mended_though_the_others_never_stop_typing() {
+    let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
+    fleet.flip_a_bit(ada, "Day 4");
+    [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
+    for _ in 0..60 {
+        fleet.splice(ship, 0..0, "~");
+        fleet.run_for(MOMENT);
+    }
+    assert_eq!(fleet.text(ship), "~".repeat(60) + "Day 1.Day 2.Day 3.Day 5.");
+    // Only those of its last half minute die at the write-off.
+    assert!(fleet.reports(ship).len() <= 8);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_retry_of_an_edit_that_only_a_damaged_voter_had_takes_effect_once() {
+    let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
+    let ids = fleet.append_as(ada, "reading-1", "-41 C");
+    fleet.settle();
+    fleet.flip_a_bit(ada, "-41 C");
     [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
-    assert_eq!((fleet.text(ada).as_str(), fleet.damaged(ada).len()), ("Day 1.Day 2.Day 4.", 1));
+    restart(&mut fleet, ada);
+    fleet.settle();
+    let again = fleet.append_as(ada, "reading-1", "-41 C");
+    assert!(again.is_some() && again != ids && lost_edits(&mut fleet, ada) == 1);
+    assert_eq!(fleet.append_as(ada, "reading-1", "-41 C"), again);
+    fleet.settle();
+    assert!(fleet.text(ship).ends_with("Day 5.-41 C"));
+}
+
+#[test]
+fn a_lone_voter_that_loses_an_edit_of_its_cut_gets_the_others_back_when_it_gives_up() {
+    let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
+    fleet.flip_a_bit(ada, "Day 4");
+    come_home(&mut fleet, ada);
+    assert_eq!((fleet.text(ada).as_str(), fleet.damaged(ada).len()), ("Day 1.Day 2.Day 3.Day 5.", 1));
+    fleet.start(ship);
     fleet.agree(ada, Order::GiveUp(Fleet::LOG.into()));
-    assert!(fleet.run_until(Fleet::is_at_rest) && has_given_up(&mut fleet, ada, "Day 1.Day 2.Day 4."));
+    assert!(fleet.run_until(Fleet::is_at_rest) && has_given_up(&mut fleet, ada, "Day 1.Day 2.Day 3.Day 5."));
 }
 
 #[test]

@@ -313,6 +313,8 @@ impl Fleet {
                 read,
                 held: replica.held,
                 lacks_in_vain: false,
+                is_damaged: false,
+                remnants_cut: None,
                 awaits_backlog: false,
                 is_ahead_of_ledger: false,
                 parent,

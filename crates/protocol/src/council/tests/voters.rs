@@ -160,6 +160,8 @@ fn garbage_never_panics_a_voter() {
                     read,
                     held: read,
                     lacks_in_vain: false,
+                    is_damaged: false,
+                    remnants_cut: None,
                     awaits_backlog: false,
                     is_ahead_of_ledger: false,
                     parent: None,

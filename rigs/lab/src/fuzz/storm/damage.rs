@@ -1,10 +1,11 @@
 //! The moves that damage a disk: flipped bits, zeroed sectors, unreadable and vanished blobs, and lost commits.
 //!
-//! A document that is damaged on every disk needs an operator. So, as in TigerBeetle's simulator, one sound copy is always
-//! spared: that of a member which has all that the victim has compacted. Edits that no cut holds get no such protection.
+//! Half of the seeds spare one sound copy, as TigerBeetle's simulator does: that of a member which has all that the victim
+//! has compacted. The others spare nothing, and an operator gives up a document that is damaged on every disk.
 
 use super::Storm;
 use crate::fleet::Crash;
+use crate::host::Order;
 use driftline_protocol::Inspector;
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Standing;
@@ -50,7 +51,7 @@ impl Storm {
             *self.counts.entry("fuzz: damage to a log or its copy alone").or_default() += 1;
         }
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
-        if !self.spare_another_than(peer) || !self.may_lose_disk(peer, Vec::new()) {
+        if self.spares_a_copy && !self.spare_another_than(peer) || !self.may_lose_disk(peer, Vec::new()) {
             return false;
         }
         let standing = (0..self.invited).find_map(|via| self.fleet.standing(via, peer));
@@ -83,6 +84,32 @@ impl Storm {
             self.write(peer);
         }
         is_done
+    }
+
+    pub(super) fn give_up(&mut self, _: usize) -> bool {
+        let doc = self.documents.choose(&mut self.rng).expect("not empty").clone();
+        self.order(Order::GiveUp(doc), &[])
+    }
+
+    /// What is still damaged may wait for the member that is away. If every member's copy is, the operator gives it up.
+    pub(super) fn give_up_the_hopeless(&mut self, host: usize) {
+        if self.spares_a_copy || !(0..self.invited).any(|peer| self.fleet.was_damaged(peer)) {
+            return;
+        }
+        for _ in 0..2 {
+            self.fleet.settle();
+            if (0..self.invited).any(|peer| !self.fleet.damaged(peer).is_empty()) {
+                self.fleet.keep_away(None);
+            }
+        }
+        self.restore_council();
+        let members = self.fleet.in_good_standing();
+        for doc in self.fleet.damaged(host) {
+            if members.iter().all(|&peer| self.fleet.damaged(peer).contains(&doc)) {
+                *self.counts.entry("fuzz: a document is damaged on every disk").or_default() += 1;
+                self.fleet.order(host, Order::GiveUp(doc));
+            }
+        }
     }
 
     fn draw_places(&mut self) -> Vec<Region<'static>> {

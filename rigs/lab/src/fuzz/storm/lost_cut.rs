@@ -1,9 +1,11 @@
-//! The end of some seeds: one peer reads of a cut, and all who hold it lose their disks before it has caught up.
+//! The end of some seeds: one peer reads of a cut, and all who hold it lose their disks before it has caught up. Or
+//! the only one who holds it is damaged.
 
 use super::Storm;
 use crate::fleet::Fleet;
-use crate::host::Backup;
+use crate::host::{Backup, Order};
 use driftline_protocol::change::Index;
+use driftline_protocol::store::{Harm, Kind, Region};
 use rand::Rng;
 use std::time::Duration;
 
@@ -45,6 +47,47 @@ impl Storm {
             self.writers.forget(peer);
         }
         others.into_iter().for_each(|peer| self.fleet.start(peer));
+        self.write_and_crash();
+        self.council_lost_its_disk = true;
+        true
+    }
+
+    /// Another end: the only voter cuts edits that nobody else has, and its documents are then damaged.
+    pub(super) fn damage_the_only_holder(&mut self) -> bool {
+        if self.fleet.in_good_standing().len() < 2.max(self.invited) || self.fleet.away().is_some() {
+            return false;
+        }
+        let voter = self.any_peer();
+        self.fleet.agree(voter, Order::SetVoters(vec![voter]));
+        self.fleet.settle();
+        self.write_at_random(30);
+        self.fleet.run_for(Duration::from_secs(self.rng.random_range(0..60)));
+        self.fleet.isolate(&[voter]);
+        // If it writes little, damage is likely to hit only what others have.
+        let (most_rounds, most_edits) = if self.rng.random() { (1, 1) } else { (4, 14) };
+        for _ in 0..self.rng.random_range(1..=most_rounds) {
+            self.write_at_random(10);
+            (0..self.rng.random_range(1..=most_edits)).for_each(|_| _ = self.write(voter));
+            self.fleet.run_for(Duration::from_secs(self.rng.random_range(10..120)));
+        }
+        self.fleet.stop(voter);
+        for _ in 0..self.rng.random_range(1..4) {
+            let kind = if self.rng.random() { Kind::Base } else { Kind::Journal };
+            let slot = kind.slot(self.rng.random_range(0..self.documents.len() as u32));
+            self.fleet.damage(voter, Harm::FlipBit, &[Region::Slot(slot)]);
+        }
+        self.fleet.give_up_retries(voter);
+        if self.fleet.may_lack_reports(voter) {
+            self.writers.forget(voter);
+        }
+        self.fleet.start(voter);
+        self.fleet.heal();
+        self.write_and_crash();
+        self.spares_a_copy = false;
+        true
+    }
+
+    fn write_and_crash(&mut self) {
         for _ in 0..self.rng.random_range(0..8) {
             self.write_at_random(5);
             self.fleet.run_for(Duration::from_secs(self.rng.random_range(0..30)));
@@ -54,8 +97,6 @@ impl Storm {
             }
             (0..self.invited).for_each(|peer| self.fleet.start(peer));
         }
-        self.council_lost_its_disk = true;
-        true
     }
 
     fn write_at_random(&mut self, most: usize) {

@@ -63,6 +63,7 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: old disk", 3.0, 0.5, Storm::old_disk),
     ("fuzz: empty disk", 1.0, 0.3, Storm::empty_disk),
     ("fuzz: damage", 6.0, 0.4, Storm::damage),
+    ("fuzz: give-up", 1.0, 0.15, Storm::give_up),
     ("fuzz: wrong clock", 1.0, 0.2, Storm::wrong_clock),
     ("fuzz: removal in contact", 3.0, 0.4, Storm::remove),
     ("fuzz: retirement", 2.0, 0.25, Storm::retire),
@@ -94,6 +95,8 @@ struct Storm {
     operator_acted: bool,
     /// The member whose disk is left alone, since others are damaged.
     spared: Option<usize>,
+    /// Whether there must be such a member.
+    spares_a_copy: bool,
     /// Those whom an operator has asked to retire or revoke.
     expelled: Vec<usize>,
     /// Found before the last verdict.
@@ -126,6 +129,9 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         storm.last_calm();
     } else if weathered && storm.rng.random() && storm.lose_the_cut() {
         storm.counts.insert("fuzz: all who hold the cut lose their disks", 1);
+        storm.calm();
+    } else if weathered && storm.damage_the_only_holder() {
+        storm.counts.insert("fuzz: the only holder of the cut is damaged", 1);
         storm.calm();
     }
     storm
@@ -189,6 +195,7 @@ impl Storm {
             council_lost_its_disk: false,
             operator_acted: false,
             spared: None,
+            spares_a_copy: generator(seed, "sparing", 0).random(),
             expelled: Vec::new(),
             failures: Vec::new(),
             counts: Counts::new(),
@@ -247,6 +254,7 @@ impl Storm {
             self.restore_council();
         }
         self.recall_if_the_council_needs_it(host);
+        self.give_up_the_hopeless(host);
         self.spared = None;
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
     }

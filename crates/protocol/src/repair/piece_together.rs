@@ -1,0 +1,103 @@
+//! Mending a document from a remnant, when no peer has a base that is new enough.
+//!
+//! If nothing turns out to be missing, that takes nobody's leave. Otherwise it takes a write-off. The peer that proposed that may say what its checkpoint holds, since everyone else takes every base whole. So
+//! it starts from the newest base that can be read, its own or a neighbour's, and adds every change of the cut that can be
+//! read. Only what is still missing then is lost.
+
+use crate::api::{Kept, Lost, Observation};
+use crate::catch_up::{Installed, Remnant, install_base};
+use crate::change::{Change, DocId, Index};
+use crate::documents::{Documents, journal, stranded};
+use crate::env::Env;
+use crate::ledger::{Checkpoint, Ledger};
+use crate::recovery::{in_causal_order, put_back};
+use crate::reports::Reports;
+use driftline_text::{Document, Span, Version};
+use std::cmp::max_by_key;
+
+/// Mends a damaged document, if the remnant and the changes that can be read here make up its checkpoint beyond doubt.
+pub fn complete(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    ledger: &Ledger,
+    doc: DocId,
+    remnant: &Remnant,
+) -> Option<Installed> {
+    let (level, meta) = (documents.level(doc).clone(), &documents.catalog[doc]);
+    let is_in_reach = meta.is_damaged()
+        && level.index >= meta.least_base().max(remnant.at.index)
+        && documents.progress.write_offs(remnant.at.index, level.index).is_empty();
+    if !is_in_reach || documents.previews.get(doc).is_some() || documents.stability.is_deferred() {
+        return None;
+    }
+    // Any other stranded change may be an earlier version than the cut has.
+    let journalled = documents.stranded.get(doc).map(|it| it.provenance.journalled.clone()).unwrap_or_default();
+    let sure = ledger.claims_after(Index(0)).fold(journalled, |ids, (_, claim)| ids.without(&claim.ids));
+    let loose = stranded::changes(&mut env.store, doc).into_iter().filter(|change| sure.covers(change.span()));
+    let mut changes = journal::changes(&mut env.store, doc);
+    changes.extend(remnant.changes.iter().cloned().chain(loose));
+    let due = level.cut.without(&remnant.at.cut);
+    changes.retain(|change| due.covers(change.span()));
+
+    // Nothing says which document a missing edit belongs to, unless it is in another's journal.
+    let mut found = Vec::from_iter(changes.iter().map(Change::span));
+    for other in documents.catalog.docs().filter(|&other| other != doc) {
+        journal::for_each(&mut env.store, other, |span| due.covers(span), |change| found.push(change.span()));
+    }
+    if !Version::from(found).includes(&due) {
+        return None;
+    }
+    env.counts.bump("document completed from a remnant");
+    let mut copy = remnant.base.clone();
+    in_causal_order(changes).iter().for_each(|change| change.apply_to(&mut copy));
+    let purged = max_by_key(documents.purge_level(doc), &remnant.purged, |it| it.index).clone();
+    copy.purge(&purged.cut);
+    Some(install_base(env, documents, reports, doc, copy, &level, &purged))
+}
+
+/// Gives a damaged document a base at `checkpoint`. All that was outside its cut must have been withdrawn.
+pub fn piece_together(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    Remnant { at, base, changes: mut theirs, .. }: Remnant,
+    checkpoint: &Checkpoint,
+) -> (Installed, Kept) {
+    env.counts.bump("document pieced together");
+    let (info, purged) = (documents.catalog[doc].base, documents.purge_level(doc).clone());
+    let own = (info.at > at.index).then(|| documents.load_base_as_it_is(env, doc)).flatten();
+    if info.at > at.index && own.is_none() {
+        reports.losses.report(env, Some(documents.name(doc)), Lost::Unknown);
+    }
+    let (level, mut copy) = own.map_or((at.index, base), |own| (info.at, own));
+    // A base forgets a stream once all of that is purged, so nothing shows whether it had those edits.
+    let may_be_purged = |span: Span| level > at.index && info.purged > at.index && purged.cut.covers(span);
+    theirs.retain(|change| !may_be_purged(change.span()));
+    let is_in = |copy: &Document, span: Span| at.cut.covers(span) || copy.has_reached(span.start);
+
+    // A stranded change comes last, since it may be an earlier version than the cut has.
+    let mut changes = journal::changes(&mut env.store, doc);
+    changes.extend(theirs.into_iter().chain(stranded::changes(&mut env.store, doc)));
+    changes.retain(|change| checkpoint.cut.covers(change.span()) && !is_in(&copy, change.span()));
+    let changes = in_causal_order(changes);
+    let mut ids = Version::from_iter(changes.iter().map(Change::span).chain(at.cut.spans()));
+    let is_lost = |span| !is_in(&copy, span) && !may_be_purged(span);
+    reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
+
+    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });
+    let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
+    let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index);
+    for (change, _) in &moved {
+        let (doc, claim) = (documents.name(doc), checkpoint.index);
+        env.effects.observe(|| Observation::Reissued { doc: doc.clone(), change: change.clone(), claim });
+    }
+    reports.report_put_back(env, documents, doc, moved, &copy);
+    reports.losses.hand_back(env, documents.name(doc), &left_out);
+    ids = ids.without(&left_out.iter().map(Change::span).collect());
+
+    copy.purge(&purged.cut);
+    let installed = install_base(env, documents, reports, doc, copy, checkpoint, &purged);
+    (installed, Kept { checkpoint: level, ids, was_preview: false })
+}

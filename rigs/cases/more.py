@@ -52,16 +52,17 @@ def has_anywhere(text, peer):
 def give_up_drops_a_carried_log(carries_only=TRIGGER):
     """A laptop dies at sea, and is retired. Its shipmate brings its entries home, where the log is damaged, and is given up.
 
-    In the control the shipmate has typed one character in that log too."""
+    A hut is away meanwhile, or the log would be pieced together first. In the control the shipmate has typed one character in that log too."""
     with fleet("a", voters=["a"]) as peers:
         a, dead, mate = peers[0], join_at(peers, "dead", "ship"), join_at(peers, "mate", "ship")
-        clean_up(a, dead, mate)
+        hut = join_at(peers, "hut", "hut")
+        clean_up(a, dead, mate, hut)
         stop(dead, mate)
         a.cli("retire", "dead")
         a.cli("remove", "mate")
         a.write("log", line := os.urandom(16).hex() + "\n")
-        clean_up(a)
-        stop(a)
+        clean_up(a, hut)
+        stop(a, hut)
         start(dead, mate)
         dead.write("log", "Three weeks of soundings.\n")
         until("the mate has them", lambda: "soundings" in mate.text())
@@ -76,8 +77,9 @@ def give_up_drops_a_carried_log(carries_only=TRIGGER):
         until("the mate is admitted", lambda: a.standing("mate") == "member" and mate.status()["state"] != "removed")
         time.sleep(10)
         a.cli("give-up", "log")
+        start(hut)
         until("the mate is home", lambda: mate.status()["state"] == "member" and mate.call("/v1/losses") and mate.text() == a.text())
-        clean_up(a, mate)
+        clean_up(a, mate, hut)
         expect(soon(lambda: any(has_anywhere("soundings", peer) for peer in (a, mate)), 10),
                f"the entries are in no text and no report; the mate's losses have {[it['text'] for it in mate.call('/v1/losses')]}")
 

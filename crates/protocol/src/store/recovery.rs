@@ -15,7 +15,7 @@ pub enum StoreLoss {
     Commit,
     /// Blobs have vanished from the table. Any slot may be missing, or have lost its newest entries.
     Blobs,
-    /// The same, and among them is a document's name.
+    /// The same, and among them is, or may be, a document's name.
     Names,
 }
 
@@ -83,16 +83,16 @@ impl Recovered {
     }
 
     /// The disk is empty, or has lost both copies of its head. Then the layers cannot be read, and nothing says which
-    /// log the blobs have overtaken, so all writes in both are orphans.
+    /// log the blobs have overtaken, so all writes in both are orphans. Nor does anything say how many names there were.
     fn do_without_head(&mut self) -> Result<(), DiskError> {
-        (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| StoreLoss::Blobs));
+        (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| StoreLoss::Names));
         for layer in self.contents.numbers(Kind::Layer) {
             self.contents.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
             self.contents.layers = Layers::after(layer);
         }
         let generations = [self.read_log(0)?.generation(), self.read_log(1)?.generation()];
         if let Some(oldest) = (0..2).filter_map(|log| Some((generations[log]?, log))).min() {
-            ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(StoreLoss::Blobs));
+            ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(StoreLoss::Names));
             self.lose_commit();
         }
         Ok(())

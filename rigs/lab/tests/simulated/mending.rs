@@ -407,6 +407,15 @@ fn a_peer_whose_checkpoint_has_vanished_purges_by_no_older_record() {
 
 #[test]
 fn a_document_that_vanishes_without_a_trace_is_fetched_again() {
+    lose_a_document(&[]);
+}
+
+#[test]
+fn a_document_that_vanishes_together_with_the_stores_head_is_fetched_again() {
+    lose_a_document(&[Region::BothCopies(Kind::Head.slot(0))]);
+}
+
+fn lose_a_document(with: &[Region]) {
     let mut fleet = alone_at_sea("Day 1.");
     fleet.create(SHIP, "weather");
     let weather = fleet.read(SHIP, "weather").unwrap();
@@ -419,7 +428,7 @@ fn a_document_that_vanishes_without_a_trace_is_fetched_again() {
     }
     fleet.stop(SHIP);
     let [name, journal] = [Kind::Metadata, Kind::Journal].map(|kind| kind.slot(1));
-    assert!(fleet.damage(SHIP, Harm::Vanish, &[Region::BothCopies(name), Region::Slot(journal)]));
+    assert!(fleet.damage(SHIP, Harm::Vanish, &[&[Region::BothCopies(name), Region::Slot(journal)], with].concat()));
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.read(SHIP, "weather").map(|it| it.text).as_deref(), Some("-41 C"));
 }

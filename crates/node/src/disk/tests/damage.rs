@@ -203,7 +203,7 @@ fn without_parity_no_flipped_bit_among_the_keys_of_a_page_goes_unnoticed() {
 fn a_missing_file_loses_nothing_or_is_known_to_be_a_loss() {
     let (_folder, data, journals) = stored();
     let backup = Backup::of(&data);
-    let [sound, lost_commit, lost_blobs] = [None, Some(StoreLoss::Commit), Some(StoreLoss::Blobs)];
+    let [sound, lost_commit, lost_blobs] = [None, Some(StoreLoss::Commit), Some(StoreLoss::Names)];
     let cases: [(&[&str], _); 7] = [
         (&["format"], sound),
         (&["log"], sound),

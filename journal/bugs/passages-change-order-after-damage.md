@@ -1,0 +1,15 @@
+# Two passages that damage has separated may end up in the wrong order
+
+- Class: wrong
+- State: cannot be mended
+- Cases: none
+- Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs` shows the report
+
+**How it showed.** By reading; `docs/protocol.md` says so.
+
+**Cause.** An insert names only the character on its left. If the edit that typed that is on no disk, nothing says where it stood: two histories that
+differ only in the lost edit's anchor leave the same bytes, and have the passages in different orders.
+
+**Fix.** None is possible once the bytes are gone. It is not silent: the insert is reported as `moved`, and the damage as a loss.
+
+**Cost.** None.

@@ -117,11 +117,6 @@ impl Document {
         (!self.is_gap(&run)).then_some(position)
     }
 
-    /// Whether it has taken this id, or a later one of its stream. A purge may make it forget a whole stream.
-    pub fn has_reached(&self, id: Id) -> bool {
-        matches!(self.check_room(id, 0, 0), Err(Error::IdInUse(_)))
-    }
-
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches_of(&self, ids: Span) -> Vec<std::ops::Range<usize>> {
         let (mut stretches, mut done) = (Vec::new(), 0);

@@ -12,7 +12,7 @@ use crate::env::Env;
 use crate::ledger::{Checkpoint, Ledger};
 use crate::recovery::{in_causal_order, put_back};
 use crate::reports::Reports;
-use driftline_text::{Document, Span, Version};
+use driftline_text::{Span, Version, last_ids};
 use std::cmp::max_by_key;
 
 /// Mends a damaged document, if the remnant and the changes that can be read here make up its checkpoint beyond doubt.
@@ -75,15 +75,16 @@ pub fn piece_together(
     // A base forgets a stream once all of that is purged, so nothing shows whether it had those edits.
     let may_be_purged = |span: Span| level > at.index && info.purged > at.index && purged.cut.covers(span);
     theirs.retain(|change| !may_be_purged(change.span()));
-    let is_in = |copy: &Document, span: Span| at.cut.covers(span) || copy.has_reached(span.start);
+    let taken = Version::from_iter(last_ids(&copy).map(|last| Span::new(last.stream, 0..last.counter + 1)));
+    let is_in = |span: Span| at.cut.covers(span) || taken.touches(span);
 
     // A stranded change comes last, since it may be an earlier version than the cut has.
     let mut changes = journal::changes(&mut env.store, doc);
     changes.extend(theirs.into_iter().chain(stranded::changes(&mut env.store, doc)));
-    changes.retain(|change| checkpoint.cut.covers(change.span()) && !is_in(&copy, change.span()));
+    changes.retain(|change| checkpoint.cut.covers(change.span()) && !is_in(change.span()));
     let changes = in_causal_order(changes);
     let mut ids = Version::from_iter(changes.iter().map(Change::span).chain(at.cut.spans()));
-    let is_lost = |span| !is_in(&copy, span) && !may_be_purged(span);
+    let is_lost = |span| !is_in(span) && !may_be_purged(span);
     reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
 
     env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });

@@ -12,3 +12,5 @@
 **Fix.** On a signal it ends its input, and tries for five seconds. However it ends, it prints what is not known to be saved, and fails.
 
 **Cost.** Stopping takes a quarter of a second, or five if the peer is away.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

@@ -12,3 +12,5 @@
 **Fix.** A base has mode 600, unless everyone can read its file and enter the folders above that.
 
 **Cost.** A file that is shared with a group has a base that only its owner can use.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

@@ -13,3 +13,5 @@
 is `busy`.
 
 **Cost.** A command fails if the peer answers nothing for a minute.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

@@ -12,3 +12,5 @@
 **Fix.** It is given at most 2,048 tokens at a time. Longer texts are first cut at passages that each side has once.
 
 **Cost.** None.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

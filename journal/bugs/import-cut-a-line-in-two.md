@@ -13,3 +13,6 @@ below.
 **Fix.** Steps end at line ends. They also grow again after one that was too large.
 
 **Cost.** None.
+
+**Independent reading.** Four imports of 24,000 changes, which take several steps, each met some thirty rows that a colleague had changed, dropped or
+written under. Every text came out right.

@@ -18,3 +18,7 @@ its place, is the same text as a change.
 
 **Cost.** Two changes to different cells of one row of comma-separated values now give both rows, named. So do two changes to a line that one side
 renumbered.
+
+**Independent reading.** 15,000 merges of tables and of this project's Markdown were held against what each side meant, `git merge-file` and the old
+merge. None that git got right came out wrong. [Tables of readings](import-mistook-rows-of-readings.md) and [steps that repeat](import-changed-a-steps-twin.md) failed. A blank line
+was lost where one side's CR met the other's LF: mended, with `a_blank_line_outlasts_a_change_to_carriage_returns`.

@@ -1,19 +1,18 @@
 # `import` typed in again what the peer had yet to get back
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Cases: `import_on_an_old_disk`
-- Test: `an_import_on_an_old_disk_waits_for_what_that_lacks` in `crates/daemon/tests/processes/files.rs`
+- Test: `an_import_on_an_old_disk_waits_for_what_that_lacks`, `a_file_with_no_base_waits_until_an_old_disk_has_caught_up` and `an_import_waits_for_what_the_peer_lacks_though_every_member_is_in_contact` in `crates/daemon/tests/processes/files.rs`
 
 **How it showed.** `import --replace` on a restored laptop typed the missing lines again. Once it had caught up, everyone had them twice.
 
 **Cause.** As in [export-from-an-old-disk](export-from-an-old-disk.md).
 
-**Fix.** A file whose edition the peer lacks is refused, unless the peer is caught up and every member is in contact. `--force` is for an edit that is
-lost for good. A file with no base cannot be checked: until the peer is `confirmed`, `--replace` needs `--force`, and a plain import warns.
+**Fix.** A file whose edition the peer lacks is refused, unless the fleet has no other member. `--force` is for an edit that is lost for good. A file
+with no base cannot be checked, so it is refused until the peer is `confirmed`.
 
-**Cost.** Such an import waits for contact, or needs `--force`.
+**Cost.** Such an import waits, or needs `--force`. So does every new file on a laptop that was started at sea.
 
-**Tried.** A plain import of a file with no base still doubles its text, after that warning: see
-`known_issue_a_file_with_no_base_is_typed_again_on_an_old_disk`. Such a file names no edits, and any laptop that was started at sea is not
-`confirmed`, so to refuse would stop every new file there.
+**Independent reading.** The first fix left two ways to doubled text. A plain import of a file with no base only warned. And it took an edit for lost
+once every member was in contact: on three real peers, a paste of 400 kB that was still on its way was typed again. Both are now refused.

@@ -15,3 +15,5 @@ are an error. A lone file is named as it was given. Two files that stand for one
 without common bases cannot both add the same lines.
 
 **Cost.** A second import on a peer waits for the first.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

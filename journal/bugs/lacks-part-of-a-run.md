@@ -12,3 +12,5 @@
 **Fix.** It asks for all of them. A peer does not know which document an id belonged to, so a client must ask about the right one.
 
 **Cost.** None.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

@@ -12,3 +12,5 @@
 **Fix.** The sentence is mended, and the case now holds the peer to it. The program is as it was.
 
 **Cost.** None.
+
+**Independent reading.** The case was run again, and its port is as strict. It is the manual that changed, and no text was ever at stake.

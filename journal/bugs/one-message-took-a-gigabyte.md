@@ -12,3 +12,5 @@
 **Fix.** It is read into a plain struct.
 
 **Cost.** None.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

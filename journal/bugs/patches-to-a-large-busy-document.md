@@ -13,3 +13,5 @@
 **Fix.** The largest such view that a client has read is spared for a minute, or until patches come. `import` fails after 20 tries in a row.
 
 **Cost.** One document more than the budget can be in memory, for a minute after a read and until the next view is built or it is idle.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

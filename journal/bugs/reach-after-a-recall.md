@@ -12,3 +12,5 @@
 **Fix.** A watch keeps the newest edit of each stream, and gives the least reach among them.
 
 **Cost.** None.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

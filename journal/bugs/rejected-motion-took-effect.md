@@ -15,3 +15,5 @@ sent the motion already.
 `undecided`.
 
 **Cost.** None.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

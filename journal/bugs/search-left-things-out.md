@@ -13,3 +13,5 @@ itself.
 **Fix.** All matches are counted. The command line asks for all documents, and names the damaged ones. Both use the same spaces.
 
 **Cost.** A search for a common word reads each document to its end.
+
+**Independent reading.** The fix was read, and its cases were run again and held. No new attack was run.

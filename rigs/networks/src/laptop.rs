@@ -176,7 +176,7 @@ impl Laptop {
         let pile = self.folder.with_extension("pile");
         fs::create_dir(&pile)?;
         (0..documents).try_for_each(|number| fs::write(pile.join(format!("{number}.md")), noise(4000)))?;
-        self.says(&format!("import {}", pile.display())).map(drop)
+        self.says(&format!("import {} --force", pile.display())).map(drop)
     }
 
     /// A number in `/v1/status`.

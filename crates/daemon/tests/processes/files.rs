@@ -2,7 +2,7 @@
 
 use crate::station::{Station, fleet, until};
 use driftline::client::document_path;
-use driftline::http::documents::{Created, Listed, Saved};
+use driftline::http::documents::{Compared, Created, Listed, Saved};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 use std::fs;
@@ -261,22 +261,33 @@ fn bases(station: &Station, folder: &str) -> Vec<std::path::PathBuf> {
     entries.filter(|path| path.extension().is_some_and(|it| it == "base")).collect()
 }
 
+fn copy(station: &Station, from: &str, to: &str) {
+    assert!(Command::new("cp").arg("-a").args([station.path(from), station.path(to)]).status().unwrap().success());
+}
+
+async fn keep_a_copy(station: &mut Station) {
+    station.stop();
+    copy(station, "peer", "old");
+    station.start().await;
+}
+
+async fn put_the_copy_back(station: &mut Station) {
+    station.stop();
+    fs::remove_dir_all(station.path("peer")).unwrap();
+    copy(station, "old", "peer");
+    station.start().await;
+}
+
 /// Ada's folder is put back from before the second day, which her export and Bo, who is stopped, still have.
 async fn with_an_old_disk() -> [Station; 2] {
     let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\n").await;
     write(&ada, "route", "North.\n").await;
-    let copy = |from, to| assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
-    ada.stop();
-    copy(ada.path("peer"), ada.path("old"));
-    ada.start().await;
+    keep_a_copy(&mut ada).await;
     write(&ada, "log", "Day 2.\n").await;
     bo.shows("Day 1.\nDay 2.\n").await;
     ada.says("export backup");
-    ada.stop();
     bo.stop();
-    fs::remove_dir_all(ada.path("peer")).unwrap();
-    copy(ada.path("old"), ada.path("peer"));
-    ada.start().await;
+    put_the_copy_back(&mut ada).await;
     [ada, bo]
 }
 
@@ -420,13 +431,50 @@ async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second day stands twice")]
-async fn known_issue_a_file_with_no_base_is_typed_again_on_an_old_disk() {
+async fn a_file_with_no_base_waits_until_an_old_disk_has_caught_up() {
     let [ada, mut bo] = with_an_old_disk().await;
     put_file(&ada, "log", "Day 1.\nDay 2.\n");
-    assert!(warnings(&ada, "import log").contains("has not caught up"));
+    put_file(&ada, "new", "Ice.\n");
+    ada.refuses("import log", "has not caught up");
+    ada.refuses("import new", "has not caught up");
+    assert!(ada.read("new").await.is_err());
+    ada.says("import new --force");
     bo.start().await;
-    let caught_up =
-        until("it catches up", async || ada.read("log").await.ok().filter(|it| it.confirmed && it.fresh)).await;
-    assert!(caught_up.text.matches("Day 2").count() == 1, "the second day stands twice");
+    ada.shows("Day 1.\nDay 2.\n").await;
+    ada.says("import log");
+    assert_eq!(ada.read("log").await.unwrap().text, "Day 1.\nDay 2.\n");
+}
+
+/// Contact does not show that an edit is lost: it may be on its way from the far side of a neighbour.
+#[tokio::test]
+async fn an_import_waits_for_what_the_peer_lacks_though_every_member_is_in_contact() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\n").await;
+    bo.stop();
+    keep_a_copy(&mut ada).await;
+    write(&ada, "log", "Day 2.\n").await;
+    ada.says("export backup");
+    put_the_copy_back(&mut ada).await;
+    bo.start().await;
+    ada.reaches("it has caught up", |it| it.confirmed && it.catch_up.is_none() && it.in_contact == 2).await;
+    until("it is fresh", async || ada.read("log").await.ok().filter(|it| it.fresh)).await;
+    ada.refuses("import backup --replace", "saved edits that this peer lacks");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted line is back")]
+async fn known_issue_an_export_from_an_old_disk_undoes_a_delete_that_cleanup_has_passed() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\nSouth is safe.\n").await;
+    keep_a_copy(&mut ada).await;
+    let (client, delete) = (ada.client(), json!({"id": "x", "patches": [[7, 15, ""]]}));
+    let Saved { ids, .. } = client.post("/v1/docs/log/edits", &delete).await.unwrap();
+    until("cleanup has left no id of the delete", async || {
+        let held: Compared = client.post("/v1/docs/log/compare", &json!({})).await.ok()?;
+        held.edition.ids.iter().all(|it| it.0.start.stream != ids.0.start.stream).then_some(())
+    })
+    .await;
+    ada.says("export backup");
+    bo.stop();
+    put_the_copy_back(&mut ada).await;
+    ada.output("export backup", "");
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1.\n", "the deleted line is back");
 }

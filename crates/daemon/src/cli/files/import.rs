@@ -20,12 +20,14 @@ use driftline_node::problem::{Code, Problem};
 use driftline_node::{Folder, since_1970};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Once;
 
 /// A peer recognises a retry for 24 hours.
 const SECONDS_TO_RETRY: u64 = 23 * 3600;
 /// How often in a row a document may move on too far between a read and the edit.
 const MAX_TRIES: usize = 20;
+/// A file with no base names no edits, so only a peer that is confirmed can tell which of its lines are new.
+const UNCONFIRMED: &str = "this peer has not caught up with another since its start, so it may lack text that would \
+                           then stand twice; wait for that, or go on with --force if that text was never imported";
 
 #[derive(Args)]
 pub struct Import {
@@ -45,13 +47,15 @@ impl Import {
         // Every command can read the token's file, and nothing else locks it.
         let turn = std::fs::File::open(folder.path().join("api-token"))?;
         take_turn(&turn, "another import on this peer")?;
-        let (fleet, Status { key, .. }) = (peer.get("/v1/fleet").await?, peer.get("/v1/status?members=false").await?);
+        let fleet = peer.get("/v1/fleet").await?;
+        let Status { key, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         let imports = source.files.iter().map(async |file| {
             let import = async {
                 let (name, text) = (&source.document_of(file)?, source.root.read_to_string(file)?);
                 let bases = source.bases.as_ref();
-                let importer = Importer { options: self, peer, key: &key, fleet: &fleet, bases, file, name };
+                let importer =
+                    Importer { options: self, peer, key: &key, is_confirmed, fleet: &fleet, bases, file, name };
                 if self.replace { importer.replace(&text).await } else { importer.update(&text).await }
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
@@ -65,6 +69,8 @@ struct Importer<'a> {
     options: &'a Import,
     peer: &'a Client,
     key: &'a str,
+    /// The peer, when the command began.
+    is_confirmed: bool,
     fleet: &'a Fleet,
     bases: Option<&'a Bases>,
     file: &'a Path,
@@ -83,12 +89,8 @@ impl Importer<'_> {
             }
         };
         if held.text != text {
-            self.require_edits(&held).await?;
-            ensure!(
-                base.is_some() || held.confirmed || self.options.force || self.fleet.members.len() == 1,
-                "this peer has not caught up with another since its start, so it may lack text that would then stand \
-                 twice; wait for that, or go on with --force"
-            );
+            self.require_edits(&held)?;
+            ensure!(base.is_some() || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
         }
         self.bring_in(&held.text.clone(), text, held, None, Sent::Never).await
     }
@@ -120,7 +122,7 @@ impl Importer<'_> {
         if base.text == text {
             return Ok(Outcome::Unchanged);
         }
-        self.require_edits(&held).await?;
+        self.require_edits(&held)?;
         ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
         // The file still has what the peer lacks.
         let missed =
@@ -130,7 +132,13 @@ impl Importer<'_> {
 
     /// For a file that has no base.
     async fn add(&self, text: &str, sent: Sent) -> Result<Outcome> {
-        let held = self.read_or_create(None).await?;
+        let held = match self.is_confirmed || self.expects_no_edits() {
+            true => self.read_or_create(None).await?,
+            false => match compare(self.peer, self.name, None).await {
+                Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => bail!(UNCONFIRMED),
+                held => held?,
+            },
+        };
         if sent == Sent::Perhaps && held.text.starts_with(text) {
             return self.bring_in(text, text, held, None, sent).await;
         }
@@ -140,28 +148,23 @@ impl Importer<'_> {
              make your changes in an export, or overwrite the document with --replace",
             self.name
         );
-        if !held.confirmed && text != held.text {
-            static SAID: Once = Once::new();
-            let doubt = "this peer has not caught up with another since its start; if its disk is an old one, files \
-                         that were imported before, and have no base, will stand twice";
-            SAID.call_once(|| warn(doubt));
-        }
+        ensure!(text == held.text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
         self.bring_in(&held.text.clone(), text, held, None, sent).await
     }
 
     /// Text that the peer has yet to get would count as deleted, or be typed a second time.
-    async fn require_edits(&self, held: &Compared) -> Result<()> {
-        if held.lacks.is_empty() || self.options.force {
-            return Ok(());
-        }
-        let status: Status = self.peer.get("/v1/status?members=false").await?;
-        let has_all = held.confirmed && held.fresh && status.catch_up.is_none() && status.stranded == 0;
+    /// It may be on its way even if every member is in contact, and no neighbour has more to send.
+    fn require_edits(&self, held: &Compared) -> Result<()> {
         ensure!(
-            has_all && status.in_contact >= status.member_count,
+            held.lacks.is_empty() || self.expects_no_edits(),
             "it has saved edits that this peer lacks, and another member may still bring them; \
              wait for that, or go on with --force if they are lost for good"
         );
         Ok(())
+    }
+
+    fn expects_no_edits(&self) -> bool {
+        self.options.force || self.fleet.members.len() == 1
     }
 
     /// What the base has and the document lacks counts as deleted. But it may never have come, if the peer that exported

@@ -1,15 +1,18 @@
 //! Which line of a new text is which line of an old one.
 //!
 //! A file does not say, so this goes by evidence, the best first: equal lines, lines that are equal but for their
-//! numbering, words that only one old and one new line have, and last of all their places. A line whose evidence points
-//! two ways gets no partner, and so counts as deleted or as new. Line ends are no evidence.
+//! numbering, the times or numbers that begin a table's rows, words that only one old and one new line have, and last of
+//! all their places. A line whose evidence points two ways gets no partner, and so counts as deleted or as new. Line
+//! ends are no evidence.
 
 use super::common::{Pair, Stretch, common, rising, unique};
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 /// So many equal lines in a row are no accident, even if each of them repeats.
-const TELLING_RUN: usize = 3;
+pub const TELLING_RUN: usize = 3;
+/// Among so many rows of a table, two in a row may well have come by the old readings of two others.
+const MANY_ROWS: usize = 8;
 /// How often a stretch is looked at again, between the pairs that were found in it.
 const MAX_ROUNDS: usize = 8;
 
@@ -51,7 +54,9 @@ pub struct Pairing {
 
 impl Pairing {
     pub fn of(old: &[Line], new: &[Line]) -> Pairing {
-        let [old, new] = [old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| line.text)));
+        let whole = [old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| line.text)));
+        let bare = without_item_numbers(&whole);
+        let [old, new] = bare.as_ref().unwrap_or(&whole);
         let mut pairing = Pairing::default();
         let rare = LazyCell::new(|| {
             let mut is_rare = HashMap::new();
@@ -60,15 +65,17 @@ impl Pairing {
             }
             is_rare
         });
-        for (stretch, pair) in Stretch::whole(old.len(), new.len()).split(telling(&old, &new)) {
-            pairing.search([&old, &new], &|word| rare.get(word) == Some(&true), &stretch, MAX_ROUNDS);
+        for (stretch, pair) in Stretch::whole(old.len(), new.len()).split(telling(old, new)) {
+            pairing.search([old, new], &|word| rare.get(word) == Some(&true), &stretch, MAX_ROUNDS);
             pairing.pairs.extend(pair);
         }
-        pairing.slide_down(&old, &new);
+        pairing.slide_down(old, new);
         // Beside a line that has come or gone, a changed line could as well be that one.
         let stretches = Vec::from_iter(Stretch::whole(old.len(), new.len()).split(pairing.pairs.iter().copied()));
         for (&(at, partner), sides) in pairing.pairs.iter().zip(stretches.windows(2)) {
-            if old[at] != new[partner] && sides.iter().any(|(side, _)| side.old.len() + side.new.len() > 0) {
+            let is_beside = || sides.iter().any(|(side, _)| side.old.len() + side.new.len() > 0);
+            let is_renumbered = || bare.is_some() && item_number(whole[0][at]) != item_number(whole[1][partner]);
+            if old[at] != new[partner] && is_beside() || is_renumbered() {
                 pairing.doubtful.insert(at);
             }
         }
@@ -97,28 +104,50 @@ impl Pairing {
             return self.pairs.push(stretch.place((0, 0)));
         }
         let evidence = LazyCell::new(|| Evidence::of(old, new, |line| (line, "")));
+        let by_rare_words = LazyCell::new(|| evidence.pairs(is_rare));
+        let rows = LazyCell::new(|| evidence.rows(&by_rare_words));
+        let least_run = || if rows.len() >= MANY_ROWS { TELLING_RUN } else { 2 };
         let same_but_for_numbers = || {
             let mut pairs = unique(old.iter().copied().map(around_number), new.iter().copied().map(around_number));
             pairs.retain(|&(at, _)| words(around_number(old[at]).1).next().is_some());
-            renumbered(old, new, pairs)
+            renumbered(old, new, pairs, least_run())
         };
         let by_place = || (0..old.len()).zip(0..).filter(|&it| old.len() == new.len() && evidence.allows(it)).collect();
-        let ways: [(&dyn Fn() -> Vec<Pair>, bool); 6] = [
-            (&same_but_for_numbers, true),
-            (&|| renumbered(old, new, Evidence::of(old, new, around_number).pairs(is_rare)), true),
-            (&|| evidence.pairs(is_rare), false),
-            (&|| evidence.pairs(&|_| true), false),
-            (&|| common(old, new), false),
-            (&by_place, true),
+        let (doubtful, sure) = (|_| true, |_| false);
+        let ways: [Way; 7] = [
+            (&same_but_for_numbers, &doubtful),
+            (&|| renumbered(old, new, Evidence::of(old, new, around_number).pairs(is_rare), least_run()), &doubtful),
+            (&|| rows.clone(), &|pair| by_rare_words.binary_search(&pair).is_err()),
+            (&|| by_rare_words.clone(), &sure),
+            (&|| evidence.pairs(&|_| true), &sure),
+            (&|| common(old, new), &sure),
+            (&by_place, &doubtful),
         ];
         let mut findings = ways.into_iter().map(|(way, is_doubtful)| (way(), is_doubtful));
         let Some((found, is_doubtful)) = findings.find(|(found, _)| !found.is_empty()) else { return };
+        self.doubtful.extend(found.iter().filter(|&&pair| is_doubtful(pair)).map(|&pair| stretch.place(pair).0));
         for (part, pair) in stretch.split(found.into_iter().map(|pair| stretch.place(pair))) {
             self.search(texts, is_rare, &part, rounds - 1);
             self.pairs.extend(pair);
-            self.doubtful.extend(pair.filter(|_| is_doubtful).map(|(old, _)| old));
         }
     }
+}
+
+/// One kind of evidence: the pairs that it gives, and whether one of them is doubtful.
+type Way<'a> = (&'a dyn Fn() -> Vec<Pair>, &'a dyn Fn(Pair) -> bool);
+
+/// Only if a list has been renumbered. Its numbers then mislead: a step that repeats may have come by its twin's.
+fn without_item_numbers<'a>(whole: &[Vec<&'a str>; 2]) -> Option<[Vec<&'a str>; 2]> {
+    if !whole[0].iter().any(|line| is_item(line)) {
+        return None;
+    }
+    let bare = whole.each_ref().map(|lines| Vec::from_iter(lines.iter().map(|line| &line[item_number(line).len()..])));
+    (common(&bare[0], &bare[1]).len() > common(&whole[0], &whole[1]).len()).then_some(bare)
+}
+
+/// With what stands before it. It is empty if the line is no item.
+fn item_number(line: &str) -> &str {
+    if is_item(line) { &line[..line.len() - around_number(line).1.len()] } else { "" }
 }
 
 /// The equal lines, but for those that may be equal by accident, as a blank line between two changed ones is.
@@ -140,19 +169,26 @@ fn around_number(line: &str) -> (&str, &str) {
 }
 
 /// Of `pairs` that pay no heed to numbers, those to believe. "Tank 1: shut" may be a look-alike of "Tank 2: shut", so the
-/// number must be an item's, as in "2. Open", or else a neighbour must have been renumbered too.
-fn renumbered(old: &[&str], new: &[&str], mut pairs: Vec<Pair>) -> Vec<Pair> {
+/// number must be an item's, as in "2. Open", or else `least_run` lines in a row must have been renumbered.
+fn renumbered(old: &[&str], new: &[&str], mut pairs: Vec<Pair>, least_run: usize) -> Vec<Pair> {
     fn number(line: &str) -> &str {
         let (before, after) = around_number(line);
         &line[before.len()..line.len() - after.len()]
     }
     pairs.retain(|&(at, partner)| number(old[at]) != number(new[partner]));
-    let is_item = |&(at, _): &Pair| {
-        let (before, after) = around_number(old[at]);
-        words(before).next().is_none() && (after.starts_with(". ") || after.starts_with(") "))
-    };
-    let runs = pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b).filter(|run| run.len() > 1 || is_item(&run[0]));
-    rising(&Vec::from_iter(runs.flatten().copied()))
+    let runs = pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b);
+    rising(&Vec::from_iter(runs.filter(|run| run.len() >= least_run || is_item(old[run[0].0])).flatten().copied()))
+}
+
+fn is_item(line: &str) -> bool {
+    let (before, after) = around_number(line);
+    words(before).next().is_none() && (after.starts_with(". ") || after.starts_with(") "))
+}
+
+/// The whole words with which both lines begin, and what stands between them.
+fn shared_start<'a>(line: &'a str, other: &str) -> &'a str {
+    let bytes = line.bytes().zip(other.bytes()).take_while(|(a, b)| a == b).count();
+    if line == other { line } else { line[..line.floor_char_boundary(bytes)].trim_end_matches(char::is_alphanumeric) }
 }
 
 /// Which lines of one side have a word.
@@ -199,11 +235,47 @@ impl<'a> Evidence<'a> {
         rising(&pairs)
     }
 
+    /// Rows of a table, by a start with a number in it that no other row has. The parts of a time are not words of its
+    /// row's own, and a reading turns up in other rows by chance, so here only names can speak against a pair.
+    /// There are none unless that accounts for most rows, and for far more than the `rivals` that differ.
+    fn rows(&self, rivals: &[Pair]) -> Vec<Pair> {
+        let [old, new] = &self.sides;
+        let mut sorted = Vec::from_iter(old.iter().chain(new).map(|line| line.0).zip(0..));
+        sorted.sort_unstable();
+        let starts = Vec::from_iter(sorted.windows(2).map(|two| shared_start(two[0].0, two[1].0)));
+        let mut pairs = Vec::new();
+        for (at, (two, start)) in sorted.windows(2).zip(&starts).enumerate() {
+            let mut beside = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|at| starts.get(at));
+            let is_key = beside.all(|it| it.len() < start.len()) && words(start).any(is_number) && !is_item(start);
+            let (first, second) = (two[0].1.min(two[1].1), two[0].1.max(two[1].1));
+            if is_key && first < old.len() && second >= old.len() {
+                pairs.push((first, second - old.len()));
+            }
+        }
+        pairs.retain(|&pair| self.allows_by(pair, |word| !is_number(word)));
+        pairs.sort_unstable();
+        let pairs = rising(&pairs);
+        // If there are as many rows as before, and the times have moved, it may be the times that were corrected.
+        let support = pairs.iter().filter(|(at, partner)| old.len() != new.len() || at == partner).count();
+        let dissent = rivals.iter().filter(|pair| pairs.binary_search(pair).is_err()).count();
+        let fewer = old.len().min(new.len());
+        let may_be_renumbered = || {
+            let [old, new] = [old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| around_number(line.0))));
+            4 * common(&old, &new).len() >= 3 * fewer
+        };
+        let is_table = support > 1 && 2 * support > fewer && support > 2 * dissent && !may_be_renumbered();
+        if is_table { pairs } else { Vec::new() }
+    }
+
     /// Whether neither line has a word of its own that has turned up in some line other than the partner.
     fn allows(&self, pair: Pair) -> bool {
+        self.allows_by(pair, |_| true)
+    }
+
+    fn allows_by(&self, pair: Pair, counts: fn(&str) -> bool) -> bool {
         let words = self.words_of(pair);
         (0..2).all(|side| {
-            words[side].difference(&words[1 - side]).all(|word| {
+            words[side].difference(&words[1 - side]).filter(|word| counts(word)).all(|word| {
                 let bearers = self.bearers[word];
                 bearers[side] == Bearers::Many || bearers[1 - side] == Bearers::None
             })
@@ -222,6 +294,10 @@ impl<'a> Evidence<'a> {
 
 fn words_in<'a>((before, after): (&'a str, &'a str)) -> impl Iterator<Item = &'a str> {
     words(before).chain(words(after))
+}
+
+fn is_number(word: &str) -> bool {
+    word.starts_with(|c: char| c.is_ascii_digit())
 }
 
 /// The runs of letters and digits.

@@ -8,7 +8,7 @@ mod tests;
 
 use super::common::{Pair, Stretch};
 use super::diff::{apply, between, by_token, patches};
-use super::lines::{Line, Pairing, lines};
+use super::lines::{Line, Pairing, TELLING_RUN, lines};
 use driftline_node::ids::Patch;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -123,7 +123,14 @@ impl<'a> Merger<'a> {
         let are_ours_in = is_within(&our_texts, &their_texts);
         let is_same = their_texts == our_texts || are_ours_in && self.sent == Sent::Perhaps;
         // Only a person can tell one entry that came both ways from two that read the same.
-        let repeats = are_ours_in || is_within(&their_texts, &our_texts);
+        let numbered = HashSet::<&str>::from_iter(their_texts.iter().copied().filter(|text| has_number(text)));
+        let repeats =
+            are_ours_in || is_within(&their_texts, &our_texts) || our_texts.iter().any(|text| numbered.contains(text));
+        let known = match is_rewrite {
+            _ if is_same => our_texts.len(),
+            [false, false] => from_another_copy(&their_texts, &our_texts),
+            _ => 0,
+        };
         let clashes = if is_same {
             repeats && self.sent == Sent::Never && is_rewrite == [false; 2]
         } else {
@@ -138,7 +145,7 @@ impl<'a> Merger<'a> {
                 || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(text))
         };
         let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
-        let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
+        let our_lines = our_lines.skip(known).map(|at| Kept::ours(ours, at));
         self.draft.begin(clashes);
         // What stands before a line comes before what replaces it, and their lines come before ours.
         match is_rewrite {
@@ -180,6 +187,19 @@ impl<'a> Merger<'a> {
             _ => {}
         }
     }
+}
+
+/// How many of our new lines are in already, since two copies of a growing file are imported: one side's lines begin
+/// with all of the other's. A phrase or two with no time or reading may well be two people's entries.
+fn from_another_copy(theirs: &[&str], ours: &[&str]) -> usize {
+    let (fewer, more) = if theirs.len() < ours.len() { (theirs, ours) } else { (ours, theirs) };
+    let written = fewer.iter().filter(|text| !text.trim().is_empty());
+    let is_telling = written.count() >= TELLING_RUN || fewer.iter().any(|text| has_number(text));
+    if is_telling && more.starts_with(fewer) { fewer.len() } else { 0 }
+}
+
+fn has_number(text: &str) -> bool {
+    text.contains(|c: char| c.is_ascii_digit())
 }
 
 /// None if the two sides changed the same words in different ways. Here a word is all that stands between spaces, so
@@ -261,6 +281,12 @@ impl<'a> Draft<'a> {
             let ends = [line.end, line.source.map_or("", |at| their_lines[at].end)];
             usual_end = ends.into_iter().find(|end| !end.is_empty()).unwrap_or(usual_end);
             line.end = usual_end;
+        }
+        // One side's CR and the other's LF must not join, and swallow the blank line between them.
+        for at in 1..self.lines.len() {
+            if self.lines[at - 1].end == "\r" && self.lines[at].text.is_empty() && self.lines[at].end == "\n" {
+                self.lines[at].end = "\r";
+            }
         }
         let merged = Vec::from_iter(self.lines.iter().map(|line| Line { text: &line.text, end: line.end }));
         let text = String::from_iter(merged.iter().flat_map(|line| [line.text, line.end]));

@@ -64,6 +64,73 @@ fn an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been
 }
 
 #[test]
+fn lines_that_came_from_another_copy_of_the_file_are_not_doubled() {
+    assert_eq!(merged("1\n", "1\n2\n", "1\n2\n3\n"), ("1\n2\n3\n".into(), vec![2]));
+    assert_eq!(merged("1\n", "1\n2\n3\n", "1\n2\n"), ("1\n2\n3\n".into(), vec![2]));
+    assert_eq!(merged("", "a\nb\nc\n", "a\nb\nc\nd\n"), ("a\nb\nc\nd\n".into(), vec![1]));
+    assert_eq!(merged("", "All well.\n", "All well.\nHut B\n"), ("All well.\nAll well.\nHut B\n".into(), vec![1]));
+    assert_eq!(merged("1\n", "1\n2\nnote\n", "1\n2\n3\n").1, [2]);
+}
+
+#[test]
+#[should_panic(expected = "the row stands twice")]
+fn known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note() {
+    assert_eq!(merged("1\n", "1\nnote\n2\n", "1\n2\n").0, "1\nnote\n2\n", "the row stands twice");
+}
+
+#[test]
+fn a_blank_line_outlasts_a_change_to_carriage_returns() {
+    assert_eq!(merged("a\nb\n", "a\n\nb\n", "a\rb\r").0, "a\r\rb\r");
+}
+
+/// A late correction holds on to the characters of its row.
+#[test]
+fn rows_keep_their_characters_when_a_column_of_readings_changes() {
+    let starts: [fn(usize) -> String; 2] =
+        [|n| format!("2027-01-{:02} {:02}:{}0", 1 + n / 144, n / 6 % 24, n % 6), |n| format!("Tank {n}")];
+    for (seed, start) in (0..20).zip(starts.iter().cycle()) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let [mut old, mut new] = [(); 2]
+            .map(|()| Vec::from_iter((0..300).map(|n| format!("{},{},ok\n", start(n), rng.random_range(0..500)))));
+        let dropped = (seed % 4 < 2).then(|| rng.random_range(0..300));
+        dropped.into_iter().for_each(|at| drop(new.remove(at)));
+        let base = old.concat();
+        let chars = patched(&base, merge(&base, &base, &new.concat(), Sent::Never).patches);
+        dropped.into_iter().for_each(|at| old[at] = old[at].replace('\n', " "));
+        let ends = chars.iter().filter(|it| it.0 == '\n').map(|it| it.1);
+        assert!(ends.eq(old.concat().match_indices('\n').map(|it| Some(it.0))), "seed {seed}");
+    }
+}
+
+/// A colleague puts a step first, and we change the last, which reads like the one before it.
+fn change_a_step_that_repeats(label: fn(usize) -> String) {
+    let list = |steps: &[&str]| String::from_iter(steps.iter().zip(1..).map(|(step, n)| label(n) + step + "\n"));
+    let [base, theirs] =
+        [list(&["Open A", "Shut B now", "Shut B now"]), list(&["Isolate", "Open A", "Shut B now", "Shut B now"])];
+    let (text, conflicts) = merged(&base, &theirs, &list(&["Open A", "Shut B now", "Shut B slowly"]));
+    assert!(text.starts_with(&theirs) && text.ends_with("slowly\n") && conflicts == [4], "the wrong step was changed");
+}
+
+#[test]
+fn a_renumbered_step_is_not_taken_for_its_twin() {
+    change_a_step_that_repeats(|n| format!("{n}. "));
+}
+
+#[test]
+#[should_panic(expected = "the wrong step was changed")]
+fn known_issue_a_renumbered_step_with_a_label_is_taken_for_its_twin() {
+    change_a_step_that_repeats(|n| format!("Step {n}: "));
+}
+
+#[test]
+#[should_panic(expected = "the warning has moved")]
+fn known_issue_readings_that_all_shift_by_a_row_pass_for_a_renumbering() {
+    let tanks = |first: usize| String::from_iter((1..6).map(|n| format!("Tank {n}: {}0\n", first + n)));
+    let warn = |text: &str| text.replace("Tank 3", "DO NOT USE THE TANK ABOVE\nTank 3");
+    assert_eq!(merged(&tanks(0), &tanks(1), &warn(&tanks(0))).0, warn(&tanks(1)), "the warning has moved");
+}
+
+#[test]
 fn a_log_stays_in_order_whatever_ends_its_lines() {
     assert_eq!(merged("1\n", "1\ntheirs", "1\nours\n"), ("1\ntheirs\nours\n".into(), vec![]));
     assert_eq!(merged("1\r2\r", "1\r2\rtheirs\r", "1\r2\rours\r"), ("1\r2\rtheirs\rours\r".into(), vec![]));

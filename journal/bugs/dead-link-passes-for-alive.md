@@ -18,3 +18,5 @@ A link that works only one way is resumed on trust once, so there the bound appl
 A first try let the round trip grow no faster than time passes. That learnt a steep failover too slowly, and failed `typing_overtakes_bulk_that_had_set_out_before_a_failover`.
 
 **Cost.** A peer whose turns take over two minutes now counts as out of contact between them.
+
+**Independent reading.** Read for a working link that stalls, with no finding: each new acknowledgement starts the two minutes again.

@@ -17,3 +17,6 @@ follows ten seconds in transit, and says whether an open document is held up, so
 
 **Cost.** A byte more in a warning, and a new wire format. A child does not say which documents it is sending, so its parent calls none fresh meanwhile.
 Peers further off are not told which documents those are, and go on calling theirs fresh: `status` shows the wait.
+
+**Independent reading.** It missed [a watch that is not open](watched-but-not-open-called-fresh.md). By reading, every warning ends, though the end of a
+relayed one can wait for the next poll.

@@ -12,3 +12,5 @@
 **Fix.** It counts every peer that it has removed within the window, by the history. One of those may be removed again without taking more room.
 
 **Cost.** Each epoch records the fleet's age: about four bytes, and a new format. Cleanup may wait longer for a second silent member, or for an operator.
+
+**Independent reading.** Read, with no finding.

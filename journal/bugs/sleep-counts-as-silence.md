@@ -12,3 +12,5 @@
 **Fix.** A turn of the council that comes so late that it counts as a sleep adds nothing to the age.
 
 **Cost.** None.
+
+**Independent reading.** Read, with no finding.

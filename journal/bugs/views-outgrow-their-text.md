@@ -25,3 +25,6 @@ A budget holds it to about a quarter of a processor. More views now freeze, unti
 
 **Left.** Once that budget is spent, views stay whole. Old copies and damaged documents never shed. Within a poll a document is still loaded whole.
 With a peak of 20 minutes, one whole peer reached 4.14 times its text, which is not traced.
+
+**Independent reading.** Read every user of a view. [Exports](export-from-a-trimmed-view.md) went wrong, and a rebased delete named no shed marker; both are
+mended. Old copies and previews held, by reading. A report of deleted text falls back on its old position, as it does after a purge.

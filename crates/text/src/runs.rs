@@ -1,5 +1,6 @@
 //! The ids of the visible text, for an editor that keeps its place by them.
 
+use crate::document::FORGOTTEN;
 use crate::{Document, Id, Span, Splice, utf8};
 use std::ops::Range;
 
@@ -17,7 +18,9 @@ impl Document {
 
 /// The last id that each stream has used on `document`, unless a purge has left nothing of that stream.
 pub fn last_ids(document: &Document) -> impl Iterator<Item = Id> {
-    document.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next - 1 })
+    // A thin document's stand-ins are nobody's edits.
+    let streams = document.sequence.streams.iter().filter(|stream| stream.id != FORGOTTEN.stream);
+    streams.map(|stream| Id { stream: stream.id, counter: stream.next - 1 })
 }
 
 fn runs_in(document: &Document, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {

@@ -33,6 +33,11 @@ impl Demand {
         }
     }
 
+    /// Whether this peer's parent is asked to send it first.
+    pub fn is_wanted(&self, doc: DocId) -> bool {
+        self.wanted.contains_key(&doc)
+    }
+
     /// In order of their numbers.
     pub fn wanted(&self) -> impl Iterator<Item = DocId> + '_ {
         self.wanted.keys().copied()

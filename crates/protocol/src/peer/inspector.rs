@@ -245,7 +245,7 @@ impl Inspector<'_> {
     pub fn is_fresh(&self, doc: &str) -> bool {
         let (peer, documents) = (&*self.0, &self.0.replica.documents);
         let shows_all = |doc| !documents.shows_old_copy(doc) && !documents.previews.hiding().any(|it| it == doc);
-        let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.views.is_watched(doc), &peer.network);
+        let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.demand.is_wanted(doc), &peer.network);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc);
         self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }

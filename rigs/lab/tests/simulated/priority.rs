@@ -135,6 +135,18 @@ fn a_document_is_not_fresh_while_a_paste_is_on_its_way() {
 }
 
 #[test]
+fn a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way() {
+    let mut fleet = fleet();
+    set_rate(&mut fleet, 88);
+    fleet.toggle_watch(SHIP, Fleet::LOG, false);
+    fleet.run_for(Duration::from_secs(60));
+    let mut rng = SmallRng::seed_from_u64(1);
+    let paste = String::from_iter((0..600_000).map(|_| rng.random_range('!'..='~')));
+    fleet.append(SHORE, &paste);
+    assert_stale_without(&mut fleet, SHIP, &paste);
+}
+
+#[test]
 fn an_open_document_stays_fresh_beside_a_paste_until_its_edits_wait_for_the_ledger() {
     let thief = 2;
     let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 0, 0, 3], "Day 1.") });

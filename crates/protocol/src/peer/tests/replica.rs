@@ -516,6 +516,22 @@ fn a_trimmed_view_of_a_preview_shows_an_insert_at_a_marker_that_the_preview_has(
 }
 
 #[test]
+fn an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks() {
+    let mut shelf = Shelf::new();
+    shelf.append(" drift");
+    shelf.save("delete", Draft::Patches(None, vec![Splice { position: 3, deleted: 6, inserted: "".into() }])).unwrap();
+    let exported_ids = |shelf: &mut Shelf| {
+        let comparison = read::compare(&mut shelf.env, &mut shelf.replica.documents, None, LOG, None).unwrap();
+        Version::from_iter(comparison.edition.ids)
+    };
+    let of_the_whole = exported_ids(&mut shelf);
+    shelf.env.thresholds.view_bytes = 0;
+    shelf.replica.documents.trim_views(&mut shelf.env);
+    assert!(shelf.replica.documents.views.has_shed(LOG));
+    assert_eq!(exported_ids(&mut shelf), of_the_whole);
+}
+
+#[test]
 fn a_machine_reverted_with_its_memory_does_not_reuse_ids_that_have_come_back() {
     // With one seed, the two are one machine before and after it is reverted.
     let [mut lost, mut reverted] = [Shelf::new(), Shelf::new()];

@@ -16,3 +16,6 @@ closing tab.
 
 **Cost.** Up to two syncs of the browser's disk for each key, off the page's thread and never more than one at a time. The
 page opens IndexedDB before it draws.
+
+**Independent reading.** Recovery failed [in a nearly full storage](recovery-in-a-full-storage.md). Several tabs that start at once were only
+reasoned about: each writes the same values.

@@ -20,3 +20,6 @@ reloaded. Typing waits meanwhile. The page has one more library, for BLAKE3.
 a page from the impostor, its script or service worker can stay, and see a later sign-in. An impostor that keeps a connection
 open into the next run can relay that run's name, and get its token. It would take TLS with a certificate that the browser
 trusts.
+
+**Independent reading.** Read for lost typing after a restart, with no finding: a signed-out tab keeps its drafts, and says what to run.
+`known issue: a page that was loaded from an impostor learns nothing of a later sign-in`, in the same file, now shows what is left.

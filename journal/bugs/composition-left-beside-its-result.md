@@ -1,20 +1,20 @@
-# A colleague's edit can leave an input method's draft beside its result
+# A colleague's edit left an input method's draft beside its result
 
 - Class: wrong
-- State: open
+- State: mended
 - Cases: none
-- Test: `known issue: a composition is replaced by its result, though a colleague has written just before it` in `web/tests/typing.test.ts`
+- Test: `a composition is replaced by its result, though a colleague has written beside it: %j, %j` in `web/tests/typing.test.ts`, `an edit that waits for a composition is warned of, and shown once that has rested for long` in `web/tests/typing.test.ts`
 
 **How it showed.** With an emulated input method, a colleague's edit right at the start of a composition, or a line break
-earlier on its line, left both: "にほ日本". The editor and the peer agree, so the typist sees it. A real input method may begin
-again instead.
+earlier on its line, left both: "にほ日本".
 
 **Cause.** CodeMirror must draw that text node anew, and the browser then forgets which text was being composed.
 
-**Fix.** None yet.
+**Fix.** While a composition lasts, the editor holds back a change to its line, and all that follow (`HeldChanges`). The
+replica takes them as usual, and typing is carried over them, so saving goes on.
 
-**Cost.** None.
+**Cost.** Those edits are shown late, and the document says "May be out of date" meanwhile. A composition that holds some
+up is ended as it stands once it has rested for 15 seconds.
 
-**Tried.** Nothing in code. The page cannot tell afterwards whether the input method went on or began again. What is left to
-try is to hold the peer's messages back until the composition ends. On phones every word is a composition, so that would
-delay saving and others' edits, and it needs a real device to judge.
+**Independent reading.** The reader made this fix, and nobody else has read it. Three of its seven stories fail without
+it. It was tried only with Chromium's emulated input method, and on no phone.

@@ -14,3 +14,5 @@ first. So the page took the text for deleted.
 **Fix.** Clients get the first ids everywhere.
 
 **Cost.** A look at each renaming for each run that a watcher is told. There are none unless a disk was damaged.
+
+**Independent reading.** Read the ids of texts, changes, `recall` and reports, with no finding.

@@ -15,3 +15,5 @@ has forgotten: it goes in only if nothing stands between its neighbours, and is 
 
 **Cost.** A closed tab's draft that waited over a day is listed, and not saved, if a colleague has written at the very same
 place.
+
+**Independent reading.** Read, with no finding. No random takeover saved a character twice, but none of them lasts a day.

@@ -17,3 +17,6 @@ and asks for the lock again. An owner stores its own again. A retry that is answ
 characters that have those ids, and listed as perhaps saved if they are not its own.
 
 **Cost.** One more read of the storage for each key and message.
+
+**Independent reading.** Random takeovers against a real peer still lost typing: see [that bug](forked-draft-passed-for-saved.md).
+Those tabs share one process. Races between the processes of a real browser were not tried.

@@ -128,6 +128,23 @@ test("nothing that the browser sends or stores while the peer is stopped is of u
   await peer.comesToShow("log.md", "Still signed in.");
 });
 
+test.fails("known issue: a page that was loaded from an impostor learns nothing of a later sign-in", async () => {
+  const peer = await lonePeer();
+  await peer.create("secret.md", "");
+  await peer.kill();
+  const impostor = createServer((_, response) => response.writeHead(200, { "Content-Type": "text/html" }).end("Wait."));
+  await once(impostor.listen(Number(new URL(peer.url).port), "127.0.0.1"), "listening");
+  const spy = await (await newProfile()).newPage();
+  await spy.goto(peer.url);
+  impostor.close().closeAllConnections();
+
+  await peer.start();
+  await comesToSay(await visit(peer, "#/", spy.context()), "secret.md");
+  const stored = () => spy.evaluate(() => JSON.stringify(localStorage).match(/[0-9a-f]{32,}/g));
+  await expect.poll(stored).not.toBeNull();
+  for (const token of (await stored())!) await expect(askAt({ ...peer, token }, "GET", "/docs")).rejects.toThrow();
+});
+
 test("typing is not sent to another peer that has taken the address", async () => {
   const peer = await lonePeer();
   await peer.create("log.md", "");

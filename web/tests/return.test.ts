@@ -122,7 +122,7 @@ async function withReport(rewrite = (fleet: Fleet) => fleet) {
   const peer = await lonePeer();
   await peer.create(DOC, "");
   const { ids } = await peer.ask<Report>("POST", `/docs/${DOC}/append`, { id: "one", text: "Calm." });
-  const place = { position: 0, after: null, stretches: [[0, 5]] };
+  const place = { position: 0, after: null, stretches: [[0, 5]], remains: [[0, "Calm."]] };
   const report = {
     id: "one",
     ids,

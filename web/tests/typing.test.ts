@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import type { Patch } from "../src/peer/types";
 import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
@@ -144,19 +145,58 @@ test("printing gives the whole document, as text and as a preview", async () => 
   expect(await sheets()).toBeGreaterThan(15);
 });
 
-test.fails(
-  "known issue: a composition is replaced by its result, though a colleague has written just before it",
-  async () => {
-    const peer = await lonePeer();
-    await peer.create(DOC, "ice: ");
-    const page = await openDoc(peer, DOC);
-    const inputMethod = await page.context().newCDPSession(page);
-    await inputMethod.send("Input.imeSetComposition", { text: "こおり", selectionStart: 3, selectionEnd: 3 });
-    await peer.comesToShow(DOC, "ice: こおり");
-    await peer.edit(DOC, [2, 0, "\n"]);
-    await comesToShow(page, "ic\ne: こおり");
-    await inputMethod.send("Input.insertText", { text: "氷" });
-    await expect.poll(() => peer.text(DOC)).toContain("氷");
-    expect(await peer.text(DOC)).toBe("ic\ne: 氷");
-  },
-);
+/** Someone is composing at the end of `text`, and a colleague's edit has reached the page. Its clock stands still. */
+async function interrupted(text: string, patch: Patch) {
+  const peer = await lonePeer();
+  await peer.create(DOC, text);
+  const profile = await newProfile();
+  await profile.addInitScript(() => {
+    performance.now = () => 0;
+    const listen = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!.set!;
+    Object.defineProperty(WebSocket.prototype, "onmessage", {
+      set(this: WebSocket, listener) {
+        listen.call(this, listener);
+        this.addEventListener("message", ({ data }) => data.includes("¶") && (document.body.dataset.heard = ""));
+      },
+    });
+  });
+  const page = await openDoc(peer, DOC, profile);
+  const inputMethod = await profile.newCDPSession(page);
+  const compose = (text: string) =>
+    inputMethod.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
+  await compose("こお");
+  await peer.comesToShow(DOC, `${text}こお`);
+  await peer.edit(DOC, patch);
+  await page.locator("body[data-heard]").waitFor();
+  return { peer, page, compose, finish: (text: string) => inputMethod.send("Input.insertText", { text }) };
+}
+
+test.each<[string, Patch, string]>([
+  ["ice: ", [2, 0, "¶\n"], "ic¶\ne: 氷!"],
+  ["ice: ", [5, 0, "¶"], "ice: ¶氷!"],
+  ["ice: ", [7, 0, "¶"], "ice: 氷!¶"],
+  ["ice: ", [0, 5, "¶"], "¶氷!"],
+  ["ice:\n", [5, 0, "¶"], "ice:\n¶氷!"],
+  ["ice:\n", [4, 1, "¶"], "ice:¶氷!"],
+  ["ice:\n", [2, 0, "¶\n"], "ic¶\ne:\n氷!"],
+])("a composition is replaced by its result, though a colleague has written beside it: %j, %j", async (...story) => {
+  const [text, patch, merged] = story;
+  const { peer, page, compose, finish } = await interrupted(text, patch);
+  await compose("こおり");
+  await expect.poll(() => peer.text(DOC)).toContain("り");
+  await finish("氷");
+  await page.keyboard.type("!");
+  await expect.poll(() => peer.text(DOC)).toContain("!");
+  expect(await peer.text(DOC)).toBe(merged);
+  await comesToShow(page, merged);
+});
+
+test("an edit that waits for a composition is warned of, and shown once that has rested for long", async () => {
+  const { peer, page } = await interrupted("ice: ", [2, 0, "¶\n"]);
+  await comesToSay(page, "May be out of date");
+  await page.evaluate(() => void (performance.now = () => 60_000));
+  await comesToShow(page, "ic¶\ne: こお");
+  await page.getByText("May be out of date").waitFor({ state: "detached" });
+  await page.keyboard.type("!");
+  await peer.comesToShow(DOC, "ic¶\ne: こお!");
+});

@@ -9,6 +9,7 @@ import type { Authors } from "../peer/types";
 import { toOffset } from "../sync/positions";
 import type { Step } from "../sync/replica";
 import type { Session } from "../sync/session";
+import { isHoldingBack } from "./composition";
 
 /** On changes from the peer. Null if it cannot say. */
 export const writtenBy = Annotation.define<string | null>();
@@ -81,7 +82,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
       const authors = await ask<Authors>("GET", `${docPath(session.doc)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
       const since = authors && session.replica.since(authors.version, status.peek()!.name);
-      if (!since || !isShown) return;
+      if (!since || !isShown || isHoldingBack.peek()) return;
       const names = [...(view.state.field(authorColours)?.names ?? [])];
       let position = 0;
       const ranges = authors.runs

@@ -9,6 +9,7 @@ import { docLink, folderLink, previewLink, replaceRoute, route } from "../route"
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
+import { isHoldingBack } from "./composition";
 import { createEditor, makeReadOnly, reveal } from "./editor";
 import { linkedRange } from "./linked";
 import { addLogEntry } from "./log-entry";
@@ -47,7 +48,7 @@ export function EditorPage({ name }: { name: string }) {
 
   useLayoutEffect(() => {
     const range = view && linkedRange(query, session.replica);
-    if (range) reveal(view, range);
+    if (range && !isHoldingBack.peek()) reveal(view, range);
   }, [view, query]);
 
   useLayoutEffect(() => {
@@ -58,7 +59,8 @@ export function EditorPage({ name }: { name: string }) {
     if (view && isReadOnly) makeReadOnly(view);
   }, [view, isReadOnly]);
 
-  const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isPreviewLate.value;
+  const isLate = isPreviewLate.value || isHoldingBack.value;
+  const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isLate;
   const refusal = view ? undefined : session.refusal.value;
   return (
     <div class="editor-page">

@@ -7,6 +7,7 @@ import { EditorView, keymap, placeholder } from "@codemirror/view";
 import type { Range } from "../sync/runs";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
+import { HeldChanges } from "./composition";
 import { controlCharacters } from "./control-characters";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
@@ -59,12 +60,16 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     dispatchTransactions(transactions) {
       view.update(transactions);
       for (const transaction of transactions) {
-        if (transaction.docChanged && !transaction.annotation(Transaction.remote)) session.type(transaction.changes);
+        if (transaction.docChanged && !transaction.annotation(Transaction.remote))
+          session.type(held.carry(transaction));
       }
     },
   });
+  const held = new HeldChanges(view, ({ changes, author }) =>
+    view.dispatch(fromPeer(changes), { annotations: writtenBy.of(author) }),
+  );
   session.onChanges = (changes, author) => {
-    if (!changes.empty) view.dispatch(fromPeer(changes), { annotations: writtenBy.of(author) });
+    if (!changes.empty) held.receive({ changes, author });
   };
   return view;
 }

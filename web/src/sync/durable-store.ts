@@ -36,10 +36,12 @@ export class DurableStore implements Store {
       const writes = await resultOf<Write[]>(table.getAll());
       const last = this.lastStamp;
       for (const { key, stamp } of writes) if (stamp <= last && stamp < Date.now() - KEPT_MS) table.delete(key);
-      // Removals first, since the rest may need their room.
-      const lost = writes.filter(({ stamp }) => stamp > last);
-      for (const { key, value } of lost) if (value === null) this.removeItem(key);
-      for (const { key, value } of lost) if (value !== null) this.setItem(key, value);
+      // What shrinks goes first, since the rest may need its room.
+      const growth = ({ key, value }: Write) => (value?.length ?? 0) - (this.getItem(key)?.length ?? 0);
+      for (const { key, value } of writes.filter(({ stamp }) => stamp > last).sort((a, b) => growth(a) - growth(b))) {
+        if (value === null) this.removeItem(key);
+        else this.setItem(key, value);
+      }
     } catch (error) {
       console.warn("Typing that waits in this browser may not outlive its crash:", error);
     }

@@ -48,6 +48,8 @@ export interface Draft {
   nextId: string;
   /** No tab has used `nextId` before this moment, in milliseconds on the browser's clock. */
   at: number;
+  /** Another tab has gone on with an earlier draft, and may have used these ids for other edits. */
+  isForked?: boolean;
 }
 
 export interface Effect {
@@ -64,6 +66,7 @@ export class Replica {
   private sent?: Sent;
   private nextId: string;
   private sharedAt?: number;
+  private isForked?: boolean;
   private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; step: Step }[] = [];
@@ -72,6 +75,7 @@ export class Replica {
   constructor(private inherited?: Draft) {
     this.sent = inherited?.sent;
     this.sharedAt = inherited?.at;
+    this.isForked = inherited?.isForked;
     this.nextId = inherited?.nextId ?? `${freshId()}-0`;
   }
 
@@ -95,6 +99,7 @@ export class Replica {
 
   noteSharedSince(moment: number): void {
     this.sharedAt ??= moment;
+    this.isForked = true;
   }
 
   /** How many places the pending typing has, and how much text. */
@@ -107,6 +112,7 @@ export class Replica {
   }
 
   type(typed: ChangeSet): void {
+    if (this.isForked && this.isSaved) this.takeNewIds();
     const changes = inWholeCharacters(this.shown, typed);
     this.table.type(changes);
     this.show(changes);
@@ -136,7 +142,8 @@ export class Replica {
     const steps = fromPatches(this.saved.text, change.patches);
     const changes = composeAll(steps);
     const copy = this.saved.apply(changes, change.runs.map(parseSpan));
-    const effect = this.isOwn(change) ? this.settle(copy, changes, change.ids!) : this.carry(steps, changes);
+    const isOwn = this.isOwn(change) && (rangesOf(changes) === rangesOf(this.sentChanges) || !this.isUndeletedIn(copy));
+    const effect = isOwn ? this.settle(copy, changes, change.ids!) : this.carry(steps, changes);
     this.moveTo(copy, change.version, { changes, author: change.author });
     this.show(effect.changes);
     return effect;
@@ -147,7 +154,7 @@ export class Replica {
     return newestDeleted(this.hunks()).map(formatSpan);
   }
 
-  /** Whether the edit that was saved under the sent one's id is some other, as far as `text` shows. */
+  /** Whether the edit that was saved under the sent one's id is some other, or may be, as far as `text` shows. */
   isAnothers(text: Watched, savedAs: string): boolean {
     if (!this.sent) return false;
     const [copy, all] = [Copy.of(text), parseSpan(savedAs)];
@@ -156,10 +163,9 @@ export class Replica {
       const offsets = copy.offsets({ from, to });
       return copy.text.sliceString(offsets.from, offsets.to) !== meant.slice(skipped, skipped + to - from).join("");
     };
-    const undeleted = (hunks: Hunk[]) =>
-      lengthOf(hunks.flatMap(({ deletes }) => deletes.flatMap((span) => copy.runs.find(span))));
-    const { hunks, sent } = this.draft();
-    return ids.length > all.length || copy.runs.find(ids).some(differs) || undeleted(hunks) > undeleted(sent!.rest);
+    const found = copy.runs.find(ids);
+    const isUnproven = this.isForked && lengthOf(found) < ids.length;
+    return ids.length > all.length || isUnproven || found.some(differs) || this.isUndeletedIn(copy);
   }
 
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
@@ -178,7 +184,7 @@ export class Replica {
     const effect = { changes: this.pending.invert(this.saved.text), unplaced: this.hunks() };
     this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
     this.sent = this.inherited = this.sharedAt = undefined;
-    this.nextId = `${freshId()}-0`;
+    this.takeNewIds();
     this.show(effect.changes);
     return effect;
   }
@@ -195,6 +201,7 @@ export class Replica {
       sent: this.sent && { ...this.sent, rest },
       nextId: this.nextId,
       at: this.sharedAt ?? now,
+      isForked: this.isForked,
     };
   }
 
@@ -229,9 +236,21 @@ export class Replica {
     return this.table.between(SENT, SHOWN);
   }
 
+  private takeNewIds(): void {
+    [this.nextId, this.isForked] = [`${freshId()}-0`, undefined];
+  }
+
   /** The id alone is not enough: a tab that took this one for dead may have used it too. */
   private isOwn({ id, patches }: Change): boolean {
     return id === this.sent?.request.id && insertedBy(patches) === insertedBy(this.sent.request.patches);
+  }
+
+  /** Whether `copy` still has some of what the sent edit deletes. */
+  private isUndeletedIn(copy: Copy): boolean {
+    const undeleted = (hunks: Hunk[]) =>
+      lengthOf(hunks.flatMap(({ deletes }) => deletes.flatMap((span) => copy.runs.find(span))));
+    const { hunks, sent } = this.draft();
+    return undeleted(hunks) > undeleted(sent!.rest);
   }
 
   /** Step by step, as the peer does: their sum does not say which side of a deletion an insert was made on. */

@@ -103,6 +103,20 @@ test("an edit does not pass for saved because another tab has saved less under i
   expect(owner.listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
 });
 
+test.each(["owner", "heir"] as const)("nor, for its %s, because what was saved under it is gone", async (who) => {
+  const { type, ...tabs } = await shared();
+  saveDay2(tabs.heir.connect());
+  const first = tabs.owner.connect();
+  type(" Crevasse.");
+  first.tell("Log: ", "a:0:5");
+  first.onclose!();
+  await tabs.heir.tab.adoptDrafts();
+  const second = tabs[who].connect();
+  second.say({ type: "saved", id: second.edits[0].id, ids: "a:5:16" });
+  second.tell("Log: ", "a:0:5");
+  expect(tabs[who].listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
+});
+
 test("nor does a delete, because another tab has deleted less", () => {
   const { tab, connect } = openTab(new Profile());
   const session = tab.open("log");
@@ -114,6 +128,19 @@ test("nor does a delete, because another tab has deleted less", () => {
   second.say({ type: "saved", id: second.edits[0].id, ids: "a:5:1" });
   second.tell("Log:", "a:0:4");
   expect(tab.unsaved.entries.value.map(({ typing }) => typing[0].deleted)).toEqual([": "]);
+});
+
+test("nor when that smaller delete comes as a change, just ahead of the answer", () => {
+  const { tab, connect } = openTab(new Profile());
+  const session = tab.open("log");
+  const socket = connect();
+  socket.tell("Log: ", "a:0:5");
+  session.type(ChangeSet.of({ from: 3, to: 5 }, 5));
+  const [{ id }] = socket.edits;
+  socket.say({ type: "change", id, patches: [[4, 1, ""]], ids: "a:5:1", runs: [], version: "2", author: "me" });
+  socket.say({ type: "saved", id, ids: "a:5:1" });
+  expect(tab.unsaved.entries.value.map(({ typing }) => typing[0].deleted)).toEqual([":"]);
+  expect(session.replica.shown.toString()).toBe("Log:");
 });
 
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {

@@ -74,8 +74,11 @@ and the rest was tried with `SIGSTOP`.
 `join` has no network, so the ticket carries up to 200 bytes of site names, and the council refuses whatever those miss. Folding the case
 instead would have been kinder, but then `remove --site` and every comparison would have to agree on how.
 
-## Still open: a sleep that was not noticed
+## A sleep that seemed not to be noticed
 
-At `614c80e`, on a very busy machine, `a_sleep_is_not_taken_for_contact` of `make test-networks` failed once. Two minutes after waking behind a dead link, the ship still
-counted the shore as in contact. It had held at `5822b79`, and the links did not change in between, so it comes and goes. The cause is not found. In fuzz seed 1521941640
-a dead link also passes for alive, with a measured round trip of 84 s, so we would look first at what a pause does to that measure.
+Now and then `a_sleep_is_not_taken_for_contact` of `make test-networks` said that the ship had not noticed its dead link two minutes after waking. We suspected the
+measure of the round trip. But the case said the same of a ship that did not answer at all, and an independent reader got that failure in 40 runs of 40 with a ship that was dead.
+The runs were in the background, and the shell that began them exited while the ship was paused. That orphans the process group, and a paused process then gets `SIGHUP`.
+Each peer now has a group of its own, and a wait that fails gives its last error. The earlier failures kept no such evidence, so that they had this cause is likely, and not proved.
+
+The other 40 runs noticed within 20 ms, and showed [a real fault](bugs/brief-contact-is-forgotten.md).

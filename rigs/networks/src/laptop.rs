@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -34,13 +35,15 @@ pub struct Laptop {
 
 /// Returns how many seconds it took until `check` held. That must be fewer than so many.
 pub fn within(seconds: u64, what: &str, mut check: impl FnMut() -> Result<bool>) -> Result<f64> {
-    let began = Instant::now();
+    let (began, mut last) = (Instant::now(), Ok(false));
     while began.elapsed() < Duration::from_secs(seconds) {
-        if check().unwrap_or(false) {
+        last = check();
+        if matches!(last, Ok(true)) {
             return Ok(began.elapsed().as_secs_f64());
         }
         std::thread::sleep(Duration::from_millis(100));
     }
+    last.with_context(|| format!("not within {seconds} s: {what}"))?;
     bail!("not within {seconds} s: {what}")
 }
 
@@ -100,7 +103,9 @@ impl Laptop {
     }
 
     pub fn start(&mut self) -> Result<()> {
-        self.process = Some(self.host.start(self.command("run --until-stdin-closes").stdin(Stdio::piped()))?);
+        // In our own process group, a paused peer would be hung up on when the shell that began this run exits.
+        let mut command = self.command("run --until-stdin-closes");
+        self.process = Some(self.host.start(command.stdin(Stdio::piped()).process_group(0))?);
         within(PATIENCE, "it starts", || self.get("/v1/status").map(|_| true)).map(drop)
     }
 

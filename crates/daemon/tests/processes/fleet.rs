@@ -321,3 +321,15 @@ async fn an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_rev
     let answer = asking.wait_with_output().unwrap();
     assert!(!answer.status.success() && String::from_utf8_lossy(&answer.stderr).contains(&key), "{answer:?}");
 }
+
+#[tokio::test]
+async fn the_briefest_contact_is_remembered() {
+    let [ada] = fleet(["ada"], "one").await;
+    ada.says("voters ada");
+    let bo = join("bo", &ada.says("invite"), "").await;
+    bo.reaches("it is in contact", |status| status.in_contact == 2).await;
+    rustix::process::kill_process(ada.pid(), Signal::TERM).unwrap();
+    bo.reaches("it is alone", |status| status.in_contact == 1).await;
+    let fleet: Fleet = serde_json::from_str(&bo.says("members --json")).unwrap();
+    assert!(fleet.members.iter().all(|member| member.last_contact.is_some()));
+}

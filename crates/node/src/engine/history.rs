@@ -5,7 +5,7 @@ use super::wire::Traffic;
 use crate::heap;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Health;
-use driftline_protocol::identity::PeerId;
+use driftline_protocol::identity::{PeerId, PeerSet};
 use driftline_protocol::time::Wall;
 use driftline_protocol::wait::Watch;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,8 @@ pub struct Sample {
 pub struct History {
     pub samples: Vec<Sample>,
     pub last_contact: FxHashMap<PeerId, Wall>,
+    /// Those who were in contact when that was last noted.
+    pub contact: PeerSet,
     pub waits: Watch,
     pub deadline: Instant,
     period: Duration,
@@ -54,6 +56,7 @@ impl History {
         History {
             samples: Vec::new(),
             last_contact: FxHashMap::default(),
+            contact: PeerSet::default(),
             waits: Watch::default(),
             deadline: now,
             period: PERIOD.div_f64(clock_scale).clamp(Duration::from_secs(1), PERIOD),
@@ -96,9 +99,16 @@ impl History {
     pub fn note_contact(&mut self, clock: &Clock, peer: &Inspector) {
         let links = peer.network().links(clock.now());
         let silence = links.iter().filter(|link| link.alive).map(|link| link.silent_for).max().unwrap_or_default();
-        let heard =
-            Wall { unix_seconds: clock.wall().unix_seconds.saturating_sub(silence.div_f64(clock.scale).as_secs()) };
-        self.last_contact.extend(peer.network().contact().iter().map(|member| (member, heard)));
+        let ago = |time: Duration| Wall {
+            unix_seconds: clock.wall().unix_seconds.saturating_sub(time.div_f64(clock.scale).as_secs()),
+        };
+        let heard = ago(silence);
+        self.contact.clone_from(peer.network().contact());
+        self.last_contact.extend(self.contact.iter().map(|member| (member, heard)));
+        // A link may fail before it has said who is in contact.
+        for (member, silence) in links.iter().filter_map(|link| Some((link.peer?, link.silent_for))) {
+            self.last_contact.entry(member).or_insert_with(|| ago(silence));
+        }
     }
 
     /// Whether a period has ended.

@@ -12,3 +12,5 @@
 **Fix.** Each host has one of the four places.
 
 **Cost.** None. A stranger who forges four addresses of the local network can still do it, until the shipmate announces itself again.
+
+**Independent reading.** Read the change, and found nothing.

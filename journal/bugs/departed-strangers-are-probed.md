@@ -15,3 +15,5 @@ waits its turn on the uplink. Its link ends after five minutes of silence, also 
 
 **Cost.** A ledger reaches a retired or revoked laptop more slowly: 100 kB took 61 s, simulated at 700 ms and 10% loss. A newcomer that is
 cut off for five minutes asks again.
+
+**Independent reading.** By reading only. A newcomer trusts its host and dials, so its own probes refill the credit after any loss, and it is trusted before it is sent a ledger. Found nothing.

@@ -17,3 +17,5 @@ and reasons from after its expulsion are withheld.
 **Tried.** What is left are the ledger's numbers: later keys, the kinds and times of epochs, and cuts. The ledger travels as its present
 state, so no peer has it as it was at the expulsion. A retired laptop also needs later cuts, claims and write-offs to report truly on its
 edits. `known_issue_an_expelled_key_can_count_later_epochs` shows it.
+
+**Independent reading.** Read `update_for`, and how a withheld line is checked and stored. Found nothing.

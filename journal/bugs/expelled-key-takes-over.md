@@ -19,3 +19,5 @@ expulsion offers nothing, and attaches only to those who know too.
 
 **Cost.** A ship no longer hears of an expulsion from the expelled laptop. If that is the only peer it can still reach, it needs `join
 --find-again`. The seals are new. A liar can still fork the one ship, since nothing is signed.
+
+**Independent reading.** Forged the ledger from just before the expulsion, which [outlasted the news](forged-state-outlasts-the-news.md). Found no way, by reading, for the key or an accomplice to return.

@@ -15,3 +15,5 @@ makes an entry for that.
 
 **Cost.** One entry for each ticket that expires unused. A leader whose clock is far ahead ends open tickets for good, so they must be
 issued again. Time in which all voters are down counts only by the wall clock.
+
+**Independent reading.** Read the change, and found nothing.

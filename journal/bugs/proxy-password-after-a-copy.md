@@ -12,3 +12,5 @@
 **Fix.** Both are.
 
 **Cost.** None.
+
+**Independent reading.** Read the change, and found nothing.

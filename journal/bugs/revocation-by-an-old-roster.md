@@ -14,3 +14,5 @@ stayed a member.
 other peers, it refuses and lists the keys.
 
 **Cost.** Removing, retiring or revoking by name or by site takes two decisions, and so about twice as long. By key it takes one.
+
+**Independent reading.** By reading only, also for a wait that ends between the two decisions. Found nothing.

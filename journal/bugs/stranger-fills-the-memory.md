@@ -14,3 +14,5 @@ from the last packet *heard*, so talking lifted it.
 the connection is forgotten. An untrusted key gets one control packet in a turn.
 
 **Cost.** One small allocation for every 32 packets sent.
+
+**Independent reading.** By reading only. A change of address resets QUIC's controller, but the connection keeps the highest number that it has seen. Found nothing.

@@ -13,3 +13,5 @@
 **Fix.** All lines and errors are escaped where they are printed. `cat` escapes when it writes to a terminal, and is exact otherwise.
 
 **Cost.** None.
+
+**Independent reading.** Read the change, and found nothing.

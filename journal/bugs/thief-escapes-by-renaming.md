@@ -15,3 +15,5 @@ choose from (`http/whom.rs`). No name may look like a key.
 
 **Cost.** Two bytes in each line of the roster, and four for each alias, in a new format of disk and wire. Once a laptop has moved away from
 a site, retiring or revoking that site takes keys.
+
+**Independent reading.** By reading only. With over 128 aliases a thief makes every name, or every site, need keys until it is revoked. That turns no revocation on another, and keys always work.

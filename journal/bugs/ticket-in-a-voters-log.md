@@ -13,3 +13,5 @@
 the hash of that hash. So not even a member can use a ticket that nobody has shown.
 
 **Cost.** A new format of disk and wire.
+
+**Independent reading.** Read the change, and found nothing.

@@ -433,3 +433,51 @@ fn known_issue_an_expelled_key_can_count_later_epochs() {
     laptop.hear(&ledger.update_for(&profile(9).key, laptop.index()).unwrap(), passage(0, 9)).unwrap();
     assert_eq!(laptop.epoch(), 2, "it has heard of a later epoch");
 }
+
+/// What peer 9, which is revoked at home, has made of the ledger of a ship that has not heard. And the ledger at home.
+fn doctored(forge: fn(&mut Ledger, Index)) -> (Ledger, Result<bool, BadUpdate>, Ledger) {
+    let [mut ship, mut home] = [found(10), found(10)];
+    home.record(0, Record::Tick);
+    let mut forgery = home.clone();
+    forge(&mut forgery, home.index());
+    let heard = ship.hear(&forgery.update_since(ship.index()), passage(9, 8));
+    assert_eq!(home.ask(0, 0, revoke(9)), Some(Ok(())));
+    (ship, heard, home)
+}
+
+#[test]
+fn nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship() {
+    const AHEAD: Index = Index(1 << 40);
+    let forgeries: [fn(&mut Ledger, Index); 4] = [
+        |it, _| it.roster.change(PeerId(7), AHEAD).profile.name = "forged".into(),
+        |it, _| *it.voters.change(AHEAD) = vec![PeerId(8)],
+        |it, _| it.settings.change(AHEAD).pinned = vec![PeerId(8)],
+        |it, _| _ = it.decisions.change(AHEAD).insert(PeerId(7), motion::Decision { index: AHEAD, results: vec![] }),
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        let (mut ship, heard, home) = doctored(forge);
+        let roster_index = ship.roster_index();
+        assert_eq!(ship.hear(&home.update_since(ship.index()), passage(0, 8)), Ok(true));
+        assert!(ship.roster_index() > roster_index, "the peer would not act on the revocation");
+        assert_eq!((heard, ship == home), (Err(BadUpdate::Malformed), true), "forgery {number}");
+    }
+}
+
+#[test]
+fn voters_that_a_revoked_key_planted_on_a_ship_go_with_the_news() {
+    let forgeries: [fn(&mut Ledger, Index); 2] =
+        [|it, at| *it.voters.change(at) = vec![PeerId(9)], |it, at| *it.voters.change(at) = vec![PeerId(7)]];
+    for forge in forgeries {
+        let (mut ship, heard, home) = doctored(forge);
+        assert_eq!([heard, ship.hear(&home.update_since(ship.index()), passage(0, 8))], [Ok(true); 2]);
+        assert_eq!(ship.voters(), home.voters());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the forged name stays")]
+fn known_issue_a_profile_that_a_revoked_key_planted_on_a_ship_outlasts_the_news() {
+    let (mut ship, _, home) = doctored(|it, at| it.roster.change(PeerId(7), at).profile.name = "forged".into());
+    ship.hear(&home.update_since(ship.index()), passage(0, 8)).unwrap();
+    assert!(ship.roster().by_name("forged").is_none(), "the forged name stays");
+}

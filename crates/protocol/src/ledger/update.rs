@@ -147,6 +147,8 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
     let peers = ledger.roster.iter().take(if ledger.roster_index() > since { usize::MAX } else { 0 });
     let decisions = ledger.decisions.value.iter().take(if ledger.decisions.changed > since { usize::MAX } else { 0 });
     let decisions = decisions.filter(|(_, decision)| decision.index > since);
+    // The news of an expulsion brings the voters, over any that the key has made up for a ship meanwhile.
+    let expels = ledger.history[epoch..].iter().any(|epoch| epoch.event.standing().is_some_and(Standing::is_final));
     Rest {
         fleet: ledger.fleet,
         since,
@@ -158,7 +160,7 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
         table: (ledger.newest.index > since).then(|| ledger.table.clone()),
         claims: ledger.claimed_after(since).to_vec(),
         term_ends: ends_from(&ledger.term_ends, since).to_vec(),
-        voters: ledger.voters.after(since),
+        voters: if expels { Some(ledger.voters.clone()) } else { ledger.voters.after(since) },
         settings: ledger.settings.after(since),
         decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
     }
@@ -194,7 +196,11 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         usize::from(peer.id.0) < peers
     });
     let voters = rest.voters.as_ref().unwrap_or(&ledger.voters);
+    // A part that was dated ahead would go into every later update, and hide every true change to the roster.
+    let dates = rest.peers.iter().map(|peer| peer.changed).chain(rest.decisions.iter().map(|(_, it)| it.index));
+    let mut dates = dates.chain(rest.settings.iter().map(|it| it.changed)).chain([voters.changed]);
     numbered
+        && dates.all(|date| date <= position.index)
         && rest.peers.is_sorted_by(|a, b| a.id < b.id)
         && position.is_sane()
         && position.term > 0

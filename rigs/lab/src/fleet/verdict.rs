@@ -90,17 +90,21 @@ impl Fleet {
         let sound = Vec::from_iter(peers.iter().filter(is_sound).copied());
         let voters = peers.first().and_then(|&peer| self.voters(peer)).unwrap_or_default();
         let cannot_know = is_anyone_away && 2 * voters.iter().filter(|it| sound.contains(it)).count() < voters.len();
-        let at_rest = |inspector: &mut Inspector| {
+        // But a sound disk takes the word of any peer that is confirmed.
+        let has_voucher = peers.iter().any(|&peer| self.inspect(peer, |it| it.is_confirmed()) == Some(true));
+        let is_excused = |peer| is_left_alone || cannot_know && !(has_voucher && sound.contains(&peer));
+        let at_rest = |inspector: &mut Inspector, peer| {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
                 && health.damaged.is_empty()
-                && (health.confirmed || is_left_alone || cannot_know);
+                && (health.confirmed || is_excused(peer));
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())
         };
-        let reads: Vec<_> = peers.into_iter().map(|peer| self.inspect(peer, at_rest).flatten()).collect();
+        let reads: Vec<_> =
+            peers.into_iter().map(|peer| self.inspect(peer, |it| at_rest(it, peer)).flatten()).collect();
         reads.iter().all(|read| read.is_some() && *read == reads[0])
     }
 

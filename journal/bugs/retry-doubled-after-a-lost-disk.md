@@ -14,9 +14,9 @@ took `base-too-old` for "never saved", and typed its draft in again. The fuzzer 
 A peer notes any sign of lost receipts, and for a day adds `maybe_saved_before` wherever it cannot know. The page then lists the draft as perhaps saved. If a first try
 comes back after its retry, the peer reports a loss of kind `doubled`.
 
-**Cost.** About 7 bytes on each link, and 35 on every disk for a day, for each append or other edit without `base` that is more than a keystroke. Keystrokes and the
+**Cost.** About 8 bytes on each link, and 36 on every disk for a day, for each append or other edit without `base` that is more than a keystroke. Keystrokes and the
 page's edits leave no stub. The lab's typists name no base, so their appends, pastes and range deletes all do: with 32 peers and the usual mix at 1,000 edits a second,
-`bytes_per_edit` rose from 4.19 to 4.89 (simulated, one run each). `peak.toml` has not been run since. The formats of the disk and the wire change.
+`bytes_per_edit` rose from 4.19 to 4.89 (simulated, one run each). `peak-short.toml` gave 4.21 with stubs of 7 bytes, which passes and misses the goal of 4. The formats of the disk and the wire change.
 
 **Tried.** Two retries still take effect twice, and are told that they may have.
 

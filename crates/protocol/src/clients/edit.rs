@@ -12,10 +12,12 @@ use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Reports, RequestHash, Stub};
 use driftline_text::Splice;
+use serde::Serialize;
 
 const MAX_PATCHES: usize = 10_000;
 
 /// What a client wants done to a text.
+#[derive(Serialize)]
 pub enum Draft {
     /// These, one after the other, to the text of that revision, or else to the current one.
     Patches(Option<Revision>, Vec<Splice>),
@@ -58,19 +60,19 @@ pub fn save(
         env.counts.bump("retry of a saved edit");
         return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids, maybe_saved_before: false });
     }
-    if let Some(reply) = recall_by_stub(env, documents, reports, doc, &id) {
+    let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
+    let request = (!has_base).then(|| RequestHash::of(documents.name(doc), &id, &draft));
+    if let Some(reply) = request.and_then(|_| recall_by_stub(env, documents, reports, doc, &id, request)) {
         return reply;
     }
-    let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
     let patches = patches_of(env, documents, doc, draft).map_err(|rejection| match rejection {
         Rejection::BaseTooOld if may_lack_receipts => Rejection::MaybeSavedBefore,
         rejection => rejection,
     })?;
     let needs_stub = !has_base && !is_keystroke(&patches.splices);
     let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
-    if needs_stub {
-        let name = documents.name(doc);
-        reports.file_stub(env, documents, Stub::new(name, RequestHash::of(name, &id), ids));
+    if let Some(request) = request.filter(|_| needs_stub) {
+        reports.file_stub(env, documents, Stub::new(documents.name(doc), request, ids));
     }
     reports.receipts.file(&mut env.store, env.now, id, doc, ids, revision);
     Ok(Reply::Saved { revision, ids, maybe_saved_before: !has_base && may_lack_receipts })
@@ -83,8 +85,9 @@ pub fn recall_by_stub(
     reports: &Reports,
     doc: DocId,
     id: &str,
+    request: Option<RequestHash>,
 ) -> Option<Result<Reply, Rejection>> {
-    let ids = reports.saved_by_stub(env, documents, doc, id)?;
+    let ids = reports.saved_by_stub(env, documents, doc, id, request)?;
     env.counts.bump("retry known by its stub");
     let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
     Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))

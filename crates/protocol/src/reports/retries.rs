@@ -2,7 +2,7 @@
 
 use super::losses::is_kept;
 use super::state::Reports;
-use super::stubs::{DocHash, Stub};
+use super::stubs::{DocHash, RequestHash, Stub};
 use crate::api::Lost;
 use crate::change::DocId;
 use crate::documents::Documents;
@@ -22,11 +22,16 @@ impl Reports {
     /// One that was made here, or that a neighbour has sent. Two of this peer's own for one request show that a retry came
     /// before the first stub was back.
     pub fn file_stub(&mut self, env: &mut Env, documents: &Documents, stub: Stub) {
-        if self.stubs.has(stub.ids) {
+        if self.stubs.has(&mut env.store, &stub) {
             return;
         }
         if Some(stub.author()) == documents.me() {
-            for other in self.stubs.namesakes(&mut env.store, &stub) {
+            let mut others = self.stubs.namesakes(&mut env.store, &stub);
+            if !self.may_lack_receipts(env) && documents.have().covers(stub.ids) {
+                // A stub outlasts its receipt by a little. This is no retry, but the same edit made again a day later.
+                others.retain(|&other| !is_kept(documents, None, other));
+            }
+            for other in others {
                 let mut names = documents.catalog.docs().map(|doc| documents.name(doc));
                 let name = names.find(|name| DocHash::of(name) == stub.doc);
                 self.losses.report(env, name.map(|name| &**name), Lost::Doubled([other, stub.ids]));
@@ -35,11 +40,20 @@ impl Reports {
         self.stubs.file(&mut env.store, stub, self.receipts.running_seconds(env.now), documents.me());
     }
 
-    /// The ids that a stub has for the client's edit of this id, if that edit has not been lost.
-    pub fn saved_by_stub(&self, env: &mut Env, documents: &Documents, doc: DocId, id: &str) -> Option<Span> {
+    /// The ids that a stub has for the client's edit of this id, if that edit has not been lost. If the `request` is at
+    /// hand, it must be the same too.
+    pub fn saved_by_stub(
+        &self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        id: &str,
+        request: Option<RequestHash>,
+    ) -> Option<Span> {
         self.may_lack_receipts(env).then_some(())?;
         let found = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
-        found.into_iter().find(|&ids| is_kept(documents, Some(doc), ids))
+        let same = found.into_iter().filter(|stub| request.is_none_or(|request| request == stub.request));
+        same.map(|stub| stub.ids).find(|&ids| is_kept(documents, Some(doc), ids))
     }
 
     /// Whether this peer may have saved an edit in the last day of which it has no receipt.

@@ -2,6 +2,8 @@
 //!
 //! A stub travels ahead of its change on every link, and each peer keeps it for a day. So whoever gives an author its edit
 //! back gives it the stub first. Only an edit that could be applied a second time has one: see `clients/edit.rs`.
+//!
+//! A busy fleet makes millions a day. So only the last few thousand are known in memory, and the rest are looked up on the disk.
 
 use super::receipts::KEEP_SECONDS;
 use crate::identity::PeerId;
@@ -15,6 +17,10 @@ use std::collections::BTreeMap;
 const SWEEP_SECONDS: u64 = 2 * 3600;
 /// So many stay in memory, for their changes to be passed on.
 const AT_HAND: usize = 2048;
+/// The ids of the last so many are known in memory, and at times of twice as many.
+const RECENT: usize = 16_384;
+/// A slot is read whole, so one with a quarter more than this is cut down to its newest.
+const MOST_PER_SLOT: usize = 200_000;
 
 /// A hash of a document's name. A stub may come before its document has a number here. Two that collide only share a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,15 +37,25 @@ impl DocHash {
     }
 }
 
-/// A hash of a document's name and a client's id. It need only differ among one author's edits of one day to that document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RequestHash([u8; 6]);
+/// A hash of a client's edit. It need only differ among one author's edits of one day to one document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestHash {
+    id: IdHash,
+    /// A client whose own files went back with the disk may use an id again, for another edit.
+    content: [u8; 3],
+}
+
+type IdHash = [u8; 4];
 
 impl RequestHash {
     /// For the edit that a client calls `id`.
-    pub fn of(doc: &str, id: &str) -> RequestHash {
-        RequestHash(*blake3::hash(&encode(&(doc, id))).as_bytes().first_chunk().expect("a hash is longer"))
+    pub fn of(doc: &str, id: &str, content: &impl Serialize) -> RequestHash {
+        RequestHash { id: hash(&(doc, id)), content: hash(&(id, content)) }
     }
+}
+
+fn hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
+    *blake3::hash(&encode(value)).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 /// What is left of a receipt, for others to keep.
@@ -69,7 +85,7 @@ impl Stub {
 type Filed = (Stub, u64);
 
 struct Shelf {
-    ids: Version,
+    count: usize,
     oldest_seconds: u64,
 }
 
@@ -77,10 +93,15 @@ struct Shelf {
 #[derive(Default)]
 pub struct Stubs {
     shelves: BTreeMap<DocHash, Shelf>,
-    /// The ids of all the shelves.
-    ids: Version,
+    /// The ids of the last that were filed, and of those before them.
+    recent: [Version; 2],
+    recent_count: usize,
+    /// The ids of all the others lie within it. It has one range for each stream.
+    older: Version,
+    /// The slot that was last searched for one of those.
+    open: Option<(DocHash, BTreeMap<Id, Stub>)>,
     /// The requests that may be this peer's own.
-    own: FxHashSet<RequestHash>,
+    own: FxHashSet<IdHash>,
     at_hand: BTreeMap<Id, Stub>,
     /// When the newest came.
     pub(super) newest_seconds: u64,
@@ -98,22 +119,47 @@ impl Stubs {
     }
 
     fn index(&mut self, (stub, seconds): Filed, me: Option<PeerId>) {
-        let shelf = self.shelves.entry(stub.doc).or_insert(Shelf { ids: Version::default(), oldest_seconds: seconds });
-        shelf.ids.insert(stub.ids);
-        self.ids.insert(stub.ids);
-        self.own.extend(me.is_none_or(|me| me == stub.author()).then_some(stub.request));
+        self.shelves.entry(stub.doc).or_insert(Shelf { count: 0, oldest_seconds: seconds }).count += 1;
+        if self.recent_count == RECENT {
+            self.recent.swap(0, 1);
+            let aged = std::mem::take(&mut self.recent[0]);
+            self.older.extend(aged.spans().map(|ids| Span::new(ids.start.stream, 0..ids.end().counter)));
+            self.recent_count = 0;
+        }
+        self.recent[0].insert(stub.ids);
+        self.recent_count += 1;
+        self.own.extend(me.is_none_or(|me| me == stub.author()).then_some(stub.request.id));
         self.newest_seconds = self.newest_seconds.max(seconds);
     }
 
-    /// Whether these ids have one.
-    pub(super) fn has(&self, ids: Span) -> bool {
-        self.ids.contains(ids.start)
+    /// Whether one for the same ids has been filed.
+    pub(super) fn has(&mut self, store: &mut Store, stub: &Stub) -> bool {
+        self.is_recent(stub.ids) || self.find_older(store, stub.doc, stub.ids).is_some()
+    }
+
+    fn is_recent(&self, ids: Span) -> bool {
+        self.recent.iter().any(|recent| recent.contains(ids.start))
+    }
+
+    fn find_older(&mut self, store: &mut Store, doc: DocHash, ids: Span) -> Option<Stub> {
+        (self.older.contains(ids.start) && self.shelves.contains_key(&doc)).then_some(())?;
+        self.open.take_if(|(open, _)| *open != doc);
+        let read = || (doc, Stubs::read(store, doc).map(|stub| (stub.ids.start, stub)).collect());
+        self.open.get_or_insert_with(read).1.get(&ids.start).copied()
     }
 
     pub(super) fn file(&mut self, store: &mut Store, stub: Stub, seconds: u64, me: Option<PeerId>) {
         store.push(stub.doc.slot(), &(stub, seconds));
         self.index((stub, seconds), me);
         self.keep_at_hand([stub]);
+        if let Some((_, open)) = self.open.as_mut().filter(|(doc, _)| *doc == stub.doc) {
+            open.insert(stub.ids.start, stub);
+        }
+        let count = self.shelves[&stub.doc].count;
+        if count > MOST_PER_SLOT + MOST_PER_SLOT / 4 {
+            let mut places = 0..count - MOST_PER_SLOT;
+            self.drop_where(store, stub.doc, |_| places.next().is_some());
+        }
     }
 
     fn keep_at_hand(&mut self, stubs: impl IntoIterator<Item = Stub>) {
@@ -127,27 +173,31 @@ impl Stubs {
         store.load_all::<Filed>(doc.slot()).into_iter().map(|(stub, _)| stub)
     }
 
-    /// The ids under which `me` has saved the edit that a client calls `id`, oldest first.
-    pub(super) fn find(&self, store: &mut Store, me: PeerId, doc: &str, id: &str) -> Vec<Span> {
+    /// Those of the edits that `me` has saved for a client's `id`, oldest first.
+    pub(super) fn find(&self, store: &mut Store, me: PeerId, doc: &str, id: &str) -> Vec<Stub> {
         if self.own.is_empty() {
             return Vec::new();
         }
-        self.find_request(store, me, DocHash::of(doc), RequestHash::of(doc, id))
+        self.find_id(store, me, DocHash::of(doc), hash(&(doc, id))).collect()
     }
 
-    /// The same, for the request of one of its own stubs.
+    /// The ids of the others for the same request as one of its own stubs.
     pub(super) fn namesakes(&self, store: &mut Store, stub: &Stub) -> Vec<Span> {
-        self.find_request(store, stub.author(), stub.doc, stub.request)
+        let found = self.find_id(store, stub.author(), stub.doc, stub.request.id);
+        found.filter(|other| other.request == stub.request).map(|other| other.ids).collect()
     }
 
-    fn find_request(&self, store: &mut Store, me: PeerId, doc: DocHash, request: RequestHash) -> Vec<Span> {
-        let filed = self.own.contains(&request).then(|| Stubs::read(store, doc)).into_iter().flatten();
-        filed.filter(|stub| stub.request == request && stub.author() == me).map(|stub| stub.ids).collect()
+    fn find_id(&self, store: &mut Store, me: PeerId, doc: DocHash, id: IdHash) -> impl Iterator<Item = Stub> + use<> {
+        let filed = self.own.contains(&id).then(|| Stubs::read(store, doc)).into_iter().flatten();
+        filed.filter(move |stub| stub.request.id == id && stub.author() == me)
     }
 
     /// The one that must go ahead of the change with these first ids, if it has one.
     pub fn of_change(&mut self, store: &mut Store, doc: &str, ids: Span) -> Option<Stub> {
-        if self.has(ids) && !self.at_hand.contains_key(&ids.start) {
+        if !self.is_recent(ids) {
+            return self.older.contains(ids.start).then(|| self.find_older(store, DocHash::of(doc), ids))?;
+        }
+        if !self.at_hand.contains_key(&ids.start) {
             // The changes that follow it are likely to be sent next.
             self.keep_at_hand(Stubs::read(store, DocHash::of(doc)).skip_while(|it| it.ids != ids).take(AT_HAND / 2));
         }
@@ -168,25 +218,32 @@ impl Stubs {
 
     /// Drops those that came over a day ago.
     pub(super) fn expire(&mut self, store: &mut Store, now_seconds: u64) {
+        self.open = None;
         let due = self.shelves.iter().filter(|(_, it)| it.oldest_seconds + KEEP_SECONDS + SWEEP_SECONDS < now_seconds);
         for doc in Vec::from_iter(due.map(|(&doc, _)| doc)) {
             self.drop_where(store, doc, |(_, seconds)| seconds + KEEP_SECONDS < now_seconds);
         }
     }
 
-    fn drop_where(&mut self, store: &mut Store, doc: DocHash, is_void: impl Fn(&Filed) -> bool) {
-        let Some(shelf) = self.shelves.remove(&doc) else { return };
+    fn drop_where(&mut self, store: &mut Store, doc: DocHash, is_void: impl FnMut(&Filed) -> bool) {
+        if self.shelves.remove(&doc).is_none() {
+            return;
+        }
         let (void, kept): (Vec<Filed>, Vec<Filed>) = store.load_all(doc.slot()).into_iter().partition(is_void);
-        let still_used = FxHashSet::from_iter(kept.iter().map(|(stub, _)| stub.request));
+        let still_used = FxHashSet::from_iter(kept.iter().map(|(stub, _)| stub.request.id));
         void.iter()
-            .filter(|(it, _)| !still_used.contains(&it.request))
-            .for_each(|(it, _)| _ = self.own.remove(&it.request));
+            .filter(|(it, _)| !still_used.contains(&it.request.id))
+            .for_each(|(it, _)| _ = self.own.remove(&it.request.id));
         store.delete(doc.slot());
         kept.iter().for_each(|filed| store.push(doc.slot(), filed));
-        let ids: Version = kept.iter().map(|(stub, _)| stub.ids).collect();
-        self.ids = self.ids.without(&shelf.ids.without(&ids));
-        self.shelves.extend(kept.first().map(|&(_, oldest_seconds)| (doc, Shelf { ids, oldest_seconds })));
+        let gone: Version = void.iter().map(|(stub, _)| stub.ids).filter(|&ids| self.is_recent(ids)).collect();
+        if !gone.is_empty() {
+            self.recent.iter_mut().for_each(|recent| *recent = recent.without(&gone));
+        }
+        self.shelves
+            .extend(kept.first().map(|&(_, oldest_seconds)| (doc, Shelf { count: kept.len(), oldest_seconds })));
         self.at_hand.clear();
+        self.open = None;
     }
 }
 
@@ -195,28 +252,64 @@ mod tests {
     use super::*;
     use crate::store::MemoryDisk;
 
+    const ME: PeerId = PeerId(1);
+
+    /// With a keystroke between each and the next.
+    fn ids(number: u64) -> Span {
+        Span::new(ME.stream(0), 3 * number..3 * number + 2)
+    }
+
+    fn stub(doc: &str, number: u64) -> Stub {
+        Stub::new(doc, RequestHash::of(doc, &number.to_string(), &()), ids(number))
+    }
+
     #[test]
     fn stubs_outlast_a_start_and_go_after_a_day() {
-        let (store, me) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), PeerId(1));
-        let ids = |number: u64| Span::new(me.stream(0), 2 * number..2 * number + 2);
+        let store = &mut Store::open(Box::new(MemoryDisk::default())).unwrap();
         let mut stubs = Stubs::default();
-        for number in 0..5000 {
-            stubs.file(
-                store,
-                Stub::new("log", RequestHash::of("log", &number.to_string()), ids(number)),
-                number * 10,
-                Some(me),
-            );
-        }
+        (0..5000).for_each(|number| stubs.file(store, stub("log", number), number * 10, Some(ME)));
         stubs = Stubs::default();
-        stubs.load(store, Some(me)).unwrap();
+        stubs.load(store, Some(ME)).unwrap();
         assert!((0..5000).all(|number| stubs.of_change(store, "log", ids(number)).unwrap().ids == ids(number)));
-        assert!(stubs.find(store, PeerId(2), "log", "7").is_empty() && stubs.find(store, me, "ice", "7").is_empty());
+        assert!(stubs.find(store, PeerId(2), "log", "7").is_empty() && stubs.find(store, ME, "ice", "7").is_empty());
 
         stubs.expire(store, KEEP_SECONDS + 10_000);
-        assert!(stubs.find(store, me, "log", "999").is_empty() && !stubs.has(ids(999)));
-        assert_eq!(stubs.find(store, me, "log", "1000"), [ids(1000)]);
+        assert!(stubs.find(store, ME, "log", "999").is_empty() && !stubs.has(store, &stub("log", 999)));
+        assert_eq!(stubs.find(store, ME, "log", "1000"), [stub("log", 1000)]);
         stubs.expire(store, 2 * KEEP_SECONDS);
-        assert!(store.numbers(Kind::Stubs).is_empty() && stubs.ids.is_empty() && stubs.own.is_empty());
+        assert!(store.numbers(Kind::Stubs).is_empty() && stubs.own.is_empty());
+        assert!(stubs.recent.iter().all(Version::is_empty));
+    }
+
+    #[test]
+    fn memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed() {
+        let store = &mut Store::open(Box::new(MemoryDisk::default())).unwrap();
+        let (mut stubs, count) = (Stubs::default(), 6 * RECENT as u64);
+        // One document after the other, as in catching up, though their ids alternate.
+        for (first, doc) in [(0, "log"), (1, "ice")] {
+            for stub in (first..count).step_by(2).map(|number| stub(doc, number)) {
+                assert!(!stubs.has(store, &stub));
+                stubs.file(store, stub, 0, Some(PeerId(2)));
+            }
+        }
+        for (first, doc) in [(1, "ice"), (0, "log")] {
+            for number in (first..count).step_by(2) {
+                assert!(stubs.has(store, &stub(doc, number)));
+                assert_eq!(stubs.of_change(store, doc, ids(number)), Some(stub(doc, number)));
+                assert_eq!(stubs.of_change(store, doc, ids(number).end().into()), None);
+            }
+        }
+        stubs.expire(store, 0);
+        let ranges: usize = stubs.recent.iter().chain([&stubs.older]).map(|ids| ids.spans().count()).sum();
+        assert!(ranges <= 2 * RECENT + 1 && stubs.open.is_none(), "{ranges} ranges");
+    }
+
+    #[test]
+    fn a_flood_on_one_document_leaves_only_its_newest() {
+        let store = &mut Store::open(Box::new(MemoryDisk::default())).unwrap();
+        let (mut stubs, last) = (Stubs::default(), MOST_PER_SLOT as u64 * 5 / 4);
+        (0..=last).for_each(|number| stubs.file(store, stub("log", number), 0, Some(PeerId(2))));
+        assert_eq!(stubs.of_base(store, "log", |_| true).len(), MOST_PER_SLOT);
+        assert!(stubs.has(store, &stub("log", last)) && !stubs.has(store, &stub("log", 0)));
     }
 }

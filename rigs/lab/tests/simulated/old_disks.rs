@@ -202,3 +202,50 @@ fn a_copy_does_not_take_a_short_break_in_contact_for_being_alone() {
     fleet.run_for(A_MINUTE);
     assert_eq!(reading(&mut fleet, ship), Some(("wind".into(), false)));
 }
+
+/// A script's counter goes back with the disk that it is kept on.
+#[test]
+fn another_edit_under_an_id_that_went_with_the_disk_is_saved() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    let first = fleet.append_as(ship, "reading-1", FUEL);
+    fleet.settle();
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.settle();
+    let second = fleet.append_as(ship, "reading-1", " Fuel drawn: 350 l.");
+    fleet.settle();
+    assert_eq!(fleet.text(base), format!("wind{FUEL} Fuel drawn: 350 l."));
+    assert!(first != second && fleet.losses(ship).is_empty());
+}
+
+#[test]
+fn two_copies_on_a_ship_each_get_their_stub_among_hundreds() {
+    for minutes in [2, 180] {
+        let (mut fleet, [base, _, _, mate, ship]) = shore_and_ship();
+        let backups = [mate, ship].map(|peer| (peer, fleet.backup(peer)));
+        let ids = [mate, ship].map(|peer| fleet.append_as(peer, "reading-1", &format!(" Fuel of {peer}.")));
+        (0..400).for_each(|number| _ = fleet.append_as(base, &format!("tick-{number}"), " tick"));
+        fleet.run_for(minutes * A_MINUTE);
+        backups.iter().for_each(|(peer, backup)| fleet.restore_copy(*peer, backup));
+        for peer in [mate, ship] {
+            fleet.start(peer);
+            fleet.ask(peer, &Request::Watch { doc: Fleet::LOG.into(), open: true });
+        }
+        fleet.settle();
+        assert_eq!([mate, ship].map(|peer| fleet.append_as(peer, "reading-1", &format!(" Fuel of {peer}."))), ids);
+    }
+}
+
+#[test]
+fn the_same_edit_a_day_later_is_not_called_doubled() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    let first = fleet.append_as(ship, "daily", FUEL);
+    fleet.run_for(25 * 60 * A_MINUTE);
+    // Receipts expire in the cleanup that follows an edit.
+    fleet.append_as(base, "other", "!");
+    fleet.settle();
+    fleet.run_for(10 * A_MINUTE);
+    assert_ne!(fleet.append_as(ship, "daily", FUEL), first);
+    assert_eq!(fleet.losses(ship), []);
+}

@@ -1,0 +1,18 @@
+# After a lost disk, another edit under an id that had been used was called saved, and was not
+
+- Class: lost
+- State: mended
+- Cases: none
+- Test: `another_edit_under_an_id_that_went_with_the_disk_is_saved` in `rigs/lab/tests/simulated/old_disks.rs`
+
+**How it showed.** An independent reader put a backup back, and had a script append a new reading under an id that it had used since the backup. Any script does so whose
+counter is on the same disk. The answer was "saved", and the reading was nowhere. It came with the [stubs](retry-doubled-after-a-lost-disk.md).
+
+**Cause.** A stub was a hash of the id alone. Receipts go back with the client's files, but stubs do not.
+
+**Fix.** A stub has 32 bits for the id and 24 for what the edit does, and a retry must match both. A socket's `recall` has only the id to go by.
+
+A smaller fault beside it: a stub outlasts its receipt by up to two hours, so the same edit made again a day later was reported as `doubled`
+(`the_same_edit_a_day_later_is_not_called_doubled`).
+
+**Cost.** One more byte for each stub, on links and disks, and a hash of each edit without `base`.

@@ -25,3 +25,7 @@ page's edits leave no stub. The lab's typists name no base, so their appends, pa
 - A keystroke without `base`. A client's id is arbitrary, so a hash that is safe to act on takes more than the four bytes that a keystroke may cost. There is no report.
 
 A preview carries only its receiver's stubs if there are over 256, so a shipmate that is passed that preview gets its own with the markers. Until then it is as in the first case.
+
+**Independent reading.** It found that [another edit could pass for a retry](another-edit-passed-for-a-retry.md), and that [a day's stubs filled the memory](a-days-stubs-filled-the-memory.md).
+Both are mended. Two copies on one ship each got their stub back among 400 others. Renames, write-offs and damaged stubs were left to 2,000 fresh seeds of the fuzzer, which passed.
+Read, and not tried: a `doubled` is hidden until its first try has come, and dismissing a later loss in that moment drops it unseen.

@@ -18,3 +18,5 @@ reading of the hardware clock a second.
 **Tried.** A revert that stops every clock still reuses ids: `known_issue_a_revert_that_leaves_no_sign_uses_ids_twice`. No program can prevent that, short of a stream for each edit.
 It could be found afterwards, and that is not done. Ids alone do not show it, since the two edits may be equally long, and a change that was sent but not acknowledged looks the same.
 So contents must be compared, before any cut that names those ids is believed. That was designed, and not built.
+
+**Independent reading.** The test fails with the fresh seed and the ending of streams both taken out. The signs in the engine were only read.

@@ -22,3 +22,5 @@ Finding the truth would take a verdict in the ledger from whoever hands in anoth
 |---|--:|--:|--:|--:|--:|--:|
 | Before | 21,770 | 9,707 | 4,202 | 4,726 | | |
 | After | 14,235 | 15,070 | 4,368 | 4,674 | 1,195 | 1,027 |
+
+**Independent reading.** The looks in `report_survivors` were read against the stranded path, and nothing was found. [The changed checks](../changed-checks/reports.md) were judged.

@@ -12,3 +12,6 @@
 **Fix.** It shows the old copy whenever one of them will be issued again. A laptop that is retired or revoked still lets others' go, since it would wait for ever.
 
 **Cost.** Such a peer sees others' newer edits to that document late, and what it types there is stranded and reported, until a claim is granted.
+
+**Independent reading.** A scripted fleet showed that the cost breaks promises of a member in good standing while the council is away:
+[an open bug](bystander-waits-for-a-claim.md). It ends without the dead edit's author. The fix stays, as the lesser evil.

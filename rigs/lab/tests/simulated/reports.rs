@@ -420,6 +420,7 @@ fn an_authors_own_delete_moves_nothing_though_it_is_purged_during_a_second_remov
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.keep_away(None);
     fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Exact)]);
 
     fleet.isolate(&[ship]);
     fleet.connect(&[0, 1, 2, mate, camp]);

@@ -1,9 +1,12 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
-use crate::reports::{call_ashore, fleet_with_a_vessel, remove_and_outrun};
+use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun};
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::Outcome;
 use driftline_protocol::config::Thresholds;
+use driftline_protocol::ledger::EpochKind;
 use driftline_text::Splice;
 use std::time::Duration;
 
@@ -101,4 +104,67 @@ fn refused_text_is_kept_as_its_author_last_saw_it() {
         parts.sort();
         assert_eq!(parts, [(6, "Fuel"), (10, " left"), (15, ": "), (17, "6 t")].map(|(at, text)| (at, text.into())));
     }
+}
+
+/// The camp has shown an edit that died with a thief's. It has heard of that from the hut, and neither reaches the council.
+fn a_bystander_types() -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, writer, camp, hut, thief]) = Fleet::with_text([0, 1, 2, 3, 4], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[writer, camp, thief]);
+    fleet.append(thief, " Safe.");
+    fleet.settle();
+    fleet.append(writer, " Ice.");
+    fleet.settle();
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.settle();
+    fleet.isolate(&[hut]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[camp, hut]);
+    fleet.run_for(Duration::from_secs(600));
+    fleet.splice(camp, 0..0, "Camp. ");
+    fleet.run_for(Duration::from_secs(3600));
+    (fleet, [camp, hut])
+}
+
+#[test]
+fn a_bystander_needs_only_the_council_to_leave_its_old_copy() {
+    let (mut fleet, [camp, hut]) = a_bystander_types();
+    fleet.connect(&[0, camp, hut]);
+    fleet.settle();
+    assert_eq!(fleet.text(hut), "Camp. Day 1. Ice.");
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "it waits for the council")]
+fn known_issue_a_bystanders_edit_waits_with_anothers_withdrawn_one() {
+    let (mut fleet, [_, hut]) = a_bystander_types();
+    assert!(fleet.text(hut).starts_with("Camp. "), "it waits for the council");
+}
+
+#[test]
+#[should_panic(expected = "it stands where it was typed")]
+fn known_issue_an_edit_is_called_moved_though_its_anchor_had_moved_before_it_was_typed() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    call_ashore(&mut fleet, ship);
+    let has_returned = |it: &mut Inspector| it.ledger().unwrap().history().last().unwrap().event == EpochKind::Returned;
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, has_returned) == Some(true));
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[ship, camp]);
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(fleet.text(ship), "Day 1. Ice.");
+    fleet.append(ship, " Sun.");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice. Sun.");
+    assert!(!outcomes(&mut fleet, ship).contains(&(" Sun.".into(), Outcome::Moved)), "it stands where it was typed");
 }

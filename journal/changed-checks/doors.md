@@ -3,7 +3,7 @@
 | Commit | What changed | Verdict |
 |---|---|---|
 | 2abb4de | `thief_takes_a_key_for_its_name` accepts that the peer refuses to start with such a name. | As strict. Only that one message is excused, and the last assertion is the same. The council's own refusal is in `no_run_of_renamings_hides_a_name_and_none_is_a_key`. |
-| 3183a65, c34269f, 6c28dde | The lying peer skips the new checks, forges under the true term, and feigns ignorance once revoked. | As strict. It still makes the same forgery, and these let it get that far. It does not forge the ledger from before its expulsion, which unit tests now do. |
+| 3183a65, c34269f, 6c28dde | The lying peer skips the new checks, forges under the true term, and feigns ignorance once revoked. | As strict. It still makes the same forgery, and these let it get that far: built anew at def300e, it takes over peers that skip the checks, as a revoked and as a retired key, and not those that make them. It does not forge the ledger from before its expulsion, which unit tests now do. |
 | 0e71b69 | The lab's `have_the_expelled_heard` leaves out a peer that knows of its revocation. | As strict. It only delays the verdict, and asserts nothing. Such a peer is told no more, so the wait would always run out. |
 | 0e71b69 | The council's test fleet relays no ledger from a peer that knows of its expulsion. | As strict. Real peers do the same, and every update that is relayed now passes the new checks. |
 

@@ -17,3 +17,6 @@ one of the two files under a running peer. `make damage` has ships that lose pow
 harm.
 
 **Cost.** Two syncs for each commit, on every peer, where there was one.
+
+**Independent reading.** Read; `power_cut_tears_the_log` held on real ext4. By reading, a commit whose copy cannot be synced at all stays in the
+log although it failed. The API allows that.

@@ -13,3 +13,5 @@
 verified. One that fails is read by [a reader of our own](one-page-past-parity-cost-the-table.md), which bounds every page.
 
 **Cost.** None.
+
+**Independent reading.** Read, and tried with the 6,000 spoilt tables of [the next bug](one-page-past-parity-cost-the-table.md). None aborted.

@@ -14,3 +14,6 @@ it was, and zeros in the copy only if they are not in its last frame. So after a
 which loses nothing and which the next start mends. With `--salvage` it now exits with 1 on damage too.
 
 **Cost.** None.
+
+**Independent reading.** The case held on real ext4. After writes that fail, the doctor can still, rarely, [find pages to mend](parity-was-stale-in-a-flush.md) on a
+disk that has no damage.

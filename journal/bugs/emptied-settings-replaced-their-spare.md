@@ -12,3 +12,5 @@
 **Fix.** An empty file is damaged. No spare is made of a file that does not parse. The doctor names a token that would stop a start.
 
 **Cost.** None.
+
+**Independent reading.** It holds for an empty file. One that could not be read [lost its edits](read-error-undid-an-edit-of-the-settings.md), which is mended.

@@ -14,3 +14,6 @@ a finished folder into place would not work for one that exists, such as a mount
 and whatever is set aside are made private whatever the umask.
 
 **Cost.** None.
+
+**Independent reading.** Read, and nothing found. `the_name_of_a_new_peers_folder_is_synced` and `new_data_and_what_is_set_aside_are_private` in
+`crates/node/src/disk/tests/failing.rs` now test the two lesser fixes.

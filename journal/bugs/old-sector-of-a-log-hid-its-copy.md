@@ -13,3 +13,5 @@ gave the opposite: a report of a loss that had not happened.
 **Fix.** If the two begin with different generations, the older file counts for nothing.
 
 **Cost.** None.
+
+**Independent reading.** Only read. Nothing was found.

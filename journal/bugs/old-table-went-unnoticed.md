@@ -14,3 +14,6 @@ lost".
 the doctor report a lost commit. The edits themselves were only in the file that was overwritten.
 
 **Cost.** The files' format is 6.
+
+**Independent reading.** One state [still went unnoticed](old-table-hid-behind-the-other-log.md), and is mended. Of 16 copies of a frozen peer under
+load, the doctor found all sound. Of 16 that were made while it ran, which the manual does not allow, it reported a lost commit in one.

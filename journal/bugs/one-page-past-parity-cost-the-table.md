@@ -19,3 +19,6 @@ whose end is gone.
 takes two faults, and is reported. The branch's leaves are still in the file, but so are their older versions, and only the branch said
 which are in use. To take them all would bring back deleted blobs and old records of the council as though they were current. We did not
 build that: `doctor --salvage` gives their text as fragments.
+
+**Independent reading.** 6,000 tables without parity, each with up to 11 bytes overwritten, and each of the low eight bits of every pointer in
+a branch flipped: no panic, no hang, and no wrong slot that went unreported.

@@ -14,3 +14,5 @@ preloaded library failed only the bytes that it named.
 real ext4 over a drive whose sectors fail.
 
 **Cost.** None.
+
+**Independent reading.** Read, and the case held on real ext4.

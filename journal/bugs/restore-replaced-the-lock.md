@@ -12,3 +12,5 @@
 **Fix.** It is on the folder itself.
 
 **Cost.** None.
+
+**Independent reading.** Only read. Nothing was found.

@@ -12,3 +12,5 @@
 **Fix.** The file has only whole pages. If any cannot be read, a new file takes its place.
 
 **Cost.** The files' format is 6.
+
+**Independent reading.** Read, and the case held on real ext4.

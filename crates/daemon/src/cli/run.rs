@@ -4,10 +4,10 @@ use crate::http::{self, Guard, Limits};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftline_node::engine::Engine;
-use driftline_node::folder::{Folder, Running};
+use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
 use rustix::process::{Signal, getpid, kill_process};
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -17,6 +17,8 @@ use tracing_subscriber::prelude::*;
 
 /// For the last answers to leave, after the peer has stopped.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LAST_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Run {
@@ -49,16 +51,19 @@ enum LogFormat {
 pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
     start_log(run.log_format, run.log);
-    let stop = stop_signal()?;
+    let mut stop = Box::pin(stop_signal()?);
     if run.until_stdin_closes {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
             kill_process(getpid(), Signal::TERM)
         });
     }
-    let _lock = folder.prepare_to_run()?;
-    let settings = folder.settings()?;
-    let guard = Guard::new(folder.token()?, &settings)?;
+    let (_lock, settings, token) = tokio::select! {
+        biased;
+        prepared = prepare(folder) => prepared?,
+        () = &mut stop => return Ok(()),
+    };
+    let guard = Guard::new(token, &settings)?;
     let listener = TcpListener::bind(settings.http).await;
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
@@ -82,6 +87,26 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     outcome.context("this is a bug in Driftline; all that was saved is safe, so start it again")??;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Takes the lock and reads the small files. Read errors often pass, so it waits while there are any.
+async fn prepare(folder: &Folder) -> Result<(Lock, Settings, String)> {
+    let attempt = || -> Result<_> {
+        let prepared = (folder.prepare_to_run()?, folder.settings()?, folder.token()?);
+        folder.secret().map(|_| prepared)
+    };
+    let is_of_the_disk = |error: &io::Error| error.raw_os_error() == Some(libc::EIO);
+    let mut pause = FIRST_PAUSE;
+    loop {
+        match attempt() {
+            Err(error) if error.downcast_ref().is_some_and(is_of_the_disk) => {
+                tracing::error!("the disk is failing: {error:#}; waiting for that to pass")
+            }
+            prepared => return prepared,
+        }
+        tokio::time::sleep(pause).await;
+        pause = LAST_PAUSE.min(pause * 2);
+    }
 }
 
 pub fn stop_signal() -> Result<impl Future<Output = ()> + use<>> {

@@ -27,6 +27,24 @@ async fn two_processes_cannot_share_a_folder() {
     }
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let files = ["key", "key.spare"].map(|name| (ada.folder.path().join(name), ada.path(name)));
+    for (file, away) in &files {
+        fs::rename(file, away).unwrap();
+        // To read its start fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    ada.launch_with(|_| {});
+    until("it says so", async || ada.log().contains("Input/output error").then_some(())).await;
+    files.iter().for_each(|(file, away)| fs::rename(away, file).unwrap());
+    until("it runs", async || ada.folder.running()).await;
+    ada.shows("one").await;
+}
+
 #[tokio::test]
 async fn another_format_is_named_and_left_alone() {
     let [mut ada, _bo] = fleet(["ada", "bo"], "one").await;

@@ -150,7 +150,7 @@ impl Log {
         (self.len, self.room) = (self.synced, self.synced);
     }
 
-    fn fail(&mut self, error: io::Error) -> DiskError {
+    pub(super) fn fail(&mut self, error: io::Error) -> DiskError {
         self.take_back();
         if self.is_inherited {
             // Nobody knows how much of it to take back.

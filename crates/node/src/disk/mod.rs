@@ -108,7 +108,7 @@ fn open_or_create(path: &Path) -> io::Result<File> {
     match File::options().read(true).write(true).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let file = File::options().read(true).write(true).create_new(true).open(path)?;
-            File::open(path.parent().unwrap_or(path))?.sync_all()?;
+            sync_folder(path.parent().unwrap_or(path))?;
             Ok(file)
         }
         opened => opened,
@@ -118,7 +118,15 @@ fn open_or_create(path: &Path) -> io::Result<File> {
 /// Renames, durably.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
-    File::open(to.parent().unwrap_or(to))?.sync_all()
+    sync_folder(to.parent().unwrap_or(to))
+}
+
+/// Makes the names in it durable.
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
+    let folder = File::open(path)?;
+    #[cfg(test)]
+    tests::drive::before_write(&folder)?;
+    folder.sync_all()
 }
 
 pub(crate) fn failure(error: io::Error) -> DiskError {

@@ -80,7 +80,7 @@ impl Pages {
     pub fn write(&mut self, first: usize, bytes: &[u8]) -> io::Result<()> {
         let offset = (first * PAGE_BYTES) as u64;
         #[cfg(test)]
-        self.written_file().into_iter().for_each(|file| super::tests::drive::before_write(file));
+        self.written_file().map_or(Ok(()), |file| super::tests::drive::before_write(file))?;
         self.written_file().map_or(Ok(()), |file| file.write_all_at(bytes, offset))?;
         if let Some(overlay) = &mut self.overlay {
             overlay.pages.extend((first..).zip(bytes.as_chunks().0.iter().copied()));

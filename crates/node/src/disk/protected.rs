@@ -10,6 +10,7 @@ use super::parity::{Parity, STRIPES, xor};
 use super::parity_file::{ParityFile, Side};
 use redb::{BackendError, StorageBackend};
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
@@ -147,12 +148,12 @@ impl ProtectedFile {
             let files = &mut *self.files();
             files.parity_file.write(side, &mut files.parity)?
         };
-        written.map_or(Ok(()), |file| file.sync_data())
+        written.map_or(Ok(()), |file| sync(&file))
     }
 
     fn sync_pages(&self) -> io::Result<()> {
         let file = self.files().pages.written_file().cloned();
-        file.map_or(Ok(()), |file| file.sync_data())
+        file.map_or(Ok(()), |file| sync(&file))
     }
 
     fn files(&self) -> MutexGuard<'_, Files> {
@@ -240,6 +241,12 @@ impl Files {
         self.parity.resize(count);
         Ok(())
     }
+}
+
+fn sync(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::drive::before_write(file)?;
+    file.sync_data()
 }
 
 /// The first page that these bytes lie in, how many they touch, and where in the first they begin.

@@ -7,10 +7,12 @@ use super::{CONTACTS, Folder, KEY, SETTINGS, TOKEN};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 
 const FILES: [&str; 4] = [KEY, SETTINGS, TOKEN, CONTACTS];
+/// People have no reason to write to these.
+const NOT_EDITED: [&str; 2] = [KEY, CONTACTS];
 /// Another key differs in about 60 of its 64 digits.
 const MOST_DAMAGED_DIGITS: usize = 16;
 
@@ -32,8 +34,7 @@ pub struct DamagedFile {
 impl Folder {
     /// Changes nothing.
     pub fn damaged_files(&self) -> Vec<DamagedFile> {
-        let damaged = FILES.into_iter().filter(|name| self.is_damaged(name));
-        damaged.map(|name| DamagedFile { name, spare: self.spare(name).map(|spare| spare.text) }).collect()
+        FILES.into_iter().filter_map(|name| self.damage_to(name)).collect()
     }
 
     /// Puts back the files that are damaged, and renews the spares of the others.
@@ -43,7 +44,7 @@ impl Folder {
             tracing::warn!(file = name, "this file is damaged, and is put back from its spare");
             self.write(name, &text)?;
         }
-        for name in FILES.into_iter().filter(|name| !self.is_damaged(name) && self.makes_sense(name)) {
+        for name in FILES.into_iter().filter(|name| self.damage_to(name).is_none() && self.makes_sense(name)) {
             // A full disk must not keep the peer from starting.
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
@@ -56,27 +57,46 @@ impl Folder {
     }
 
     fn renew_spare(&self, name: &str) -> Result<()> {
-        let Some(now) = self.as_spare(name).filter(|now| self.spare(name).as_ref() != Some(now)) else { return Ok(()) };
-        let json = serde_json::to_string(&now)?;
+        let Some(now) = self.as_spare(name).ok().filter(|now| self.spare(name).as_ref() != Some(now)) else {
+            return Ok(());
+        };
+        self.write_spare(name, &now)
+    }
+
+    fn write_spare(&self, name: &str, spare: &Spare) -> Result<()> {
+        let json = serde_json::to_string(spare)?;
         self.write(&spare_of(name), &format!("{} {json}", checksum(&json)))
     }
 
-    fn is_damaged(&self, name: &str) -> bool {
-        match fs::read(self.path.join(name)) {
-            // Deleting any of the others is a way to start it afresh.
-            Err(error) if error.kind() == ErrorKind::NotFound => return name == KEY,
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => return false,
-            _ => {}
-        }
-        let Some(now) = self.as_spare(name) else { return true };
+    fn damage_to(&self, name: &'static str) -> Option<DamagedFile> {
+        let mut spare = self.spare(name);
+        let is_damaged = match self.as_spare(name) {
+            Ok(now) => self.is_damaged(name, &now, spare.as_ref()),
+            Err(error) => match error.kind() {
+                // Deleting any of the others is a way to start it afresh.
+                ErrorKind::NotFound => name == KEY,
+                ErrorKind::PermissionDenied => false,
+                ErrorKind::InvalidData => true,
+                _ => {
+                    // The error may pass, and the file may have an edit that its spare lacks.
+                    spare =
+                        spare.filter(|it| NOT_EDITED.contains(&name) || self.changed(name).ok() == Some(it.changed));
+                    true
+                }
+            },
+        };
+        is_damaged.then(|| DamagedFile { name, spare: spare.map(|spare| spare.text) })
+    }
+
+    fn is_damaged(&self, name: &str, now: &Spare, spare: Option<&Spare>) -> bool {
         let is_garbled_key = |text: &str| {
             let wrong_digits = text.bytes().zip(now.text.bytes()).filter(|(ours, found)| ours != found).count();
             name == KEY && wrong_digits <= MOST_DAMAGED_DIGITS
         };
-        let has_rotted = |it: Spare| it.text != now.text && (it.changed == now.changed || is_garbled_key(&it.text));
+        let has_rotted = |it: &Spare| it.text != now.text && (it.changed == now.changed || is_garbled_key(&it.text));
         // In the others, it may be a person's mistake, which must not be undone behind their back.
-        let is_nonsense = [KEY, CONTACTS].contains(&name) && !self.makes_sense(name);
-        now.text.is_empty() || is_nonsense || self.spare(name).is_some_and(has_rotted)
+        let is_nonsense = NOT_EDITED.contains(&name) && !self.makes_sense(name);
+        now.text.is_empty() || is_nonsense || spare.is_some_and(has_rotted)
     }
 
     fn makes_sense(&self, name: &str) -> bool {
@@ -88,11 +108,14 @@ impl Folder {
         }
     }
 
-    /// The original as it is now. None if that is not text.
-    fn as_spare(&self, name: &str) -> Option<Spare> {
-        let path = self.path.join(name);
-        let (text, metadata) = (fs::read_to_string(&path).ok()?, path.metadata().ok()?);
-        (!text.contains('\0')).then_some(Spare { text, changed: (metadata.ctime(), metadata.ctime_nsec()) })
+    /// The original as it is now. `InvalidData` if that is not text.
+    fn as_spare(&self, name: &str) -> io::Result<Spare> {
+        let (text, changed) = (fs::read_to_string(self.path.join(name))?, self.changed(name)?);
+        if text.contains('\0') { Err(ErrorKind::InvalidData.into()) } else { Ok(Spare { text, changed }) }
+    }
+
+    fn changed(&self, name: &str) -> io::Result<(i64, i64)> {
+        self.path.join(name).metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec()))
     }
 
     fn spare(&self, name: &str) -> Option<Spare> {
@@ -171,6 +194,29 @@ mod tests {
     }
 
     #[test]
+    fn a_read_error_does_not_undo_an_edit() {
+        for name in [SETTINGS, TOKEN] {
+            let (home, folder) = started();
+            // Reads fail for as long as this is a folder.
+            let edited = home.path().join("edited");
+            fs::create_dir(&edited).unwrap();
+            fs::remove_file(folder.path.join(name)).unwrap();
+            std::os::unix::fs::symlink(&edited, folder.path.join(name)).unwrap();
+            // However coarse the clock is, it is not of the spare's time.
+            let spare = Spare { changed: (0, 0), ..folder.spare(name).unwrap() };
+            folder.write_spare(name, &spare).unwrap();
+            folder.restore_from_spares().unwrap();
+            assert!(folder.read(name).is_err(), "{name} was replaced");
+
+            let metadata = edited.metadata().unwrap();
+            let spare = Spare { changed: (metadata.ctime(), metadata.ctime_nsec()), ..spare };
+            folder.write_spare(name, &spare).unwrap();
+            folder.restore_from_spares().unwrap();
+            assert_eq!(folder.read(name).unwrap(), spare.text);
+        }
+    }
+
+    #[test]
     fn settings_are_put_back_if_they_are_damaged_and_kept_if_they_were_edited() {
         let (_home, folder) = started();
         let (path, edited) = (folder.path.join(SETTINGS), Settings::new("ada", "basd"));
@@ -182,8 +228,7 @@ mod tests {
 
         // No test can change a file behind its inode's back, so the spare is changed instead.
         let spare = Spare { text: Settings::new("ada", "base").commented(), ..folder.as_spare(SETTINGS).unwrap() };
-        let json = serde_json::to_string(&spare).unwrap();
-        folder.write(&spare_of(SETTINGS), &format!("{} {json}", checksum(&json))).unwrap();
+        folder.write_spare(SETTINGS, &spare).unwrap();
         folder.restore_from_spares().unwrap();
         assert_eq!(folder.settings().unwrap().site, "base");
     }

@@ -1,10 +1,11 @@
 //! Making a peer takes several files. Until the last is written, one more says so, and the folder counts as empty.
 
 use super::{CONTACTS, Folder, KEY, Lock, PRIVATE_FOLDER, SETTINGS, Settings, TOKEN, spares};
+use crate::disk::sync_folder;
 use crate::hex;
 use crate::transport::Secret;
 use anyhow::{Context, Result, ensure};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -64,7 +65,7 @@ impl Folder {
 impl Unfinished<'_> {
     pub fn finish(self) -> Result<()> {
         let path = self.folder.path();
-        let finished = fs::remove_file(path.join(UNFINISHED)).and_then(|()| File::open(path)?.sync_all());
+        let finished = fs::remove_file(path.join(UNFINISHED)).and_then(|()| sync_folder(path));
         finished.with_context(|| format!("cannot write in {}", path.display()))
     }
 }
@@ -73,7 +74,7 @@ impl Unfinished<'_> {
 pub(super) fn create_durably(folder: &Path) -> io::Result<()> {
     let missing = Vec::from_iter(folder.ancestors().take_while(|it| !it.exists()));
     DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(folder)?;
-    missing.into_iter().filter_map(Path::parent).try_for_each(|parent| File::open(parent)?.sync_all())
+    missing.into_iter().filter_map(Path::parent).try_for_each(sync_folder)
 }
 
 #[test]

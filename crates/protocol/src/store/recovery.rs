@@ -47,10 +47,6 @@ impl Recovered {
         let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
         recovery.read_head()?;
         let is_torn = recovery.replay_logs()?;
-        // Frames in a log show by themselves whether they follow on from the blobs.
-        if recovery.wal.bytes == 0 && recovery.contents.disk.has_gone_back()? {
-            recovery.lose_commit();
-        }
         if recovery.loss.is_some() {
             recovery.contents.disk.give_up_logs()?;
         }
@@ -110,6 +106,10 @@ impl Recovered {
             }
             // An old log is not searched for frames. It is full of text that could be made to look like one.
             let len = if generation < expected { 0 } else { self.replay(&found, generation, &mut written) };
+            // Frames in the first log show by themselves whether they follow on from the blobs. Those in the other do not.
+            if log == first && len == 0 && self.contents.disk.has_gone_back()? {
+                self.lose_commit();
+            }
             if log == first || len > 0 {
                 // The blobs must overtake both logs before either can be used again. A flush also ends the need for a
                 // log whose copy differs from it.

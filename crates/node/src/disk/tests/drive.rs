@@ -1,4 +1,5 @@
-//! Makes reads fail as they do behind the kernel's cache, and lets a test look at the files before each write.
+//! Makes reads fail as they do behind the kernel's cache, and lets a test look at the files before each write or
+//! sync, and fail that.
 
 use crate::disk::pages::PAGE_BYTES;
 use std::cell::Cell;
@@ -23,7 +24,7 @@ static FAULTS: Mutex<Vec<(u64, Effect)>> = Mutex::new(Vec::new());
 #[derive(Clone)]
 enum Effect {
     Unreadable(Range<usize>),
-    BeforeWrite(Arc<dyn Fn() + Send + Sync>),
+    BeforeWrite(Arc<dyn Fn() -> io::Result<()> + Send + Sync>),
 }
 
 /// It lasts until it is dropped. The file is held open, so that no other gets its inode.
@@ -34,7 +35,7 @@ impl Fault {
         Fault::new(file, Effect::Unreadable(pages))
     }
 
-    pub fn before_each_write(file: &Path, look: impl Fn() + Send + Sync + 'static) -> Fault {
+    pub fn before_each_write(file: &Path, look: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Fault {
         Fault::new(file, Effect::BeforeWrite(Arc::new(look)))
     }
 
@@ -68,10 +69,6 @@ pub fn before_read(file: &File, offset: u64, len: usize) -> io::Result<()> {
     if len > 0 && effects(file).iter().any(is_hit) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
 }
 
-pub fn before_write(file: &File) {
-    for effect in effects(file) {
-        if let Effect::BeforeWrite(look) = effect {
-            look();
-        }
-    }
+pub fn before_write(file: &File) -> io::Result<()> {
+    effects(file).iter().try_for_each(|effect| if let Effect::BeforeWrite(look) = effect { look() } else { Ok(()) })
 }

@@ -5,9 +5,11 @@ use super::drive::Fault;
 use super::*;
 use crate::disk::pages::PAGE_BYTES;
 use crate::disk::parity_file::parity_of;
+use crate::folder::{Folder, Settings};
 use driftline_protocol::store::StoreLoss;
 use rand::seq::IndexedRandom;
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 const ALL: std::ops::Range<usize> = 0..1 << 30;
@@ -118,6 +120,7 @@ fn crashes_during(data: &Path, work: impl FnOnce(&mut FileDisk)) -> Vec<Backup> 
                 *writes = 0;
                 crashes.push(Backup::of(&folder));
             }
+            Ok(())
         })
     });
     work(&mut disk);
@@ -167,6 +170,60 @@ fn parity_stays_true_while_the_table_shrinks() {
     });
     assert!(data.join(BLOBS).metadata().unwrap().len() < len);
     outlives_a_bad_sector(&data, &crashes, [&before, &after]);
+}
+
+/// Fails so many of the writes and syncs of the table and its parity, after the first few. Also counts them all.
+fn fail_writes(data: &Path, first: usize, count: usize) -> ([Fault; 2], Arc<AtomicUsize>) {
+    let writes = Arc::new(AtomicUsize::new(0));
+    let faults = [BLOBS, "blobs.parity"].map(|file| {
+        let writes = writes.clone();
+        Fault::before_each_write(&data.join(file), move || {
+            let fails = (first..first + count).contains(&writes.fetch_add(1, Ordering::Relaxed));
+            if fails { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        })
+    });
+    (faults, writes)
+}
+
+#[test]
+fn writes_that_fail_in_a_start_a_flush_or_a_compaction_lose_nothing() {
+    let (_folder, data, before) = filled(&mut SmallRng::seed_from_u64(3));
+    let (backup, mut after) = (Backup::of(&data), before.clone());
+    let mut batch = Vec::from_iter(after.split_off(&10).into_keys().map(|key| (key, None)));
+    after.insert(100, vec![7; 60_000].into());
+    batch.push((100, after.get(&100).cloned()));
+    let attempt = |first, count| {
+        backup.put_back();
+        let ((_faults, writes), mut is_written) = (fail_writes(&data, first, count), false);
+        let _ = FileDisk::open(&data).and_then(|mut disk| {
+            disk.blobs.write(batch.clone())?;
+            is_written = true;
+            disk.compact()
+        });
+        (is_written, writes.load(Ordering::Relaxed))
+    };
+    for first in (0..attempt(0, 0).1).step_by(23) {
+        let (is_written, _) = attempt(first, [1, 2, 1 << 30][first % 3]);
+        let mut disk = FileDisk::open(&data).unwrap();
+        let found = contents(&mut disk).unwrap();
+        assert!(found == after || found == before && !is_written, "from write {first}");
+        assert!(!disk.has_gone_back().unwrap() && set_aside_beside(&data).is_empty(), "from write {first}");
+    }
+}
+
+#[test]
+fn an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it() {
+    let (_folder, data, _) = stored();
+    let (old, mut store) = (fs::read(data.join(BLOBS)).unwrap(), open_store(&data));
+    // Each begins a flush. The second empties the log that has the first.
+    for number in 0..2 {
+        store.put(Kind::Base.slot(number), &vec![7; 7 << 20]);
+        store.commit().unwrap();
+    }
+    drop(store);
+    assert_eq!(LOGS.map(|log| data.join(log).metadata().unwrap().len() > 0), [false, true]);
+    fs::write(data.join(BLOBS), old).unwrap();
+    assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit));
 }
 
 #[test]
@@ -268,4 +325,31 @@ fn a_table_that_is_found_without_its_header_says_that_it_may_be_old() {
 fn known_issue_without_parity_a_branch_of_the_tree_costs_all_beneath_it() {
     let [branches, _] = worst_losses_without_parity();
     assert!(branches < 50, "one page has cost {branches} of 300 slots");
+}
+
+#[test]
+fn a_log_that_is_written_again_keeps_the_pages_that_cannot_be_read() {
+    let (_folder, data, _) = stored();
+    let (path, bytes) = (data.join("log"), [7; 3 * PAGE_BYTES]);
+    fs::write(&path, bytes).unwrap();
+    let fault = Fault::unreadable(&path, 1..2);
+    Log::open(&path).unwrap().fail(io::Error::other("a sync"));
+    drop(fault);
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn the_name_of_a_new_peers_folder_is_synced() {
+    let home = tempfile::tempdir().unwrap();
+    let _fault = Fault::before_each_write(home.path(), || Err(io::Error::other("the parent's sync")));
+    let created = Folder::new(&home.path().join("peers/ada")).create(&Settings::new("ada", "base"));
+    assert!(format!("{:#}", created.err().unwrap()).contains("the parent's sync"));
+}
+
+#[test]
+fn new_data_and_what_is_set_aside_are_private() {
+    let (_folder, data, _) = stored();
+    for folder in [aside::keep(&data, &[data.join(BLOBS)]).unwrap(), data] {
+        assert_eq!(folder.metadata().unwrap().mode() & 0o777, 0o700, "{folder:?}");
+    }
 }

@@ -17,6 +17,6 @@ tried in memory first. Whatever is given up is set aside as it was found: the ta
 **Cost.** A peer with lasting read errors that get past parity saves nothing for five minutes. One whose bad pages keep changing, or
 outnumber the good ones, waits for a person: `doctor --salvage` takes out what can be read.
 
-**Independent reading.** Both cases held on real ext4. Errors that come and go between a survey and its trials were only read for: by that,
-they do harm only if the parity is also of another day. The log that was written back with zeros now has a test,
+**Independent reading.** Both cases held on real ext4. In 4,059 trials, errors came and went during three starts after a crash, most with a
+damaged page or no parity besides. Nothing was lost or set aside. By reading, they could do harm if the parity is also of another day. The log that was written back with zeros now has a test,
 `a_log_that_is_written_again_keeps_the_pages_that_cannot_be_read`. The small files had [two](read-error-undid-an-edit-of-the-settings.md) [siblings](unreadable-key-ended-the-process.md).

@@ -73,17 +73,31 @@ fn typing_passes_one_huge_change() {
     typing_passes_an_import(1, 1_000_000, [SHIP, SHORE]);
 }
 
-#[test]
-fn an_edit_passes_what_had_set_out_before_a_steep_failover() {
+fn typing_passes_what_had_set_out(before_the_failover: Duration) -> Fleet {
     let mut fleet = fleet();
     fleet.toggle_watch(SHIP, Fleet::LOG, true);
     fleet.run_for(Duration::from_secs(60));
     import(&mut fleet, SHORE, 500, 4000);
-    fleet.run_for(Duration::from_secs(15));
+    fleet.run_for(before_the_failover);
     set_rate(&mut fleet, 2);
     for _ in 0..10 {
         assert_typing_shows_within(&mut fleet, [SHORE, SHIP], Duration::from_secs(60));
     }
+    fleet
+}
+
+/// It ends at the first such moment. Three of twenty were.
+#[test]
+#[should_panic = "it takes over 60s"]
+fn known_issue_after_a_steep_failover_at_some_moments_an_edit_takes_over_a_minute() {
+    for step in 0..200 {
+        typing_passes_what_had_set_out(Duration::from_millis(14_500 + 25 * step));
+    }
+}
+
+#[test]
+fn an_edit_passes_what_had_set_out_before_a_steep_failover() {
+    let mut fleet = typing_passes_what_had_set_out(Duration::from_secs(15));
     set_rate(&mut fleet, 352);
     fleet.settle();
     fleet.assert_promises_kept();

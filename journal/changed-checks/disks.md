@@ -1,0 +1,13 @@
+# Changed checks: disks
+
+An independent reader's verdicts.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 77aa5ab | Simulated edits that come during a sync share the next commit. | **Truer, but it also hid a failure.** With each sync slowed by 2 ms, a real peer made 100 syncs for 50 edits of one client, and 188 for 800 edits of 16. The old model charged every edit its own, and so queued what no real peer does: `save_p99` was 24 s in `a_link_too_thin_for_the_load…`. That also explains the two tests of typing during an import. No limit, load or seed changed, nor what a crash leaves. But the fourth test that failed, of a steep failover, passes again only by its new history. That is now [an open bug](../bugs/edit-is-slow-after-a-steep-failover.md), with a test. |
+| f8f60a8 | A crew has heard of its removal once its ledger has that index, not once its standing is `Removed`. | As strict. In a trace both came in the same second for each peer but one, which was by then a member again. The limits are the same. |
+| 1ca7847 | `make damage` and the judge excuse no single harm, and a ship loses power in contact. | Stricter. Every earlier flaw still counts. The short run has 8 trials for 4. |
+| 9d5846d | Two tests of the doctor expect 1, not 0, from `--salvage` on a damaged folder. | As strict. That is the fix, and they check the same salvaged text. A third gained an assertion. |
+| eb2ea82 | The test of a cut-off peer's copy became one of a power cut and damage. The fuzzer keeps all damage to a log. | Stricter: the copy must now stand in for every commit, whatever the links do. |
+| 2085b42 | The format's number, and new arguments. | As strict. |
+| 03b3a0f, ae30fd0 | A helper was split off. The fuzzer also tears a write before damage. A new test and a new case. | Stricter. |

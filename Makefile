@@ -51,7 +51,7 @@ promises-short: toolchain
 .PHONY: stories
 stories: toolchain
 	cargo build --release --locked -p driftline
-	DRIFTLINE=$(TARGET)/release/driftline python3 -B rigs/stories/check.py --runs 30 --jobs 8 --keep $(TARGET)/stories
+	DRIFTLINE=$(TARGET)/release/driftline python3 -B rigs/stories/check.py --jobs 8 --keep $(TARGET)/stories
 
 # One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
 damage: toolchain

@@ -19,3 +19,7 @@ the very text of the dropped entry, so no merge of texts can get both right.
 
 **Independent reading.** The first fix doubled every line that two copies of a growing file shared, which the old merge did not. That is mended as
 above. Where both sides add the same line with a number among others that differ, it is now named.
+
+A second reader showed the price on real peers: if two people each write "Took 1 drum.", and one goes on with more, it stands once. The line is named, but
+the warning said only that no wording was dropped. It now says that such an entry may stand only once. The text is the same as that of two copies of one file,
+so this stays open: see `known_issue_an_entry_with_a_number_that_two_people_wrote_counts_once`.

@@ -16,3 +16,5 @@ with no base cannot be checked, so it is refused until the peer is `confirmed`.
 
 **Independent reading.** The first fix left two ways to doubled text. A plain import of a file with no base only warned. And it took an edit for lost
 once every member was in contact: on three real peers, a paste of 400 kB that was still on its way was typed again. Both are now refused.
+A second reader ran the README's "Two laptops", and imported new files on both, with no refusal. After a restart alone, a changed export went in, and a new
+file needed `--force`, as the manual says.

@@ -10,3 +10,5 @@
 
 The reader's own changes: the known issue of a file with no base became a test that it is refused, and the network rig's `pile_up` imports the same
 files with `--force`, since its peer may not be `confirmed` yet.
+A second reader found both as strict. The refusal test has the same old disk and file, and asserts the whole text after a catch-up and another import, where the old
+one counted a phrase. `--force` changes neither the files nor any limit of `pile_up`, which only makes load.

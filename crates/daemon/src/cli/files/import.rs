@@ -312,7 +312,8 @@ impl Importer<'_> {
     fn name_conflicts(&self, lines: &[usize]) -> String {
         let lines = Vec::from_iter(lines.iter().map(usize::to_string));
         format!(
-            "someone else had written the same lines of {}, or changed them; no wording was dropped, so look at line {}",
+            "someone else had written the same lines of {}, or changed them; no wording was dropped, but an entry that \
+             you both added may stand only once, so look at line {}",
             self.name,
             lines.join(", ")
         )

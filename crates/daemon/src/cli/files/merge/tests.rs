@@ -79,6 +79,13 @@ fn known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note() {
 }
 
 #[test]
+#[should_panic(expected = "one of the two drums is missing")]
+fn known_issue_an_entry_with_a_number_that_two_people_wrote_counts_once() {
+    let (text, _) = merged("Fuel\n", "Fuel\nTook 1 drum.\nHut B is locked.\n", "Fuel\nTook 1 drum.\n");
+    assert_eq!(text.matches("Took 1 drum.").count(), 2, "one of the two drums is missing");
+}
+
+#[test]
 fn a_blank_line_outlasts_a_change_to_carriage_returns() {
     assert_eq!(merged("a\nb\n", "a\n\nb\n", "a\rb\r").0, "a\r\rb\r");
 }

@@ -12,3 +12,5 @@
 **Fix.** Each showing of the button has an id of its own.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

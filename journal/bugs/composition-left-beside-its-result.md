@@ -16,5 +16,7 @@ replica takes them as usual, and typing is carried over them, so saving goes on.
 **Cost.** Those edits are shown late, and the document says "May be out of date" meanwhile. A composition that holds some
 up is ended as it stands once it has rested for 15 seconds.
 
-**Independent reading.** The reader made this fix, and nobody else has read it. Three of its seven stories fail without
+**Independent reading.** The first reader made this fix. Three of its seven stories fail without
 it. It was tried only with Chromium's emulated input method, and on no phone.
+A second tried 24 more stories, with fences, headings, CRLF and edits inside the draft. [One failed](reopened-word-left-beside-its-result.md). In 30,000 random
+runs of typing over held changes, the editor and the replica agreed, and no character was lost or doubled.

@@ -12,3 +12,5 @@
 **Fix.** A run is one box, and at most the thousand nearest to the cursor are drawn. The text that has the rest is tinted.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

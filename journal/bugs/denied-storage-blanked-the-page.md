@@ -12,3 +12,5 @@
 **Fix.** Such a storage counts as always full, which the page already explains.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

@@ -12,3 +12,5 @@
 **Fix.** Both take only what is drawn. Dismiss asks again if there is text, and a double click counts once.
 
 **Cost.** None.
+
+**Independent reading.** Read, with no finding. Only losses that have no text share a card.

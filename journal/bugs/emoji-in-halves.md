@@ -12,3 +12,5 @@
 **Fix.** The editor replaces a half itself, and joins it with a second that follows.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

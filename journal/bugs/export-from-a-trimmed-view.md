@@ -13,3 +13,5 @@ peer holds, and `compare` listed it as lacking. `import` and `export` both refus
 **Fix.** It leaves that stream out.
 
 **Cost.** None.
+
+**Independent reading.** Only the change and its test were read, with no finding.

@@ -17,4 +17,6 @@ otherwise the typing is listed as perhaps saved. Once nothing is pending, the ta
 own if it leaves some of what the edit deletes. 3,000 runs then passed.
 
 **Cost.** After a takeover, typing that was saved and then deleted may be listed. What is left: a user who takes back typing that
-the other tab has saved meanwhile finds it in the text.
+the other tab has saved meanwhile [finds it in the text](taken-back-typing-stays.md).
+
+**Independent reading.** Read, and what is left was reproduced. No other finding.

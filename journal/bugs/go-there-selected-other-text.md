@@ -14,3 +14,5 @@ typed over.
 they stand nearest. If they are gone, nothing is selected.
 
 **Cost.** `after` in the API's reports.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

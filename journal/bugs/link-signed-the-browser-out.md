@@ -12,3 +12,5 @@
 **Fix.** It keeps only one that the peer has taken.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

@@ -12,3 +12,5 @@
 **Fix.** What is parsed is bounded in characters.
 
 **Cost.** Lines of over 3,000 characters are not coloured.
+
+**Independent reading.** The parser was given eleven hostile texts of the most that is coloured. The worst, `*_` repeated, took a second on a busy machine.

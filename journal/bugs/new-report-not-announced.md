@@ -14,3 +14,5 @@ report's page also skipped a reload if one was under way.
 the latest.
 
 **Cost.** `reports_digest` in status.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

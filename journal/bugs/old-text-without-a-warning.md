@@ -14,3 +14,5 @@ gave no warning.
 status that takes five seconds counts as silence.
 
 **Cost.** One new request on the WebSocket.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

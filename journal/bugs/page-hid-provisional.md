@@ -12,3 +12,5 @@
 **Fix.** Such passages are marked, and counted above the report.
 
 **Cost.** While any is provisional, the open report is read again every five seconds.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

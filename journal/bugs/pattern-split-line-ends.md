@@ -13,3 +13,5 @@
 the pair.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

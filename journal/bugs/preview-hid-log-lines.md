@@ -12,3 +12,6 @@
 **Fix.** A definition must lead to the web, to a heading or to a name that ends in `.md`.
 
 **Cost.** None.
+
+**Independent reading.** Tried a dozen such lines. As in all Markdown, `[14:00]: #3` and `[14:00]: ice.md` still define links and are not drawn, nor is
+a cell beyond a table's header.

@@ -17,3 +17,5 @@ characters.
 
 **Cost.** The preview follows a click on a box a moment later. Laying out a megabyte of the worst text still holds up the tab
 for some seconds.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

@@ -13,3 +13,5 @@ Neither came back.
 **Fix.** They are made in the order of their growth, so each fits if the last state did.
 
 **Cost.** None.
+
+**Independent reading.** Read, with no finding.

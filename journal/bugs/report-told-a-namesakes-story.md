@@ -12,3 +12,5 @@
 **Fix.** It goes by key.
 
 **Cost.** `keys` in the API's history.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

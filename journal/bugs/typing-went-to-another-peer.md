@@ -12,3 +12,5 @@
 **Fix.** A tab never goes over to another peer's token. It loads again instead, and its draft is then listed.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

@@ -12,3 +12,5 @@
 **Fix.** It goes by what it has asked its parent for.
 
 **Cost.** None.
+
+**Independent reading.** Only the change was read, with no finding.

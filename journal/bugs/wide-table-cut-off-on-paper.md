@@ -12,3 +12,5 @@
 **Fix.** A table of over twelve columns is printed at the sheet's width, in smaller type.
 
 **Cost.** None.
+
+**Independent reading.** The page's code was read, with no finding. No new input was tried.

@@ -9,6 +9,9 @@
 | fd0195d | A new scenario and a new unit test. | Nothing that was there changed. |
 | 6734fd9 | `after_poll.rs` also judges `fresh` on previews. | Stricter: every document that it judged is judged as before. |
 
-The reader replaced one test, which nobody else has checked. The expected failure of a composition waited for the colleague's edit to be *shown*
+The reader replaced one test. The expected failure of a composition waited for the colleague's edit to be *shown*
 in mid-composition, which the fix rules out. Its successor waits until the page has *received* it, and asserts the same text, in seven stories.
 It also gave the mock report of `return.test.ts` the field `remains`, which 0fdaac3 added to the API, and without which one test failed.
+
+A second reader found that successor **weaker** in one point: every story went on composing after the edit, where the old one ended at once. That story is
+back, and passes. That the edit is no longer shown in mid-composition is the fix's recorded cost. The field `remains` was not checked.

@@ -145,13 +145,17 @@ test("printing gives the whole document, as text and as a preview", async () => 
   expect(await sheets()).toBeGreaterThan(15);
 });
 
-/** Someone is composing at the end of `text`, and a colleague's edit has reached the page. Its clock stands still. */
-async function interrupted(text: string, patch: Patch) {
+/**
+ * Someone is composing at the end of `text`, or has opened its `lastWord` again, and a colleague's edit has reached the
+ * page. Its clock stands still.
+ */
+async function interrupted(text: string, patch: Patch, lastWord = "") {
   const peer = await lonePeer();
   await peer.create(DOC, text);
   const profile = await newProfile();
   await profile.addInitScript(() => {
     performance.now = () => 0;
+    addEventListener("compositionstart", () => (document.body.dataset.composing = ""));
     const listen = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage")!.set!;
     Object.defineProperty(WebSocket.prototype, "onmessage", {
       set(this: WebSocket, listener) {
@@ -162,10 +166,18 @@ async function interrupted(text: string, patch: Patch) {
   });
   const page = await openDoc(peer, DOC, profile);
   const inputMethod = await profile.newCDPSession(page);
-  const compose = (text: string) =>
-    inputMethod.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
-  await compose("こお");
-  await peer.comesToShow(DOC, `${text}こお`);
+  const compose = (text: string, replaced = {}) =>
+    inputMethod.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+      ...replaced,
+    });
+  if (lastWord)
+    await compose(lastWord, { replacementStart: text.length - lastWord.length, replacementEnd: text.length });
+  else await compose("こお");
+  await page.locator("body[data-composing]").waitFor();
+  await peer.comesToShow(DOC, lastWord ? text : `${text}こお`);
   await peer.edit(DOC, patch);
   await page.locator("body[data-heard]").waitFor();
   return { peer, page, compose, finish: (text: string) => inputMethod.send("Input.insertText", { text }) };
@@ -187,6 +199,18 @@ test.each<[string, Patch, string]>([
   await finish("氷");
   await page.keyboard.type("!");
   await expect.poll(() => peer.text(DOC)).toContain("!");
+  expect(await peer.text(DOC)).toBe(merged);
+  await comesToShow(page, merged);
+});
+
+test.each<[string, Patch, string, string]>([
+  ["ice: ", [2, 0, "¶\n"], "", "ic¶\ne: 氷"],
+  ["the ice", [2, 0, "¶\n"], "ice", "th¶\ne 氷"],
+  ["ice", [0, 0, "¶"], "ice", "¶氷"],
+])("so is one that ends at once, even a word that was only opened again: %j, %j", async (text, patch, word, merged) => {
+  const { peer, page, finish } = await interrupted(text, patch, word);
+  await finish("氷");
+  await expect.poll(() => peer.text(DOC)).toContain("氷");
   expect(await peer.text(DOC)).toBe(merged);
   await comesToShow(page, merged);
 });

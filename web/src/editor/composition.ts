@@ -26,7 +26,9 @@ export class HeldChanges {
 
   receive(step: Step): void {
     if (this.steps.length > 0) return void this.steps.push(step);
-    if (!this.view.composing || !this.disturbs(step.changes)) return this.show(step);
+    if (!this.view.compositionStarted || !this.disturbs(step.changes)) return this.show(step);
+    // A word that was opened again is a draft before any of it has changed.
+    if (!this.view.composing) this.typedAt = performance.now();
     this.steps.push(step);
     isHoldingBack.value = true;
     setTimeout(() => this.look(), LOOK_MS);
@@ -45,9 +47,10 @@ export class HeldChanges {
 
   private disturbs(changes: ChangeSet): boolean {
     const line = this.view.state.doc.lineAt(this.view.state.selection.main.head);
+    const mayBeginLine = this.beginsLine || !this.view.composing;
     let disturbs = false;
     changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
-      const isPrefix = from === line.from && to === from && inserted.lines === 1 && !this.beginsLine;
+      const isPrefix = from === line.from && to === from && inserted.lines === 1 && !mayBeginLine;
       disturbs ||= from <= line.to && to >= line.from && !isPrefix;
     });
     return disturbs;
@@ -55,7 +58,7 @@ export class HeldChanges {
 
   private look(): void {
     const { view } = this;
-    if (view.composing && view.hasFocus) {
+    if (view.compositionStarted && view.hasFocus) {
       if (performance.now() - this.typedAt < LONGEST_REST_MS) return void setTimeout(() => this.look(), LOOK_MS);
       // That makes the draft final, and tells the input method so.
       view.contentDOM.blur();

@@ -62,7 +62,7 @@ async function shared() {
   socket.onclose!();
   type("Day 2.");
   await heir.tab.adoptDrafts();
-  return { store, owner, heir, type };
+  return { store, owner, heir, session, type };
 }
 
 function saveDay2(socket: Socket) {
@@ -142,6 +142,18 @@ test("nor when that smaller delete comes as a change, just ahead of the answer",
   expect(tab.unsaved.entries.value.map(({ typing }) => typing[0].deleted)).toEqual([":"]);
   expect(session.replica.shown.toString()).toBe("Log:");
 });
+
+test.fails(
+  "known issue: typing that a paused tab takes back is deleted or listed, though another has saved it",
+  async () => {
+    const { owner, heir, session } = await shared();
+    saveDay2(heir.connect());
+    session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
+    const socket = owner.connect();
+    socket.tell("Log: Day 2.", "a:0:11");
+    expect([...socket.edits, ...owner.listed()]).not.toEqual([]);
+  },
+);
 
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {
   const { store, heir } = await shared();

@@ -98,9 +98,6 @@ def give_up_of_a_large_document(is_large=TRIGGER):
             flip_past_parity(peer, line)
         start(a, b)
         until("the damage shows", lambda: is_damaged(a))
-        # Both tables are copies now, so the council may wait for an operator.
-        if soon(lambda: any(it["remedy"].endswith("restore") or it["remedy"] == "restore-council" for it in a.status()["waits"]), 12):
-            a.cli("restore-council", "--reason", "as status says", "--yes")
         try:
             a.cli("give-up", "log")
         except Refused as said:

@@ -55,8 +55,6 @@ async fn alone_and_damaged() -> Station {
     ada.says(&format!("export {}", ada.path("backup").display()));
     destroy(&mut ada, "Man overboard");
     ada.start().await;
-    // Its table is a copy now, and it is the only voter.
-    ada.says("restore-council --reason damage --yes");
     ada
 }
 
@@ -91,7 +89,6 @@ async fn a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_
     ada.append("2", "Man overboard. ").await.unwrap();
     destroy(&mut ada, "Man overboard");
     ada.start().await;
-    ada.says("restore-council --reason damage --yes");
     let readings = "-41 °C\n".repeat(600_000);
     for id in ["3", "4"] {
         until("it takes edits", async || ada.append(id, &readings).await.ok()).await;

@@ -229,7 +229,7 @@ impl Supervisor {
             }
             _ => BadPages::default(),
         };
-        let disk = FileDisk::open_without(&self.folder.data(), &lost)?;
+        let disk = self.folder.open_data(|data| FileDisk::open_without(data, &lost))?;
         self.config.storage_id = self.folder.storage_id().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
         (self.has_synced, self.patience) = (true, Patience::default());

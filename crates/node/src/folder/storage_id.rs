@@ -54,6 +54,18 @@ impl Folder {
         }
     }
 
+    /// Opens the data. A table that `open` rebuilds is a new file, but no copy: the store knows what it has lost.
+    pub fn open_data<T, E>(&self, open: impl FnOnce(&Path) -> Result<T, E>) -> Result<T, E> {
+        let blobs_born = || self.data().join(disk::BLOBS).metadata().ok().map(|blobs| born(&blobs));
+        let (before, opened) = (blobs_born(), open(&self.data()));
+        if let Some(blobs_born) = blobs_born().filter(|&now| Some(now) != before)
+            && let Some(note) = self.note().filter(|note| Some(note.blobs_born) == before)
+        {
+            let _or_it_passes_for_a_copy = self.write_note(Note { blobs_born, ..note });
+        }
+        opened
+    }
+
     /// Call it once the data is closed.
     pub fn note_clean_stop(&self) -> Result<()> {
         let Some(note) = self.note() else { return Ok(()) };
@@ -156,7 +168,7 @@ mod tests {
         // File times are only as fine as the kernel's tick.
         std::thread::sleep(std::time::Duration::from_millis(20));
         folder.note_start().unwrap();
-        let id = FileDisk::open(&folder.data()).map(|_disk| folder.storage_id()).unwrap().unwrap();
+        let id = folder.open_data(FileDisk::open).map(|_disk| folder.storage_id()).unwrap().unwrap();
         if stops_cleanly {
             folder.note_clean_stop().unwrap();
         }
@@ -175,6 +187,22 @@ mod tests {
                 fs::write(path, bytes).unwrap();
             }
             assert_ne!(run(&folder, stops_cleanly), id);
+        }
+    }
+
+    #[test]
+    fn a_table_that_is_rebuilt_is_no_copy_unless_it_was_one_before() {
+        for (stops_cleanly, is_swapped) in [(true, false), (false, false), (true, true), (false, true)] {
+            let (_home, folder) = new_folder();
+            let (id, blobs) = (run(&folder, stops_cleanly), folder.data().join(disk::BLOBS));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            let file = if is_swapped { folder.data().join("other") } else { blobs.clone() };
+            fs::write(&file, [7; 8192]).unwrap();
+            fs::rename(&file, &blobs).unwrap();
+            fs::remove_file(blobs.with_extension("parity")).unwrap();
+            let damaged = born(&blobs.metadata().unwrap());
+            assert_eq!(run(&folder, stops_cleanly) == id, !is_swapped);
+            assert_ne!(born(&blobs.metadata().unwrap()), damaged);
         }
     }
 

@@ -142,7 +142,7 @@ impl Case<'_> {
         });
         // If its document was given up first, its text is in that report.
         let is_kept = self.is_dropped(original)
-            && !fates.void.covers(ids)
+            && !fates.given_up.covers(ids)
             && !inserted(original).is_empty()
             && evidence.all_in_contact;
         let members = is_kept.then(|| evidence.looks().filter(|(_, look)| look.island.is_some())).into_iter().flatten();
@@ -178,7 +178,7 @@ impl Case<'_> {
             Outcome::Refused => None,
             // It was true when it was made. If some member's disk had the edit after all, it fails as a lost one.
             _ if is_gone && record.ever_spoilt.covers(original.ids) => None,
-            _ if is_member && !self.fates.held.covers(original.ids) && !self.fates.void.covers(original.ids) => {
+            _ if is_member && !self.fates.held.covers(original.ids) && !self.fates.given_up.covers(original.ids) => {
                 Some("though no member holds it")
             }
             Outcome::Moved if is_as_made && !has_rival => {
@@ -194,7 +194,7 @@ impl Case<'_> {
                 Some("though the fleet had deleted all that already")
             }
             // The markers went with the rest of the document.
-            Outcome::Unchecked if self.fates.void.covers(original.ids) => None,
+            Outcome::Unchecked if self.fates.given_up.covers(original.ids) => None,
             Outcome::Unchecked if is_member && !is_late && !record.damage.is_any => {
                 Some("though cleanup waited for it to look at the markers")
             }

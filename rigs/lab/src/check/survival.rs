@@ -14,6 +14,8 @@ pub struct Fates {
     pub destroyed: Version,
     /// Given up by a write-off or an operator. They may count as held, and did nothing.
     pub void: Version,
+    /// Those of them that went with a document which an operator gave up.
+    pub given_up: Version,
     pub refused: Version,
     /// Of authors who have been revoked. These alone may die on a member's disk.
     outlawed: Version,
@@ -52,7 +54,8 @@ impl Fates {
         let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
         let void = write_off::void(evidence);
         let destroyed = saved.without(&on_some_disk.without(&void));
-        Fates { destroyed, void, saved, held, refused, outlawed, retired, was_removed }
+        let given_up = write_off::given_up(&evidence.fleet_record.agreed());
+        Fates { destroyed, void, given_up, saved, held, refused, outlawed, retired, was_removed }
     }
 
     pub fn excused(mut self) -> Version {
@@ -63,8 +66,8 @@ impl Fates {
     pub fn failures(&self, evidence: &Evidence) -> Vec<String> {
         let mut failures = Vec::new();
         // No cut need cover those.
-        let given_up = self.void.without(&self.held);
-        let written_off = self.void.without(&write_off::given_up(&evidence.fleet_record.agreed()));
+        let given_up = self.given_up.without(&self.held);
+        let written_off = self.void.without(&self.given_up);
         let mut due: BTreeMap<u32, Version> = BTreeMap::new();
         for (peer, look) in evidence.looks() {
             let Some(island) = look.island else { continue };
@@ -88,7 +91,7 @@ impl Fates {
             {
                 failures.push(format!("{} was written off though {name} had it, and that reports no loss", show(ids)));
             }
-            let mut own = record.remembered.without(&self.refused).without(&self.void);
+            let mut own = record.remembered.without(&self.refused).without(&self.given_up);
             if record.damage.is_any {
                 // What it had compacted would come back, if it could be in contact.
                 own = own.without(&self.held);

@@ -13,3 +13,5 @@ What its user typed there was in no text and no report.
 **Fix.** Reading of a give-up drops all that was made of that document.
 
 **Cost.** None.
+
+**Independent reading.** The change was read, and no fault was found in it. Nothing further was tried.

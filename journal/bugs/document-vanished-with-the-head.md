@@ -12,3 +12,5 @@
 **Fix.** Without its head the store says that names may be gone, and the peer joins again.
 
 **Cost.** None worth naming: every document was fetched again anyway.
+
+**Independent reading.** The change was read, and no fault was found in it. Nothing further was tried.

@@ -12,3 +12,5 @@
 **Fix.** It appends a megabyte at a time.
 
 **Cost.** None.
+
+**Independent reading.** The case fails on the old program, and holds on this one as it was first written.

@@ -13,3 +13,5 @@ text became a report, and never reached the others.
 **Fix.** Each document's metadata says where it was last given up.
 
 **Cost.** A new field on disk.
+
+**Independent reading.** Read, and a commit was lost on a ship just before a give-up and just after it. Every sound edit was in the text or in a report.

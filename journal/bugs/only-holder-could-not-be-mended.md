@@ -1,7 +1,7 @@
 # A document that was damaged on the only holder of the newest cut could only be given up
 
 - Class: lost
-- State: mended
+- State: partly mended
 - Cases: `lone_voter_cannot_be_mended`
 - Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs`
 
@@ -17,3 +17,7 @@ Stepping the damaged peer back to the older checkpoint was considered, but canno
 The policy no longer removes the members that a damaged leader keeps waiting, whose returns had kept the write-off from ever coming.
 
 **Cost.** If an edit may be missing, a write-off: it waits for every member or for an operator, and every peer fetches every document again. A new form of base on the wire, and two new fields on disk.
+
+**Independent reading.** 4,000 fuzz seeds that were bent towards this fault, and 600 scripted histories, split no text. But only 17 of them reached `complete`, so its proof rests
+mostly on reading. Scripts found [a silent loss](old-base-passed-for-a-missing-one.md), which is mended, and [a wait](remnant-stops-at-a-damaged-peer.md), which is open.
+Damage on the leader at a write-off now has a test: `a_document_that_is_damaged_on_the_leader_at_a_write_off_is_mended_from_another_copy`.

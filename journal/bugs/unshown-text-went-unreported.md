@@ -14,3 +14,5 @@ changes hidden behind a preview, and loose changes that had no place.
 **Fix.** `Documents::all_copies` gives every one of those, and both report from that.
 
 **Cost.** A give-up may leave several reports for one document.
+
+**Independent reading.** The change was read, and no fault was found in it. Nothing further was tried.

@@ -12,3 +12,5 @@
 **Fix.** Only the word of a member in contact counts. To forget words when the roster changes would have missed a ship that loses its disk.
 
 **Cost.** Availability: members that are never all in contact at once need an operator's `restore-council` for a write-off. `status` names who is missing.
+
+**Independent reading.** The change was read, and no fault was found in it. Nothing further was tried.

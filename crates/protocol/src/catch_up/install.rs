@@ -158,7 +158,8 @@ fn do_without(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpo
         env.effects.raise(DocEvent::Retracted);
         documents.progress.keep_cut(&mut env.store, at);
         let least = documents.catalog[doc].least_base().max(at.index);
-        documents.catalog[doc].base.at = at.index;
+        let base = &mut documents.catalog[doc].base;
+        (base.left_at, base.at) = (base.left_at.or(Some(base.at)), at.index);
         documents.catalog.mark_incomplete(&mut env.store, doc, least);
         documents.previews.remove_up_to(&mut env.store, doc, at.index);
         documents.rebuild_view(env, doc);

@@ -44,6 +44,8 @@ pub enum Fetch {
 pub struct BaseInfo {
     /// It holds exactly the edits of this checkpoint's cut. Zero if there is no base.
     pub at: Index,
+    /// If this peer was told to do without the base of `at`, the checkpoint of the older one that it still has.
+    pub left_at: Option<Index>,
     /// It has taken no edits since this checkpoint.
     pub changed: Index,
     /// It has lost the markers of this checkpoint.

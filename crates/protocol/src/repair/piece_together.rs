@@ -1,8 +1,9 @@
 //! Mending a document from a remnant, when no peer has a base that is new enough.
 //!
-//! If nothing turns out to be missing, that takes nobody's leave. Otherwise it takes a write-off. The peer that proposed that may say what its checkpoint holds, since everyone else takes every base whole. So
-//! it starts from the newest base that can be read, its own or a neighbour's, and adds every change of the cut that can be
-//! read. Only what is still missing then is lost.
+//! If nothing turns out to be missing, that takes nobody's leave. Otherwise it takes a write-off. The peer that proposed
+//! that may say what its checkpoint holds, since everyone else takes every base whole. So it starts from the newest base
+//! that can be read, its own or a neighbour's, and adds every change of the cut that can be read. Only what is still
+//! missing then is lost.
 
 use crate::api::{Kept, Lost, Observation};
 use crate::catch_up::{Installed, Remnant, install_base};
@@ -67,11 +68,12 @@ pub fn piece_together(
 ) -> (Installed, Kept) {
     env.counts.bump("document pieced together");
     let (info, purged) = (documents.catalog[doc].base, documents.purge_level(doc).clone());
-    let own = (info.at > at.index).then(|| documents.load_base_as_it_is(env, doc)).flatten();
-    if info.at > at.index && own.is_none() {
+    let own_at = info.left_at.unwrap_or(info.at);
+    let own = (own_at > at.index).then(|| documents.load_base_as_it_is(env, doc)).flatten();
+    let (level, mut copy) = own.map_or((at.index, base), |own| (own_at, own));
+    if level < info.at {
         reports.losses.report(env, Some(documents.name(doc)), Lost::Unknown);
     }
-    let (level, mut copy) = own.map_or((at.index, base), |own| (info.at, own));
     // A base forgets a stream once all of that is purged, so nothing shows whether it had those edits.
     let may_be_purged = |span: Span| level > at.index && info.purged > at.index && purged.cut.covers(span);
     theirs.retain(|change| !may_be_purged(change.span()));

@@ -18,7 +18,7 @@ fn write_offs(fleet: &mut Fleet, peer: usize) -> Option<usize> {
 }
 
 /// More than comes in one packet with the ledger.
-fn readings() -> String {
+pub fn readings() -> String {
     (0..2000u32).fold(" 40 kn".into(), |text: String, hour| format!("{text} {}", hour.wrapping_mul(2_654_435_761)))
 }
 

@@ -1,7 +1,7 @@
 //! Damage together with other trouble: more damage, a lost cut, or a peer that can never return.
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
-use crate::lost_cut::fleet_whose_cut_is_at_sea;
+use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Outcome, State};
@@ -555,4 +555,61 @@ fn unfinished_deletes_that_are_too_large_for_one_change_are_all_finished() {
     come_home(&mut fleet, MATE);
     assert_eq!(fleet.text(SHORE[0]), "Day 1.\n");
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_document_that_is_damaged_on_the_leader_at_a_write_off_is_mended_from_another_copy() {
+    let (mut fleet, [_, camp, ship]) = fleet_whose_cut_is_at_sea();
+    fleet.agree(camp, Order::RestoreCouncil);
+    fleet.settle();
+    // Nothing reads it before the write-off.
+    fleet.damage_base(camp, 0);
+    fleet.agree(camp, Order::RestoreCouncil);
+    fleet.settle();
+    assert!(fleet.counts().contains_key("cut written off") && fleet.damaged(camp).len() == 1);
+    come_home(&mut fleet, ship);
+    assert!(fleet.counts().contains_key("document pieced together"));
+    for peer in fleet.peers() {
+        assert!(fleet.state(peer) == Some(State::Member) && fleet.text(peer) == format!("wind{}", readings()));
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one() {
+    let (mut fleet, [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(bo);
+    fleet.append(ada, "Day 2.");
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.append(ada, "Day 3.");
+    fleet.settle();
+    fleet.flip_a_bit(ada, "Day 3");
+    assert!(fleet.damage(bo, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    [ada, bo].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert!(fleet.counts().contains_key("joined without a document"));
+    fleet.stop(ada);
+    come_home(&mut fleet, ship);
+    fleet.agree(bo, Order::RestoreCouncil);
+    fleet.settle();
+    come_home(&mut fleet, ada);
+    assert_eq!([ada, bo, ship].map(|peer| fleet.text(peer)), ["Day 1.Day 2."; 3]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "still damaged")]
+fn known_issue_an_older_copy_does_not_pass_through_a_peer_that_is_damaged_too() {
+    let (mut fleet, [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(mate);
+    ["Day 2.", "Day 3."].into_iter().for_each(|day| fleet.append(ada, day));
+    fleet.settle();
+    [ada, gateway].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 2"));
+    [ada, gateway, mate].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    assert!(fleet.damaged(ada).is_empty(), "still damaged");
 }

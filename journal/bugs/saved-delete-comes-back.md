@@ -16,5 +16,5 @@ Answering `base-too-old` would have been simpler, and would have turned down eve
 **Cost.** For a document in memory, one more lookup and 32 bytes for each run that another peer deletes, up to 2,048 runs. A base from before that many is too old.
 An edit that meets another's delete costs a pass over its document.
 
-**Independent reading.** Read, and not run. A delete that comes inside a base is in a cut, so it cannot be revoked. One suspicion is left: a rival's delete that a preview hid
-is shown when the base comes, neither named nor marked as displacing.
+**Independent reading.** A delete that comes inside a base is in a cut, so it cannot be revoked. A rival's delete that shows only once a base has replaced a preview
+was tried in one scripted fleet, and the saved delete stayed.

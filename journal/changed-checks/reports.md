@@ -13,3 +13,6 @@
 | 9ee8ce2 | The same in the judge from outside, for an anchor whose author lost its disk or was expelled. | The old rule was wrong: in the record that failed, all three edits hung on the text of a laptop that lost its disk and was retired, so no report could say that it moved. But it is **weaker** than it need be, since it does not ask whether that anchor was ever issued again. Not made strict again. |
 | 350d894 | The `exact` of a peer that is kept away is not refuted until it is back. | As strict as at 0d7b917, which judged only members. It also skips that peer's final reports, but those cannot change, and are judged once it is back. It excuses no `moved`. |
 | 61a0e07 | The voyages in the tests tolerate `APART`, and a retired laptop's provisional `refused`. | A new check, so nothing is weaker. But it passes any `APART`, whatever the cause. That bug has a test that is expected to fail. The refusal is a stated limit. |
+
+Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked` "though cleanup waited for it". By its trace the report is true, and that new rule is too strict.
+The peer acknowledged a cut that had its own side's delete of the anchor, but not yet the edit. So cleanup took the marker before the last look. The rule is unchanged.

@@ -1,13 +1,14 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
 use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun};
-use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::EpochKind;
 use driftline_text::Splice;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 #[test]
@@ -167,4 +168,45 @@ fn known_issue_an_edit_is_called_moved_though_its_anchor_had_moved_before_it_was
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Ice. Sun.");
     assert!(!outcomes(&mut fleet, ship).contains(&(" Sun.".into(), Outcome::Moved)), "it stands where it was typed");
+}
+
+#[test]
+fn a_saved_delete_stays_though_it_was_based_on_a_preview_that_lacked_the_revoked_peers() {
+    let (base, hut, thief, ship) = (0, 1, 2, 3);
+    let thresholds = Thresholds { preview_markers: 0, ..Thresholds::USUAL };
+    let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], "01234") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.crowd(ship, Crowding { kbit: 4, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.settle();
+    fleet.stop(ship);
+    let mut rng = SmallRng::seed_from_u64(1);
+    let draft =
+        (0..10_000).map(|at| Splice { position: 5 + rng.random_range(0..=at), deleted: 0, inserted: "x".into() });
+    let empty = fleet.read(base, Fleet::LOG).unwrap();
+    fleet.edit(base, &empty, draft.collect());
+    fleet.settle();
+    fleet.isolate(&[thief]);
+    fleet.insert_after(thief, &"x".repeat(5000), "Safe. ");
+    fleet.delete(thief, "01234");
+    fleet.delete(base, &"x".repeat(10_000));
+    fleet.append(base, "Ice.");
+    fleet.settle();
+
+    fleet.isolate(&[base]);
+    fleet.start(ship);
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    fleet.run_to_the_moment(|fleet| fleet.text(ship).contains("Ice."));
+    fleet.connect(&[hut, thief, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.text(hut).contains("Safe."));
+    fleet.run_for(Duration::from_secs(15));
+    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(true));
+    let read = fleet.read(ship, Fleet::LOG).unwrap();
+    assert_eq!(read.text, "01234Ice.");
+    assert!(fleet.run_until(|fleet| !fleet.text(ship).contains("01234")));
+    let is_saved = fleet.edit_from(ship, &read, Splice { position: 0, deleted: 5, inserted: "".into() });
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), if is_saved { "Ice." } else { "01234Ice." });
+    fleet.assert_promises_kept();
 }

@@ -1,0 +1,12 @@
+# A ship believes no member that it has not heard of
+
+- Class: promise
+- State: open
+- Cases: `newcomer_and_cut_off_ship_never_sync`, `newcomer_on_a_cut_off_ship`, `ship_outlives_its_contacts`
+- Test: the cases, which `rigs/cases/open.txt` expects to fail
+
+**How it showed.** A newcomer and a ship that was cut off before it joined exchanged nothing. A ship whose contacts had all been replaced never came home. The story `newcomer` shows the first too.
+
+**Cause.** A key that the ship's roster lacks is a stranger, and its ledger is not read.
+
+**Tried.** Nothing yet. An operator's signature on each admission would be a proof that an older roster can check.

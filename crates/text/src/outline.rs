@@ -33,8 +33,10 @@ impl Outline {
     pub fn fingerprint(&self, version: &Version) -> Fingerprint {
         let inside = |Piece { span, .. }| {
             let Range { start, end } = span.counters();
-            let parts =
-                version.ranges(span.start.stream).iter().map(move |range| range.start.max(start)..range.end.min(end));
+            let ranges = version.ranges(span.start.stream);
+            let ranges = ranges[ranges.partition_point(|range| range.end <= start)..].iter();
+            let parts = ranges.take_while(move |range| range.start < end);
+            let parts = parts.map(move |range| range.start.max(start)..range.end.min(end));
             parts.filter(|part| !part.is_empty()).map(move |part| Span::new(span.start.stream, part).into())
         };
         self.purged + self.pieces.iter().flat_map(inside).sum()
@@ -146,4 +148,26 @@ fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {
         }
     }
     spans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StreamId;
+    use std::time::{Duration, Instant};
+
+    /// It takes milliseconds. To go through every hole for each piece would take minutes.
+    #[test]
+    fn a_fingerprint_of_a_version_full_of_holes_is_not_quadratic() {
+        let (mut document, mut version) = (Document::new(), Version::default());
+        for line in 0..400_000 {
+            let id = Id { stream: StreamId(1), counter: 2 * line };
+            document.insert(id, line as usize, "x").unwrap();
+            version.insert(id.into());
+        }
+        let (outline, began) = (document.outline(), Instant::now());
+        let all = Version::from_iter([Span::new(StreamId(1), 0..800_000)]);
+        assert!(outline.fingerprint(&version) == outline.fingerprint(&all));
+        assert!(began.elapsed() < Duration::from_secs(30));
+    }
 }

@@ -117,11 +117,13 @@ impl Transition<'_> {
 /// One that can never return shuts nobody out.
 fn lock_out(ledger: &Ledger, claim: &Claim) -> Duration {
     let earlier = ledger.claims.iter().map(|claimed| (claimed, claimed.unpack()));
-    let rounds = earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)).enumerate();
+    let earlier = Vec::from_iter(earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)));
     let is_rival = |by| by != claim.by && ledger.roster.get(by).is_some_and(|rival| !rival.standing.is_final());
-    let waits = rounds.filter(|(_, (_, earlier))| is_rival(earlier.by)).map(|(round, (rival, _))| {
-        let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(ledger.age().since(rival.age));
-        if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
-    });
+    let waits =
+        earlier.iter().enumerate().filter(|(_, (_, theirs))| is_rival(theirs.by)).map(|(at, (rival, theirs))| {
+            let round = earlier[..at].iter().filter(|(_, before)| before.ids.overlaps(&theirs.ids)).count();
+            let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(ledger.age().since(rival.age));
+            if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
+        });
     waits.max().unwrap_or_default()
 }

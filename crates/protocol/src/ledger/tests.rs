@@ -177,6 +177,17 @@ fn a_claim_shuts_out_rivals_for_twice_as_long_each_time() {
 }
 
 #[test]
+fn claims_on_different_ids_do_not_lengthen_a_lock_out() {
+    let mut ledger = found(3);
+    for batch in 0..9 {
+        let ids = Version::from_iter([Span::new(PeerId(1).stream(0), batch..batch + 1)]);
+        assert_eq!(ledger.ask_claim(1, ids), Some(Ok(())));
+    }
+    let all = Version::from_iter([Span::new(PeerId(1).stream(0), 0..9)]);
+    assert_eq!(ledger.ask_claim(2, all), Some(Err(Denial::LockedOut { wait: Duration::from_secs(60) })));
+}
+
+#[test]
 fn a_claim_that_was_long_on_its_way_does_not_undo_a_rival_that_it_had_not_read() {
     let mut ledger = found(3);
     let slow = Motion::Claim(Claim { ids: ids(1, 5), ..Claim::of_nothing(PeerId(2), 0, ledger.index()) });

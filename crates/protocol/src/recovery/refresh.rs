@@ -46,18 +46,20 @@ impl Refresher {
         if outdated.is_empty() {
             return None;
         }
-        outdated.sort_by_key(|&doc| (!documents.views.is_watched(doc), documents.stranded[doc].copied_at));
-        let mut work = 0;
+        outdated.sort_by_key(|&doc| documents.stranded[doc].copied_at);
+        // Watched documents have a step's worth of their own, and so can neither starve the rest nor wait behind them.
+        let (mut of_watched, mut of_others) = (0, 0);
         for doc in outdated {
-            if work >= STEP_CHANGES {
-                break;
+            let work = if documents.views.is_watched(doc) { &mut of_watched } else { &mut of_others };
+            if *work >= STEP_CHANGES {
+                continue;
             }
             // One that is more than a step by itself waits that much longer, or the peer would do little else.
             let cost = cost_in_changes(documents, doc);
             if env.now - documents.stranded[doc].copied_at < EVERY * (cost / STEP_CHANGES) as u32 {
                 continue;
             }
-            work += cost;
+            *work += cost;
             let Some(copy) = documents.fleet_copy(env, doc) else { continue };
             env.counts.bump("old copy refreshed");
             strand(env, documents, reports, claims, doc, copy, Dead::default());
@@ -65,7 +67,7 @@ impl Refresher {
             documents.observe_growth(env, doc);
         }
         self.not_before = env.now + EVERY;
-        None
+        Some(self.not_before)
     }
 }
 

@@ -128,6 +128,21 @@ fn a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_s
 }
 
 #[test]
+fn a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
+    let [base, newcomer] = [0, 2];
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.start(newcomer);
+    fleet.settle();
+    fleet.agree(base, Order::Invite(newcomer));
+    fleet.settle();
+    fleet.order(base, Order::Remove(vec![newcomer]));
+    fleet.run_to_the_moment(|fleet| fleet.state(newcomer) == Some(State::Removed));
+    let waits = fleet.waits(newcomer, Work::Return);
+    assert!(matches!(waits[..], [(Cause::Sponsored, _)]), "{waits:?}");
+}
+
+#[test]
 fn a_newcomer_that_comes_before_the_record_of_its_ticket_is_let_in_without_a_restart() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
     let [base, newcomer] = [0, 2];

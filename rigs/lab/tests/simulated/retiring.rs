@@ -1,7 +1,7 @@
 //! A broken laptop is retired, and a stolen one is revoked. Neither returns, and only the thief's edits are dropped.
 
 use crate::reports::{fleet_with_a_vessel, outcomes};
-use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Outcome, Reach, State};
@@ -10,6 +10,7 @@ use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_rules::Rule;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 #[test]
@@ -304,4 +305,25 @@ fn a_retired_laptop_does_not_take_a_newcomer_for_another_site() {
     fleet.settle();
     let ids = fleet.inspect(laptop, |it| it.have().spans().last()).flatten().unwrap();
     assert_eq!(fleet.inspect(laptop, |it| it.reach(ids)), Some(Reach::ThisPeer));
+}
+
+#[test]
+fn a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out() {
+    let (mut fleet, [base, first, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    [first, mate].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(base, Order::Remove(vec![first, mate]));
+    let mut rng = SmallRng::seed_from_u64(1);
+    fleet.append(base, &String::from_iter((0..500_000).map(|_| rng.random_range('!'..='~'))));
+    fleet.settle();
+    fleet.crowd(1, Crowding { kbit: 88, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.start(first);
+    fleet.run_to_the_moment(|fleet| fleet.state(first) == Some(State::Rejoining));
+    fleet.run_for(Duration::from_secs(10));
+    fleet.agree(base, Order::Retire(vec![first]));
+    fleet.run_to_the_moment(|fleet| fleet.state(first) == Some(State::Retired));
+    fleet.start(mate);
+    assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Member)));
+    fleet.assert_promises_kept();
 }

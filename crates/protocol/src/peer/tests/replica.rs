@@ -413,6 +413,62 @@ fn a_large_old_copy_is_refreshed_less_often() {
     assert!((2..=6).contains(&refreshes_with(5_000_000)));
 }
 
+impl Shelf {
+    /// Strands a change of this size to a document.
+    fn strand_in(&mut self, doc: DocId, bytes: usize) {
+        let (Replica { documents, reports, recovery, .. }, draft) =
+            (&mut self.replica, Draft::Append("x".repeat(bytes)));
+        let saved = edit::save(&mut self.env, documents, reports, recovery, doc, format!("{doc:?}").into(), draft);
+        let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
+        self.kill(ids);
+    }
+
+    fn wait_a_second(&mut self) {
+        self.env.now = self.env.now + Duration::from_secs(1);
+        self.replica.advance_recovery(&mut self.env, &self.ledger, STALE, ParentLocation::Elsewhere);
+    }
+}
+
+#[test]
+fn a_large_old_copy_shows_the_last_edit_of_a_burst() {
+    let mut shelf = Shelf::new();
+    shelf.strand_in(LOG, 5_000_000);
+    for (counter, text) in [(0, "!"), (1, "?")] {
+        shelf.receive(Id { stream: OTHER.stream(0), counter }, Some(2), text);
+        let shows = (0..120).any(|_| {
+            shelf.wait_a_second();
+            shelf.peek().contains(text)
+        });
+        assert!(shows, "{text}");
+    }
+}
+
+#[test]
+fn a_busy_open_document_does_not_keep_another_old_copy_from_its_refresh() {
+    let (mut shelf, chart) = (Shelf::new(), DocId(1));
+    shelf.replica.documents.found(&mut shelf.env, "chart", &Document::new(), shelf.ledger.index());
+    shelf.strand_in(LOG, 5);
+    shelf.strand_in(chart, 1_200_000);
+    shelf.replica.documents.view(&mut shelf.env, chart).unwrap();
+    shelf.replica.documents.views.watch(chart);
+    shelf.receive(Id { stream: OTHER.stream(u64::MAX), counter: 0 }, Some(2), "!");
+    for counter in 0..120 {
+        let edit = Edit::Insert {
+            id: Id { stream: OTHER.stream(0), counter },
+            anchor: None,
+            clock: 99 + counter,
+            text: "?".into(),
+        };
+        shelf.replica.documents.receive(
+            &mut shelf.env,
+            chart,
+            &Change { basis: shelf.ledger.index(), edits: [edit].into() },
+        );
+        shelf.wait_a_second();
+    }
+    assert!(shelf.peek().contains('!'));
+}
+
 #[test]
 fn an_edit_that_was_given_up_and_lived_on_is_not_called_moved() {
     let mut shelf = Shelf::new();

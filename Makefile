@@ -62,6 +62,14 @@ damage-short: toolchain
 	cargo build --workspace --locked
 	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
 
+# Every bug that an audit has reproduced, in about half an hour. It needs what `test-drive` does, and Python's `cryptography`.
+# Those of rigs/cases/open.txt are expected to fail. ONLY names groups or cases, and ONLY=open just those.
+.PHONY: cases
+cases: toolchain page chromium liar
+	cargo build --release --locked --workspace
+	$$([ $$(id -u) = 0 ] || echo sudo) env DRIFTLINE=$(TARGET)/release/driftline LAB=$(TARGET)/release/driftline-lab \
+		LIAR=$(TARGET)/liar/release/driftline rigs/cases/run $(ONLY)
+
 # A peer that lies on request, for the cases of a changed program: LIAR=target/liar/release/driftline rigs/cases/run doors liars
 .PHONY: liar
 liar: toolchain

@@ -1,12 +1,14 @@
 # With a cut full of holes, catching up stops the sender
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `half_a_backlog_makes_catching_up_quadratic`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` in `crates/text/src/outline.rs`
 
 **How it showed.** For a log of 200,000 lines the shore saved nothing for 40 s.
 
 **Cause.** `crates/text/src/outline.rs` goes through all of a stream's ranges for every piece, and that is no background job.
 
-**Tried.** Nothing yet. It could search for the first range, and stop at the piece's end.
+**Fix.** It searches for the first range, and stops at the piece's end.
+
+**Cost.** None.

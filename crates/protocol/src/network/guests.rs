@@ -33,8 +33,7 @@ struct Turn {
 
 impl Turn {
     fn lasts(&self, now: Time, neighbours: &Neighbours) -> bool {
-        let is_removed = |link: &&Link| link.is_guest() && neighbours.topology.trusts(&link.key);
-        let link = neighbours.links.get(self.link).filter(is_removed).filter(|link| !link.session.is_stalled());
+        let link = neighbours.links.get(self.link).filter(|link| link.is_guest() && !link.session.is_stalled());
         let is_sending = |link: &Link| link.session.queued_bytes() > 0 || !link.session.time_in_transfer().is_zero();
         link.is_some_and(|link| now < self.earliest_end || is_sending(link))
     }

@@ -1,12 +1,14 @@
 # A retired laptop keeps its removed shipmates from returning
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `retired_laptop_locks_its_crew_out`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` in `rigs/lab/tests/simulated/retiring.rs`
 
 **How it showed.** It was retired while it fetched a base, and stayed on. After 20 minutes its shipmate was still removed.
 
 **Cause.** A site's removed peers take turns at a host, and a turn lasts while its link is in a transfer. That feed keeps a base which will never be sent.
 
-**Tried.** Nothing yet. A turn could end once its key is no longer removed, and a feed when its link ceases to pass documents.
+**Fix.** A peer leaves its parent when it reads of its own expulsion (`network/upkeep.rs`), which ends the link, its feed and its turn. That came with [another fix](expelled-key-takes-over.md), and the test fails without it. A changed program could still keep the link.
+
+**Cost.** None.

@@ -418,7 +418,7 @@ impl Shelf {
     fn strand_in(&mut self, doc: DocId, bytes: usize) {
         let (Replica { documents, reports, recovery, .. }, draft) =
             (&mut self.replica, Draft::Append("x".repeat(bytes)));
-        let saved = edit::save(&mut self.env, documents, reports, recovery, doc, format!("{doc:?}").into(), draft);
+        let saved = edit::save(&mut self.env, documents, reports, recovery, doc, format!("{doc:?}"), draft);
         let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
         self.kill(ids);
     }

@@ -105,8 +105,11 @@ export function ReportPage() {
 }
 
 function story({ history }: Fleet): string {
-  const mine = history.filter(({ keys }) => keys.includes(status.peek()!.key)).sort((a, b) => a.epoch - b.epoch);
-  const out = mine.findLast(({ event }) => event === "removed" || isFinal(event));
+  const { key, state } = status.peek()!;
+  const mine = history.filter(({ keys }) => keys.includes(key)).sort((a, b) => a.epoch - b.epoch);
+  const out = mine.findLast(({ event }) => (isFinal(state) ? isFinal(event) : event === "removed" || isFinal(event)));
+  if (!out && isFinal(state))
+    return `This laptop was ${state}. The fleet takes nothing more from it, but your text is below.`;
   if (!out)
     return "The fleet did not have these edits, most likely because this laptop was restored from an older copy.";
   const how = `On ${utc(out.at)}, ${out.by ?? "the fleet’s policy"} ${out.event} this laptop`;

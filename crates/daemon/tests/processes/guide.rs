@@ -86,3 +86,14 @@ async fn revoking_a_site_revokes_its_retired_keys_for_good() {
     assert!(members.iter().any(|it| it.name == "old" && it.standing == Standing::Revoked));
     ada.refuses("retire old", "is revoked");
 }
+
+#[tokio::test]
+async fn a_retired_laptop_shows_no_epoch_whose_reason_is_withheld() {
+    let [ada, _bo, _ship, old] = fleet(["ada", "bo", "ship", "old"], "one").await;
+    ada.says("retire old --reason sold");
+    ada.says("retire ship --reason adrift");
+    let Fleet { epoch, .. } = ada.client().get("/v1/fleet").await.unwrap();
+    old.reaches("the later epoch", |status| status.epoch >= epoch).await;
+    let Fleet { history, .. } = old.client().get("/v1/fleet").await.unwrap();
+    assert_eq!(history.last().unwrap().reason, "sold");
+}

@@ -316,6 +316,17 @@ fn a_restoration_counts_as_a_change_to_the_roster() {
     assert_eq!(ledger.roster_index(), ledger.index());
 }
 
+/// Only a start draws a new term, so a leader that is reverted with its memory writes other entries in the same one.
+#[test]
+#[should_panic(expected = "two histories are taken for one")]
+fn known_issue_a_leader_that_is_reverted_with_its_memory_forks_unseen() {
+    let [mut ours, mut theirs] = [found(3), found(3)];
+    ours.ask(0, 0, Motion::SetVoters(vec![PeerId(0)]));
+    (0..3).for_each(|_| theirs.record(0, Record::Tick));
+    let learnt = ours.learn(&theirs.update_since(ours.index()));
+    assert_eq!(learnt, Err(BadUpdate::Fork), "two histories are taken for one");
+}
+
 #[test]
 fn a_longer_ledger_whose_cut_lacks_an_edit_is_another_history() {
     let [mut ours, mut theirs] = [found(3), found(3)];
@@ -431,6 +442,8 @@ fn an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read()
         }
         laptop.check_invariants();
         assert_eq!(laptop.roster().get(PeerId(8)).unwrap().profile, profile(8));
+        assert!(laptop.history_known_to(&profile(9).key).eq(&ledger.history()[..2]));
+        assert!(ledger.history_known_to(&profile(0).key).eq(ledger.history()));
         ledger.record(0, Record::Tick);
         assert_eq!(ledger.update_for(&profile(9).key, laptop.index()).is_some(), is_told_more);
     }

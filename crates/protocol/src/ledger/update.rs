@@ -4,7 +4,7 @@
 
 use super::checkpoint::Checkpoint;
 use super::claim::Claimed;
-use super::epoch::Epoch;
+use super::epoch::{Epoch, EpochKind};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
@@ -95,6 +95,18 @@ impl Ledger {
         let epochs = rest.epochs.iter_mut().filter(|epoch| epoch.number > expulsion.number && !epoch.expels(reader.id));
         epochs.for_each(|epoch| epoch.reason.clear());
         Some(update_with(self, &rest))
+    }
+
+    /// The epochs of the `reader`'s own ledger from which [`Ledger::update_for`] can have withheld nothing.
+    pub fn history_known_to(&self, reader: &Key) -> impl Iterator<Item = &Epoch> {
+        let reader = self.roster.by_key(reader).map(|reader| reader.id);
+        let expels_it = move |epoch: &Epoch| reader.is_some_and(|reader| epoch.expels(reader));
+        let expulsion = self.history.iter().find(|epoch| expels_it(epoch)).map_or(u64::MAX, |epoch| epoch.number);
+        self.history.iter().filter(move |epoch| {
+            let mut lines = epoch.peers.iter().chain(&epoch.by).filter_map(|&peer| self.roster.get(peer));
+            let has_its_reason = epoch.number < expulsion || expels_it(epoch) || epoch.event == EpochKind::Returned;
+            has_its_reason && !lines.any(Member::is_withheld)
+        })
     }
 
     /// A ledger from an update since zero.

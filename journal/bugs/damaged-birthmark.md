@@ -12,3 +12,5 @@
 **Fix.** The note is kept twice, with a checksum, and one stands in for the other. The time of a damaged `format` is taken anew.
 
 **Cost.** None.
+
+**Independent reading.** The test fails with one note. Found nothing.

@@ -12,3 +12,5 @@
 **Fix.** Keep a side that has an operator, and restore the council there if need be.
 
 **Cost.** None.
+
+**Independent reading.** The test fails with the old advice, and the case holds.

@@ -16,3 +16,5 @@ ledger compares, makes and takes no offer, and tells the other. A retired peer i
 the other do not call, and are two fleets by their operators' own word.
 
 **Cost.** A byte in each solicitation and offer. With the position in all of them, an edit behind a fall to 2 kbit/s took over a minute in five runs of eight, and in none before. It now does in one.
+
+**Independent reading.** 2,000 fresh seeds of `fuzz --backups` found [one more fork that nobody named](fork-with-a-longer-stranger-not-named.md), now mended.

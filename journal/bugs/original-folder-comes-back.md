@@ -15,3 +15,5 @@ bytes, file times and network are the same in both. In the first it must confirm
 **Cost.** None.
 
 **Tried.** Times of access would take every backup for a move, and most systems do not keep them. Waiting at each start for a stranger who might call has no end that is right.
+
+**Independent reading.** The argument holds, and the case fails as it says.

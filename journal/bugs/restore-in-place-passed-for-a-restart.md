@@ -13,3 +13,5 @@
 This works after a crash too. It misses only a snapshot of a running peer that is put back in place after that same run has crashed.
 
 **Cost.** Each start and clean stop writes two small files, where it wrote at most one. The disk's format.
+
+**Independent reading.** The test fails without the note inside `data`, and both cases hold. A power cut between the two writes was only read through: the ids are then equal, or a new one was due anyway.

@@ -18,3 +18,6 @@ lacks an edit of the last is refused too.
 
 **Cost.** The formats of the disk and the wire. The ledger grows by one position for each election: 16 bytes in memory, and about 8 on the wire. Terms take 4 to 6
 bytes in Raft's messages and in updates, where they took one or two.
+
+**Independent reading.** Terms are as sure as a hash across starts, but [not for a leader that keeps its memory](reverted-leader-keeps-its-term.md). No story of a fork failed with the random step taken out, so
+`one_laptops_newer_backup_takes_no_edit_away_and_is_named_whichever_ledger_is_longer` was added, which does. By arithmetic, `Position::LIMIT` is some 33 million starts of voters away.

@@ -276,6 +276,32 @@ fn a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_
     }
 }
 
+/// They have no seat in their first ledger, and so pass for new voters, which do not wait for removed peers.
+#[test]
+#[should_panic = "the empty disks have decided"]
+fn known_issue_empty_disks_that_regain_their_seats_with_a_second_ledger_skip_a_removed_peer() {
+    let (mut fleet, [oldest, stale, base, camp, ship]) = Fleet::with_text([0, 1, 2, 3, 4], "wind");
+    fleet.agree(stale, Order::SetVoters(vec![stale]));
+    fleet.settle();
+    fleet.stop(oldest);
+    fleet.agree(stale, Order::SetVoters(vec![base, camp]));
+    fleet.stop(ship);
+    fleet.agree(stale, Order::Remove(vec![ship]));
+    fleet.settle();
+    let read = has_read(&mut fleet, stale);
+    fleet.stop(stale);
+    fleet.start(ship);
+    fleet.settle();
+    fleet.stop(ship);
+
+    [base, camp].into_iter().for_each(|voter| fleet.restore(voter, &Backup::default()));
+    [base, camp, oldest].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    fleet.start(stale);
+    fleet.settle();
+    assert!(has_read(&mut fleet, base) <= read, "the empty disks have decided");
+}
+
 #[test]
 fn voters_that_are_rolled_back_together_wait_for_a_contact_that_their_roster_lacks() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });

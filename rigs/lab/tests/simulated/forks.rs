@@ -102,6 +102,30 @@ fn a_member_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() 
     assert_eq!(named_by(&mut fleet, ship), [base]);
 }
 
+/// Two restorations leap further than any one, so only the ship can tell. It must hear where the founder's ledger now ends.
+#[test]
+fn a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() {
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") });
+    let [base, ship] = [0, 1];
+    fleet.settle();
+    let backup = fleet.backup(base);
+    for _ in 0..2 {
+        let copy = fleet.backup(base);
+        fleet.restore_copy(base, &copy);
+        fleet.start(base);
+        fleet.agree(base, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    fleet.join(ship, base);
+    fleet.settle();
+    fleet.restore_folder(base, &backup);
+    fleet.start(base);
+    fleet.settle();
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.settle();
+    assert_eq!(named_by(&mut fleet, ship), [base]);
+}
+
 #[test]
 fn stations_that_are_shut_out_by_a_restoration_go_on_syncing_with_each_other() {
     let (mut fleet, [operator, a, b, c, x, y, north, south]) = Fleet::with_text([0, 1, 2, 3, 4, 5, 6, 7], "wind");
@@ -120,4 +144,37 @@ fn stations_that_are_shut_out_by_a_restoration_go_on_syncing_with_each_other() {
     fleet.append(x, " NW");
     fleet.run_for(Duration::from_secs(10));
     assert_eq!([north, y].map(|peer| fleet.text(peer)), ["wind 40 kn, fire", "wind NW"]);
+}
+
+/// The fleet's rollback leaves no trace, so no restoration tells the two histories apart.
+#[test]
+fn one_laptops_newer_backup_takes_no_edit_away_and_is_named_whichever_ledger_is_longer() {
+    let write = |fleet: &mut Fleet, peer, text, times| {
+        for _ in 0..times {
+            fleet.append(peer, text);
+            fleet.settle();
+        }
+    };
+    for (before, after) in [(12, 1), (1, 12)] {
+        let (mut fleet, peers @ [base, .., laptop]) = Fleet::with_text([0, 1, 2, 3], "Torque:");
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        let monday = peers.map(|peer| fleet.backup(peer));
+        // Both histories begin with a start, and so would go through the same terms if those were only counted.
+        peers.into_iter().for_each(|peer| fleet.stop(peer));
+        peers.into_iter().for_each(|peer| fleet.start(peer));
+        write(&mut fleet, laptop, " 140", before);
+        let friday = fleet.backup(laptop);
+
+        peers.into_iter().for_each(|peer| fleet.restore(peer, &monday[peer]));
+        peers.into_iter().for_each(|peer| fleet.start(peer));
+        write(&mut fleet, base, " 120", after);
+        fleet.restore_copy(laptop, &friday);
+        fleet.start(laptop);
+        fleet.settle();
+        let texts = [base, laptop].map(|peer| fleet.inspect(peer, |it| it.peek(Fleet::LOG).unwrap()).unwrap());
+        assert_eq!(texts, [" 120".repeat(after), " 140".repeat(before)].map(|text| format!("Torque:{text}")));
+        assert_eq!(named_by(&mut fleet, base), [laptop]);
+        assert!(named_by(&mut fleet, laptop).contains(&base));
+    }
 }

@@ -178,7 +178,7 @@ impl Fleet {
     fn of(node: &NodeView, ledger: &Ledger) -> Fleet {
         let (members, blockers) = (members(node, ledger), blockers(node, ledger));
         let is_waiting = node.waits().iter().any(|(wait, _)| wait.work == Work::Cleanup);
-        let history = ledger.history_known_to(&node.profile.key).map(|epoch| Epoch {
+        let history = ledger::history_known_to(ledger, &node.profile.key).map(|epoch| Epoch {
             epoch: epoch.number,
             event: epoch.event,
             names: node.names_of(&epoch.peers),

@@ -442,8 +442,8 @@ fn an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read()
         }
         laptop.check_invariants();
         assert_eq!(laptop.roster().get(PeerId(8)).unwrap().profile, profile(8));
-        assert!(laptop.history_known_to(&profile(9).key).eq(&ledger.history()[..2]));
-        assert!(ledger.history_known_to(&profile(0).key).eq(ledger.history()));
+        assert!(history_known_to(&laptop, &profile(9).key).eq(&ledger.history()[..2]));
+        assert!(history_known_to(&ledger, &profile(0).key).eq(ledger.history()));
         ledger.record(0, Record::Tick);
         assert_eq!(ledger.update_for(&profile(9).key, laptop.index()).is_some(), is_told_more);
     }

@@ -97,18 +97,6 @@ impl Ledger {
         Some(update_with(self, &rest))
     }
 
-    /// The epochs of the `reader`'s own ledger from which [`Ledger::update_for`] can have withheld nothing.
-    pub fn history_known_to(&self, reader: &Key) -> impl Iterator<Item = &Epoch> {
-        let reader = self.roster.by_key(reader).map(|reader| reader.id);
-        let expels_it = move |epoch: &Epoch| reader.is_some_and(|reader| epoch.expels(reader));
-        let expulsion = self.history.iter().find(|epoch| expels_it(epoch)).map_or(u64::MAX, |epoch| epoch.number);
-        self.history.iter().filter(move |epoch| {
-            let mut lines = epoch.peers.iter().chain(&epoch.by).filter_map(|&peer| self.roster.get(peer));
-            let has_its_reason = epoch.number < expulsion || expels_it(epoch) || epoch.event == EpochKind::Returned;
-            has_its_reason && !lines.any(Member::is_withheld)
-        })
-    }
-
     /// A ledger from an update since zero.
     pub fn from_update(update: &Update) -> Result<Ledger, BadUpdate> {
         let mut ledger = Ledger::default();
@@ -148,6 +136,18 @@ impl Ledger {
         absorb(self, update, rest);
         Ok(true)
     }
+}
+
+/// The epochs of the `reader`'s own ledger from which [`Ledger::update_for`] can have withheld nothing.
+pub fn history_known_to<'a>(ledger: &'a Ledger, reader: &Key) -> impl Iterator<Item = &'a Epoch> + use<'a> {
+    let reader = ledger.roster.by_key(reader).map(|reader| reader.id);
+    let expels_it = move |epoch: &Epoch| reader.is_some_and(|reader| epoch.expels(reader));
+    let expulsion = ledger.history.iter().find(|epoch| expels_it(epoch)).map_or(u64::MAX, |epoch| epoch.number);
+    ledger.history.iter().filter(move |epoch| {
+        let mut lines = epoch.peers.iter().chain(&epoch.by).filter_map(|&peer| ledger.roster.get(peer));
+        let has_its_reason = epoch.number < expulsion || expels_it(epoch) || epoch.event == EpochKind::Returned;
+        has_its_reason && !lines.any(Member::is_withheld)
+    })
 }
 
 fn update_with(ledger: &Ledger, rest: &Rest) -> Update {

@@ -18,6 +18,6 @@ The policy no longer removes the members that a damaged leader keeps waiting, wh
 
 **Cost.** If an edit may be missing, a write-off: it waits for every member or for an operator, and every peer fetches every document again. A new form of base on the wire, and two new fields on disk.
 
-**Independent reading.** 4,000 fuzz seeds that were bent towards this fault, and 600 scripted histories, split no text. But only 17 of them reached `complete`, so its proof rests
-mostly on reading. Scripts found [a silent loss](old-base-passed-for-a-missing-one.md), which is mended, and [a wait](remnant-stops-at-a-damaged-peer.md), which is open.
+**Independent reading.** 4,000 fuzz seeds that were bent towards this fault split no text, though only 14 reached `complete`. Of 600 random histories with removals, deletes and a hole in the voter's journal,
+543 reached it and kept every promise. The others ended early, since the script typed in the document while it could not be read. Scripts found [a silent loss](old-base-passed-for-a-missing-one.md), which is mended, and [a wait](remnant-stops-at-a-damaged-peer.md), which is open.
 Damage on the leader at a write-off now has a test: `a_document_that_is_damaged_on_the_leader_at_a_write_off_is_mended_from_another_copy`.

@@ -19,4 +19,6 @@ reading of the hardware clock a second.
 It could be found afterwards, and that is not done. Ids alone do not show it, since the two edits may be equally long, and a change that was sent but not acknowledged looks the same.
 So contents must be compared, before any cut that names those ids is believed. That was designed, and not built.
 
-**Independent reading.** The test fails with the fresh seed and the ending of streams both taken out. The signs in the engine were only read.
+**Independent reading.** The test fails with the fresh seed and the ending of streams both taken out. **The case still fails now and then:** in 1 of 15 runs on a busy machine. Each side kept its own edit for 90 s, and the
+reverted peer said `reach: this-peer`. Its snapshot is barely older than the 15 s that count as a standstill, but with 5 s it failed too, in 1 of 14, so that change was dropped.
+Whether the ids were the same, or the reverted peer never got its links back, was not found out.

@@ -14,7 +14,7 @@ for others and 18,883 found no partner, so that a late correction would land in 
 pair. All 20,000 are now paired rightly.
 
 **Cost.** One sort of the changed lines. Rows of nothing but figures that were renumbered, or had their times shifted, and found no partner
-before, are now sometimes paired by their old numbers. Two changes to such a row are not merged.
+before, are now sometimes paired by their old numbers. Two changes to such a row are not merged, unless it has [kept its time and its place](import-doubles-a-row-that-both-changed.md).
 
 **Tried.** Three readings in a row that each become their neighbour's, or two among a few changed rows, are the very text of dropping a row, adding one and renumbering, and are
 taken for that. See `known_issue_readings_that_all_shift_by_a_row_pass_for_a_renumbering`.

@@ -313,7 +313,7 @@ impl Importer<'_> {
         let lines = Vec::from_iter(lines.iter().map(usize::to_string));
         format!(
             "someone else had written the same lines of {}, or changed them; no wording was dropped, but an entry that \
-             you both added may stand only once, so look at line {}",
+             you both added may stand twice or only once, so look at line {}",
             self.name,
             lines.join(", ")
         )

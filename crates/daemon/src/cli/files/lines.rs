@@ -10,7 +10,7 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 /// So many equal lines in a row are no accident, even if each of them repeats.
-pub const TELLING_RUN: usize = 3;
+const TELLING_RUN: usize = 3;
 /// Among so many rows of a table, two in a row may well have come by the old readings of two others.
 const MANY_ROWS: usize = 8;
 /// How often a stretch is looked at again, between the pairs that were found in it.
@@ -112,16 +112,23 @@ impl Pairing {
             pairs.retain(|&(at, _)| words(around_number(old[at]).1).next().is_some());
             renumbered(old, new, pairs, least_run())
         };
-        let by_place = || (0..old.len()).zip(0..).filter(|&it| old.len() == new.len() && evidence.allows(it)).collect();
+        let by_time = LazyCell::new(|| unique(old.iter().copied().map(time), new.iter().copied().map(time)));
+        let has_kept_its_time =
+            |pair: Pair| pair.0 == pair.1 && !time(old[pair.0]).is_empty() && by_time.binary_search(&pair).is_ok();
+        let is_in_place = |&pair: &Pair| {
+            old.len() == new.len() && evidence.allows(pair)
+                || has_kept_its_time(pair) && evidence.allows_by(pair, |word| !is_number(word))
+        };
+        let by_place = || (0..old.len()).zip(0..new.len()).filter(is_in_place).collect();
         let (doubtful, sure) = (|_| true, |_| false);
         let ways: [Way; 7] = [
             (&same_but_for_numbers, &doubtful),
             (&|| renumbered(old, new, Evidence::of(old, new, around_number).pairs(is_rare), least_run()), &doubtful),
-            (&|| rows.clone(), &|pair| by_rare_words.binary_search(&pair).is_err()),
+            (&|| rows.clone(), &|pair| by_rare_words.binary_search(&pair).is_err() && !has_kept_its_time(pair)),
             (&|| by_rare_words.clone(), &sure),
             (&|| evidence.pairs(&|_| true), &sure),
             (&|| common(old, new), &sure),
-            (&by_place, &doubtful),
+            (&by_place, &|pair| !has_kept_its_time(pair)),
         ];
         let mut findings = ways.into_iter().map(|(way, is_doubtful)| (way(), is_doubtful));
         let Some((found, is_doubtful)) = findings.find(|(found, _)| !found.is_empty()) else { return };
@@ -183,6 +190,13 @@ fn renumbered(old: &[&str], new: &[&str], mut pairs: Vec<Pair>, least_run: usize
 fn is_item(line: &str) -> bool {
     let (before, after) = around_number(line);
     words(before).next().is_none() && (after.starts_with(". ") || after.starts_with(") "))
+}
+
+/// The date or time, or both, with which a row begins. Unlike a plain number, it outlasts a renumbering.
+fn time(line: &str) -> Vec<&str> {
+    let numbers = |word: &str, marks: &[char]| word.split(marks).take_while(|part| is_number(part)).count();
+    let is_time = |word: &&str| numbers(word, &[':']) > 1 || numbers(word, &['-', '/']) > 2;
+    line.split([' ', '\t', ',', ';']).take_while(is_time).collect()
 }
 
 /// The whole words with which both lines begin, and what stands between them.

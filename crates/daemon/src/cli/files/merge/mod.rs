@@ -8,7 +8,7 @@ mod tests;
 
 use super::common::{Pair, Stretch};
 use super::diff::{apply, between, by_token, patches};
-use super::lines::{Line, Pairing, TELLING_RUN, lines};
+use super::lines::{Line, Pairing, lines};
 use driftline_node::ids::Patch;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -126,11 +126,6 @@ impl<'a> Merger<'a> {
         let numbered = HashSet::<&str>::from_iter(their_texts.iter().copied().filter(|text| has_number(text)));
         let repeats =
             are_ours_in || is_within(&their_texts, &our_texts) || our_texts.iter().any(|text| numbered.contains(text));
-        let known = match is_rewrite {
-            _ if is_same => our_texts.len(),
-            [false, false] => from_another_copy(&their_texts, &our_texts),
-            _ => 0,
-        };
         let clashes = if is_same {
             repeats && self.sent == Sent::Never && is_rewrite == [false; 2]
         } else {
@@ -145,7 +140,7 @@ impl<'a> Merger<'a> {
                 || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(text))
         };
         let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
-        let our_lines = our_lines.skip(known).map(|at| Kept::ours(ours, at));
+        let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
         self.draft.begin(clashes);
         // What stands before a line comes before what replaces it, and their lines come before ours.
         match is_rewrite {
@@ -187,15 +182,6 @@ impl<'a> Merger<'a> {
             _ => {}
         }
     }
-}
-
-/// How many of our new lines are in already, since two copies of a growing file are imported: one side's lines begin
-/// with all of the other's. A phrase or two with no time or reading may well be two people's entries.
-fn from_another_copy(theirs: &[&str], ours: &[&str]) -> usize {
-    let (fewer, more) = if theirs.len() < ours.len() { (theirs, ours) } else { (ours, theirs) };
-    let written = fewer.iter().filter(|text| !text.trim().is_empty());
-    let is_telling = written.count() >= TELLING_RUN || fewer.iter().any(|text| has_number(text));
-    if is_telling && more.starts_with(fewer) { fewer.len() } else { 0 }
 }
 
 fn has_number(text: &str) -> bool {

@@ -64,12 +64,23 @@ fn an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been
 }
 
 #[test]
-fn lines_that_came_from_another_copy_of_the_file_are_not_doubled() {
-    assert_eq!(merged("1\n", "1\n2\n", "1\n2\n3\n"), ("1\n2\n3\n".into(), vec![2]));
-    assert_eq!(merged("1\n", "1\n2\n3\n", "1\n2\n"), ("1\n2\n3\n".into(), vec![2]));
-    assert_eq!(merged("", "a\nb\nc\n", "a\nb\nc\nd\n"), ("a\nb\nc\nd\n".into(), vec![1]));
-    assert_eq!(merged("", "All well.\n", "All well.\nHut B\n"), ("All well.\nAll well.\nHut B\n".into(), vec![1]));
+fn an_entry_that_two_people_wrote_is_kept_twice_and_named_if_one_wrote_more() {
+    for entry in ["Took 1 drum.\n", "All well.\n", "Fuel run\nTook a drum.\nAll well.\n"] {
+        let more = format!("{entry}Hut B is locked.\n");
+        for (theirs, ours) in [(entry, &*more), (&*more, entry)] {
+            let got = merged("Log\n", &format!("Log\n{theirs}"), &format!("Log\n{ours}"));
+            assert_eq!(got, (format!("Log\n{theirs}{ours}"), vec![2]));
+        }
+    }
     assert_eq!(merged("1\n", "1\n2\nnote\n", "1\n2\n3\n").1, [2]);
+}
+
+#[test]
+#[should_panic(expected = "the shared lines stand twice")]
+fn known_issue_lines_that_came_from_another_copy_of_the_file_are_doubled() {
+    let got = [("1\n", "1\n2\n", "1\n2\n3\n"), ("1\n", "1\n2\n3\n", "1\n2\n"), ("", "a\nb\nc\n", "a\nb\nc\nd\n")]
+        .map(|(base, theirs, ours)| merged(base, theirs, ours).0);
+    assert_eq!(got, ["1\n2\n3\n", "1\n2\n3\n", "a\nb\nc\nd\n"], "the shared lines stand twice");
 }
 
 #[test]
@@ -80,8 +91,8 @@ fn known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note() {
 
 #[test]
 #[should_panic(expected = "one of the two drums is missing")]
-fn known_issue_an_entry_with_a_number_that_two_people_wrote_counts_once() {
-    let (text, _) = merged("Fuel\n", "Fuel\nTook 1 drum.\nHut B is locked.\n", "Fuel\nTook 1 drum.\n");
+fn known_issue_an_entry_that_is_all_that_two_people_added_counts_once() {
+    let (text, _) = merged("Fuel\n", "Fuel\nTook 1 drum.\n", "Fuel\nTook 1 drum.\n");
     assert_eq!(text.matches("Took 1 drum.").count(), 2, "one of the two drums is missing");
 }
 
@@ -106,6 +117,43 @@ fn rows_keep_their_characters_when_a_column_of_readings_changes() {
         dropped.into_iter().for_each(|at| old[at] = old[at].replace('\n', " "));
         let ends = chars.iter().filter(|it| it.0 == '\n').map(|it| it.1);
         assert!(ends.eq(old.concat().match_indices('\n').map(|it| Some(it.0))), "seed {seed}");
+    }
+}
+
+#[test]
+fn two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place() {
+    let starts: [fn(usize) -> String; 3] =
+        [|n| format!("{n}:00"), |n| format!("2027-01-{n}"), |n| format!("2027-01-11 {n}:00")];
+    for (start, rows, added) in starts.into_iter().flat_map(|it| [(it, 2, ""), (it, 4, ""), (it, 4, "Calm.\n")]) {
+        let base = String::from_iter((10..10 + rows).map(|n| start(n) + " -11.0 4 ok\n"));
+        let theirs = base.replace(&(start(11) + " -11.0 4 ok"), &(start(11) + " -11.0 4 iced"));
+        let correct = |text: &str| text.replace("-11.0", "-11.5") + added;
+        assert_eq!(merged(&base, &theirs, &correct(&base)), (correct(&theirs), vec![]));
+        assert_eq!(merged(&base, &correct(&base), &theirs), (correct(&theirs), vec![]));
+    }
+}
+
+#[test]
+fn a_corrected_last_row_is_not_taken_for_a_new_one() {
+    let (was, corrected, theirs, ours) = ("23:00 -12.5 ok\n", "23:00 -13.0 ok\n", "23:10 -9.0 ok\n", "23:20 -8.5 ok\n");
+    let got = merged(was, &[was, theirs].concat(), &[corrected, ours].concat());
+    assert_eq!(got, ([corrected, theirs, ours].concat(), vec![]));
+}
+
+/// A column has changed too, so nothing else says which row is which.
+#[test]
+fn two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only_a_number() {
+    for (before, after) in [
+        ("10:00 11:00 12:00 13:00 14:00", "11:00 12:00 13:00 14:00 15:00"),
+        ("11:00 11:00 11:00 11:00 11:00", "11:00 11:00 11:00 11:00 11:00"),
+        ("9 10 11 12 13", "9 10 11 12 13 14"),
+    ] {
+        let rows = |starts: &str, rest| Vec::from_iter(starts.split(' ').map(|start| format!("{start} {rest}\n")));
+        let [base, ours] = [rows(before, "-11.0 12 ok"), rows(after, "-11.5 12 ok")];
+        let mut theirs = base.clone();
+        theirs[2] = theirs[2].replace("ok", "iced");
+        let (text, conflicts) = merged(&base.concat(), &theirs.concat(), &ours.concat());
+        assert!(text.contains(&theirs[2]) && !conflicts.is_empty(), "{text}");
     }
 }
 

@@ -19,5 +19,4 @@ go on without an operator. The original comes back as an old disk does, and its 
 
 **Independent reading.** Twelve quick restores of one peer, under twelve timings, raised no false alarm, and cleanup went on. A copy with no data and the same parent did not acknowledge; with another parent that was not tried.
 By reading, a copy's profile is refused only if its settings are invalid, since a taken name is left as it was.
-One of 1,000 fresh seeds (345308410) failed with "the two keep changing the roster". The ledger moved twice in that time, 413 s apart, while the two took one parent's link from each other.
-The second entry is probably the mark of the dispute, late. The check allows 300 s, and is unchanged. That is not mended.
+One of 1,000 fresh seeds (345308410) failed with "the two keep changing the roster". That is [another bug](copies-take-a-link-from-each-other.md).

@@ -3,6 +3,7 @@
 use driftline_lab::fleet::{Crowding, Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Reach, State};
+use driftline_protocol::identity::Instance;
 use driftline_protocol::ledger::{Ledger, Standing};
 use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
@@ -337,4 +338,32 @@ fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
     fleet.stop(ship);
     fleet.start(ship);
     fleet.assert_promises_kept();
+}
+
+/// Each takes the parent's link from the other before a round trip is over. Whether they fall into that step depends on
+/// the moment at which the copy starts, so this tries many.
+#[test]
+#[should_panic(expected = "the dispute is not marked")]
+fn known_issue_two_copies_take_a_slow_link_from_each_other_before_either_can_use_it() {
+    let is_late = |&(latency, pause): &(u64, u64)| {
+        let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 0, 1], "ice");
+        fleet.weather.latency = Duration::from_millis(latency);
+        fleet.agree(base, Order::SetVoters(vec![base, camp]));
+        fleet.run_for(Duration::from_secs(pause));
+        let copy = fleet.backup(ship);
+        fleet.start_exact_twin(ship, &copy);
+        fleet.run_for(LONG_WAIT / 2);
+        assert!(fleet.stated_by(ship).iter().any(|wait| wait.cause == Cause::Cloned));
+        let is_marked = |ledger: &Ledger| ledger.roster().iter().any(|it| it.profile.instance == Instance::Disputed);
+        let is_late = fleet.inspect(base, |inspector| inspector.ledger().is_some_and(is_marked)) == Some(false);
+
+        fleet.stop_twin();
+        fleet.stop(ship);
+        fleet.start(ship);
+        fleet.assert_promises_kept();
+        is_late
+    };
+    let timings = [700, 1000].into_iter().flat_map(|latency| (5..25).map(move |pause| (latency, pause)));
+    let late: Vec<_> = timings.filter(is_late).collect();
+    assert!(late.is_empty(), "the dispute is not marked after five minutes: {late:?}");
 }

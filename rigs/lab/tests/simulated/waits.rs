@@ -335,3 +335,31 @@ fn probes_of_stalled_links_leave_room_on_a_thin_uplink_for_a_neighbour_to_catch_
     fleet.run_for(LONG_WAIT);
     assert_eq!(fleet.inspect(ship, |inspector| inspector.health().behind), Some(0));
 }
+
+/// The ship has not read of the retirement, and reaches only the retired laptop, which has.
+#[test]
+#[should_panic(expected = "still waits for the retired laptop")]
+fn known_issue_a_ship_waits_for_a_retired_laptop_that_it_can_reach() {
+    let (mut fleet, [base, camp, hut, ship, laptop]) = Fleet::with_text([0, 1, 2, 3, 4], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
+    fleet.settle();
+    fleet.isolate(&[laptop]);
+    fleet.delete(base, "40");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[base, camp, hut, laptop]);
+    fleet.agree(base, Order::Retire(vec![laptop]));
+    fleet.settle();
+    assert_eq!(fleet.state(laptop), Some(State::Retired));
+    let silent = (Cause::Silent, vec![laptop]);
+    assert!(fleet.waits(ship, Work::Cleanup).contains(&silent));
+
+    fleet.connect(&[ship, laptop]);
+    fleet.run_for(LONG_WAIT);
+    let still_waits = fleet.waits(ship, Work::Cleanup).contains(&silent);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.stated_by(ship), []);
+    fleet.assert_promises_kept();
+    assert!(!still_waits, "the ship still waits for the retired laptop");
+}

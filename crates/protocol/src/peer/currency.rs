@@ -147,7 +147,9 @@ impl Situation<'_> {
         // A neighbour that is cut off from the council may have been so since before this disk was put back.
         let takes_its_word = !self.may_be_old() || self.company() == Company::HalfTheVoters;
         let gathered = || self.links.gathered(self.by_itself(), None, self.network);
+        // Only a voter that may vote has made sure of the roster. The others hear it from that one.
+        let is_current = self.council.status().confirmed;
         takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)
-            || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger))
+            || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger, is_current))
     }
 }

@@ -32,9 +32,11 @@ impl Gathered {
         self.sound.merge(&other.sound);
     }
 
-    /// Whether they hold every cut between them, as half of the voters do, or else all that anyone still has.
-    pub fn is_enough(&self, ledger: &Ledger) -> bool {
+    /// Whether they hold every cut between them, as half of the voters do, or else all that anyone still has. That
+    /// they are all the members counts only if the roster `is_current`, and not a backup's.
+    pub fn is_enough(&self, ledger: &Ledger, is_current: bool) -> bool {
         let sound_voters = ledger.voters().iter().filter(|&&voter| self.sound.contains(voter)).count();
-        2 * sound_voters >= ledger.voters().len() || ledger.roster().members().all(|it| self.all.contains(it.id))
+        2 * sound_voters >= ledger.voters().len()
+            || is_current && ledger.roster().members().all(|it| self.all.contains(it.id))
     }
 }

@@ -249,3 +249,25 @@ fn the_same_edit_a_day_later_is_not_called_doubled() {
     assert_ne!(fleet.append_as(ship, "daily", FUEL), first);
     assert_eq!(fleet.losses(ship), []);
 }
+
+#[test]
+fn a_council_of_copies_does_not_confirm_itself_by_its_old_roster() {
+    let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
+    fleet.isolate(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.run_for(10 * A_MINUTE);
+    let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));
+    fleet.heal();
+    fleet.settle();
+    fleet.append(ship, " 40 kn");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    backups.iter().for_each(|(voter, backup)| fleet.restore_copy(*voter, backup));
+    backups.iter().for_each(|(voter, _)| fleet.start(*voter));
+    fleet.run_for(10 * A_MINUTE);
+    for voter in [base, camp, hut] {
+        assert_eq!(reading(&mut fleet, voter), Some(("wind".into(), false)));
+    }
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| reading(fleet, camp) == Some(("wind 40 kn".into(), true))));
+}

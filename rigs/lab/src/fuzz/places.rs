@@ -130,3 +130,61 @@ fn overruled(ledger: &Ledger) -> Version {
     }
     overruled
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::host::Order;
+
+    /// The mate types on text that the shore will delete, and the ship types on the mate's. The mate is told `exact`, for
+    /// now, and falls silent before its edit gets out. The ship then carries both.
+    fn moved_while_the_anchors_author_is_away() -> (Fleet, Places, usize) {
+        let (mut fleet, [base, _, _, ship, mate]) = Fleet::with_text([0, 1, 2, 3, 3], "uvwxyz");
+        let outcomes = |fleet: &mut Fleet, peer| Vec::from_iter(fleet.reports(peer).iter().map(|it| it.outcome));
+        let mut places = Places::default();
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        fleet.isolate(&[ship, mate]);
+        for (peer, fresh) in [(mate, 'M'), (ship, 'S')] {
+            fleet.append(peer, &fresh.to_string());
+            places.typed(peer, [fresh].into_iter());
+            places.saved(peer, &Fleet::LOG.into(), &[fresh], &fleet.text(peer));
+            fleet.settle();
+        }
+        fleet.agree(base, Order::Remove(vec![ship, mate]));
+        fleet.delete(base, "u");
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.connect(&[0, 1, 2, mate]);
+        fleet.run_to_the_moment(|fleet| !fleet.reports(mate).is_empty());
+        fleet.isolate(&[mate]);
+        fleet.keep_away(Some(mate));
+        fleet.agree(base, Order::Remove(vec![mate]));
+        fleet.delete(base, "z");
+        fleet.settle();
+        assert_eq!(fleet.text(base), "vwxy");
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "vwxyMS");
+        assert_eq!([mate, ship].map(|peer| outcomes(&mut fleet, peer)), [[Outcome::Exact], [Outcome::Moved]]);
+        (fleet, places, mate)
+    }
+
+    #[test]
+    #[should_panic(expected = "of an edit that kept its place")]
+    fn known_issue_a_followers_move_is_refuted_by_the_provisional_exact_of_a_peer_that_is_away() {
+        let (mut fleet, places, _) = moved_while_the_anchors_author_is_away();
+        assert_eq!(places.broken(&mut fleet), [""; 0]);
+    }
+
+    #[test]
+    fn the_anchors_author_bears_out_a_followers_move_once_it_is_back() {
+        let (mut fleet, places, mate) = moved_while_the_anchors_author_is_away();
+        fleet.keep_away(None);
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.reports(mate)[0].outcome, Outcome::Moved);
+        assert_eq!(places.broken(&mut fleet), [""; 0]);
+        fleet.assert_promises_kept();
+    }
+}

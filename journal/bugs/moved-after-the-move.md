@@ -13,3 +13,6 @@ The fuzzer and the judge from outside excuse every follower, so neither sees thi
 
 **Tried.** No change to the code. To leave out what was typed after a refresh would say `exact` of an edit whose anchor then moves again, which is worse. It needs a
 record, for each refresh, of what that one moved and what was stranded by then.
+That record would be on disk, and is not enough: a stranded change keeps its first anchor, and a carrier's claim says only that it moved, so neither tells one move from two.
+
+The fuzz seeds that fail with "of an edit that kept its place" while a member is away, 1573454972 and 1573456024, have [another cause](fuzzer-trusts-an-absent-exact.md).

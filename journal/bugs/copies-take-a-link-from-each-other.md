@@ -11,4 +11,6 @@ Both copies said within 5 s that they were cloned, and from then on neither ackn
 **Cause.** A parent keeps one link for each key, so each copy's join ends the other's. The loser is sent a reset and joins again at once. The two can fall into a step in which
 no link lasts long enough to bring the ledger.
 
-**Tried.** No change to the code yet.
+**Tried.** A copy that has noticed its twin stayed away from a parent that had reset its link. A fixed 20 s left 2 of the 40 timings late. A random 12 to 24 round trips (10 to 120 s) left none late up to 1 s
+of latency, but 6 of 80 at 1.5 and 2.5 s. In the one that was traced, the loser went to the other parent, links were reset there too, and both copies were often without any. That costs the original contact
+and is no sure mend, so it was not kept. A parent that kept its link with one start while that is alive might do, but must not delay an ordinary restart. The fuzzer's check is unchanged, and may draw this again.

@@ -18,3 +18,5 @@ unless a name or earlier evidence speaks against it. Of 20,000 tables like the s
 **Tried.** Of those 13, the three that were read had [readings that became another row's](import-mistook-rows-of-readings.md). A row that begins with a plain
 number, or whose time repeats or has moved, stays doubtful, since a renumbering or a shift gives the same text: see
 `two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only_a_number`.
+
+**Independent reading.** Ran six swaps, shifts and renumberings through the merge before and after. Only [a swap of two rows](import-took-swapped-rows-for-corrected.md) had become worse.

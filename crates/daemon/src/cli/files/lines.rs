@@ -113,8 +113,13 @@ impl Pairing {
             renumbered(old, new, pairs, least_run())
         };
         let by_time = LazyCell::new(|| unique(old.iter().copied().map(time), new.iter().copied().map(time)));
-        let has_kept_its_time =
-            |pair: Pair| pair.0 == pair.1 && !time(old[pair.0]).is_empty() && by_time.binary_search(&pair).is_ok();
+        let rests = |at: usize| [old, new].map(|lines| after_time(lines[at]));
+        let changes = LazyCell::new(|| HashSet::<_>::from_iter((0..old.len().min(new.len())).map(rests)));
+        let has_swapped = |[was, is]: [&str; 2]| was != is && changes.contains(&[is, was]);
+        let has_kept_its_time = |pair: Pair| {
+            let is_same = pair.0 == pair.1 && !time(old[pair.0]).is_empty() && by_time.binary_search(&pair).is_ok();
+            is_same && !has_swapped(rests(pair.0))
+        };
         let is_in_place = |&pair: &Pair| {
             old.len() == new.len() && evidence.allows(pair)
                 || has_kept_its_time(pair) && evidence.allows_by(pair, |word| !is_number(word))
@@ -197,6 +202,10 @@ fn time(line: &str) -> Vec<&str> {
     let numbers = |word: &str, marks: &[char]| word.split(marks).take_while(|part| is_number(part)).count();
     let is_time = |word: &&str| numbers(word, &[':']) > 1 || numbers(word, &['-', '/']) > 2;
     line.split([' ', '\t', ',', ';']).take_while(is_time).collect()
+}
+
+fn after_time(line: &str) -> &str {
+    &line[line.len().min(time(line).iter().map(|word| word.len() + 1).sum())..]
 }
 
 /// The whole words with which both lines begin, and what stands between them.

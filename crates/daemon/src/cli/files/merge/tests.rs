@@ -133,6 +133,24 @@ fn two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place() {
     }
 }
 
+/// We swap the times of two tanks, and a colleague shuts the first.
+fn swap_two_rows(between: &str) {
+    let rows = |first, second| format!("10:00 tank {first}\n{between}11:00 tank {second}\n");
+    let (text, conflicts) = merged(&rows("1 open", "2 open"), &rows("1 shut", "2 open"), &rows("2 open", "1 open"));
+    assert!(text.contains("tank 1 shut") && !conflicts.is_empty(), "the wrong tank is shut: {text}");
+}
+
+#[test]
+fn two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another() {
+    swap_two_rows("");
+}
+
+#[test]
+#[should_panic(expected = "the wrong tank is shut")]
+fn known_issue_rows_that_swap_times_across_an_unchanged_one_pass_for_corrected() {
+    swap_two_rows("10:30 Lunch\n");
+}
+
 #[test]
 fn a_corrected_last_row_is_not_taken_for_a_new_one() {
     let (was, corrected, theirs, ours) = ("23:00 -12.5 ok\n", "23:00 -13.0 ok\n", "23:10 -9.0 ok\n", "23:20 -8.5 ok\n");

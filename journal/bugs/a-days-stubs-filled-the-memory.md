@@ -15,3 +15,5 @@ A slot that passes 250,000 is cut down to its newest 200,000 (`a_flood_on_one_do
 
 **Cost.** Sending old changes reads their document's stubs. A retry after a lost disk is not known for one if 200,000 stubs have followed it in the same document. It is then
 told `maybe_saved_before`. The disk still holds a day's stubs, by arithmetic about 130 MB at the peak's rate.
+
+**Independent reading.** By reading only: the look-up of older stubs, the cutting down and the expiry. Found nothing.

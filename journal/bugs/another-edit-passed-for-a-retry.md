@@ -16,3 +16,5 @@ A smaller fault beside it: a stub outlasts its receipt by up to two hours, so th
 (`the_same_edit_a_day_later_is_not_called_doubled`).
 
 **Cost.** One more byte for each stub, on links and disks, and a hash of each edit without `base`.
+
+**Independent reading.** By reading only, and found nothing. An edit that repeats both the id and the text of one that went with the disk is still taken for its retry.

@@ -13,3 +13,5 @@ the link has stalled by then.
 **Fix.** Contact is also noted whenever it changes, and a neighbour that has no note yet gets one from its link.
 
 **Cost.** One comparison of two sets of peers in each turn.
+
+**Independent reading.** Read the change, and found nothing.

@@ -16,3 +16,5 @@ Their council rightly waited, but they called an old text confirmed.
 
 In two runs of the story no old text is confirmed any more. It still breaks F2 as `old-answer-though-in-contact`. The copies are apart for six minutes, and
 [answer unconfirmed after four](old-disk-passed-for-current.md).
+
+**Independent reading.** Read the change, which only narrows who is confirmed, and found nothing.

@@ -14,3 +14,5 @@ A line that a sound ship held then vanished from every peer, and the ship report
 **Fix.** `BaseInfo::left_at` says which checkpoint such a base really holds.
 
 **Cost.** A new field on disk.
+
+**Independent reading.** By reading only: every use of a base's checkpoint, and what resets `left_at`. A peer that does without a base sends no remnant of the old one. Found nothing.

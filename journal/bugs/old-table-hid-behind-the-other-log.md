@@ -14,3 +14,5 @@ that the old table named had just been emptied, and the other had the very gener
 **Fix.** It asks whenever the log that the table names has no frames, and before it replays the other.
 
 **Cost.** None.
+
+**Independent reading.** Read the change, and found nothing.

@@ -13,3 +13,5 @@
 `status` finds no peer. `Node::start` still returns the error to its caller.
 
 **Cost.** None.
+
+**Independent reading.** Read the change, and found nothing.

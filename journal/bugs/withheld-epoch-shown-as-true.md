@@ -12,3 +12,5 @@
 **Fix.** `/v1/fleet` leaves out each epoch from which anything can have been withheld. Returns have no reason, so they stay.
 
 **Cost.** An expelled laptop's history has gaps.
+
+**Independent reading.** Read the change, and found nothing.

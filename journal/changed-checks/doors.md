@@ -8,4 +8,4 @@
 | 0e71b69 | The council's test fleet relays no ledger from a peer that knows of its expulsion. | As strict. Real peers do the same, and every update that is relayed now passes the new checks. |
 
 The reader also changed the rig of `make test-networks`: each peer has its own process group, and a failed wait gives its last error. No limit, timing or assertion changed.
-[The reason](../finding-a-path.md#a-sleep-that-seemed-not-to-be-noticed). Nobody else has checked that change.
+[The reason](../finding-a-path.md#a-sleep-that-seemed-not-to-be-noticed). A second reader found cb943ff as strict: a wait still ends only on a true answer, within the same limit.

@@ -11,3 +11,5 @@ An independent reader's verdicts.
 - **8a2dbbb, `a_lone_voter_gets_its_document_from_a_removed_ship…`** now waits until a read is answered. The first answer must still be the whole text, so it is as strict
   about that. It no longer demands an answer at once, which is [a recorded cost](../bugs/old-disk-passed-for-current.md).
 - **8f14dd9** only keeps `give_up_retries` for the voyages. **91689d8:** the peer compiles with each planted patch. The planted bugs were not run.
+
+A second reader found dff2326 stricter: it only takes an excuse away, from a sound disk while any peer is confirmed.

@@ -327,6 +327,33 @@ fn known_issue_without_parity_a_branch_of_the_tree_costs_all_beneath_it() {
     assert!(branches < 50, "one page has cost {branches} of 300 slots");
 }
 
+/// The drive has dropped a write, so each page in turn is as it was some flushes ago.
+#[test]
+#[should_panic = "an old vote passes for the last"]
+fn known_issue_without_parity_an_old_page_is_believed() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("data");
+    let (table, vote) = (data.join(BLOBS), Kind::Council.slot(0));
+    let tables = Vec::from_iter((0..8).map(|term| {
+        let mut store = open_store(&data);
+        store.put(vote, &[term; 40]);
+        store.want_flush();
+        store.commit().unwrap();
+        drop(store);
+        fs::read(&table).unwrap()
+    }));
+    let (backup, last) = (Backup::of(&data), tables.last().unwrap());
+    let pages = tables[4..].iter().flat_map(|old| old.chunks(PAGE_BYTES).zip(last.chunks(PAGE_BYTES)).enumerate());
+    for (page, (old, _)) in pages.filter(|(_, (old, new))| old != new) {
+        backup.put_back();
+        fs::remove_file(parity_of(&table)).unwrap();
+        overwrite(&table, page * PAGE_BYTES, old);
+        let mut store = open_store(&data);
+        let is_old = store.try_read(vote).is_ok_and(|it| it.as_deref() != Some(&[7; 40]));
+        assert!(!is_old || store.loss().is_some(), "an old vote passes for the last");
+    }
+}
+
 #[test]
 fn a_log_that_is_written_again_keeps_the_pages_that_cannot_be_read() {
     let (_folder, data, _) = stored();

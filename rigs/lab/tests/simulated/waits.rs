@@ -363,3 +363,28 @@ fn known_issue_a_ship_waits_for_a_retired_laptop_that_it_can_reach() {
     fleet.assert_promises_kept();
     assert!(!still_waits, "the ship still waits for the retired laptop");
 }
+
+/// The same, but the retired laptop is the only voter that the ship knows of.
+#[test]
+#[should_panic(expected = "still waits for the retired voter")]
+fn known_issue_a_ship_waits_for_a_retired_voter_that_it_can_reach() {
+    let (mut fleet, [base, ship, laptop]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![laptop]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.agree(base, Order::Retire(vec![laptop]));
+    fleet.settle();
+    assert_eq!(fleet.state(laptop), Some(State::Retired));
+    let no_quorum = (Cause::NoQuorum, vec![laptop]);
+    assert!(fleet.waits(ship, Work::Council).contains(&no_quorum));
+
+    fleet.connect(&[ship, laptop]);
+    fleet.run_for(LONG_WAIT);
+    let still_waits = fleet.waits(ship, Work::Council).contains(&no_quorum);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.stated_by(ship), []);
+    fleet.assert_promises_kept();
+    assert!(!still_waits, "the ship still waits for the retired voter");
+}

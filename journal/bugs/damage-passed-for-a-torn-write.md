@@ -16,7 +16,7 @@ has acknowledged those must not forget them in silence. The fuzzer now keeps all
 one of the two files under a running peer. `make damage` has ships that lose power in contact, and neither it nor the judge excuses one
 harm.
 
-**Cost.** Two syncs for each commit, on every peer, where there was one.
+**Cost.** Two syncs for each commit, on every peer, where there was one. [Timed](second-sync-slows-a-shared-disk.md).
 
 **Independent reading.** Read; `power_cut_tears_the_log` held on real ext4. By reading, a commit whose copy cannot be synced at all stays in the
 log although it failed. The API allows that.

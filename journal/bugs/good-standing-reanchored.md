@@ -11,4 +11,4 @@
 
 **Fix.** It waits until every member has acknowledged the removal. The other ways in which a member's edit can die are in [the limits](../../docs/limits.md#absence).
 
-**Cost.** With someone always away, cleanup lags by up to 14 days where it lagged by 9. The ledger's format.
+**Cost.** With someone always away, cleanup lags by up to 14 days where it lagged by 9: `churn` passes with 12.0 (simulated, at 037bdfb). The ledger's format.

@@ -22,3 +22,5 @@ So contents must be compared, before any cut that names those ids is believed. T
 **Independent reading.** The test fails with the fresh seed and the ending of streams both taken out. **The case still fails now and then:** in 1 of 15 runs on a busy machine. Each side kept its own edit for 90 s, and the
 reverted peer said `reach: this-peer`. Its snapshot is barely older than the 15 s that count as a standstill, but with 5 s it failed too, in 1 of 14, so that change was dropped.
 Whether the ids were the same, or the reverted peer never got its links back, was not found out.
+
+`snapshot_with_memory` failed 1 run of 15 under load, for a cause that is not known, so `open.txt` still lists it.

@@ -20,7 +20,7 @@ tests that for a preview, which the fuzzer reaches in 6 seeds of 3,000.
 | `thin-surge` | 95 | 1.66 |
 | `memory-behind` | 4,079 | 1.97 |
 
-**Cost.** Processor time, for thinning and for building views again: 2 to 14% in most scenarios, and up to two and a half times where late edits keep naming markers (simulated, on a busy machine).
+**Cost.** Processor time, for thinning and for building views again. [With all the other fixes](../what-the-fixes-cost.md), `memory-behind` takes three times as much. A prototype of this one alone took 2 to 14% more in most scenarios, and up to two and a half times where late edits keep naming markers (simulated, on a busy machine).
 A budget holds it to about a quarter of a processor. More views now freeze, until the repair, if their base proves damaged.
 
 **Left.** Once that budget is spent, views stay whole. Old copies and damaged documents never shed. Within a poll a document is still loaded whole.

@@ -10,4 +10,4 @@ An independent reader's verdicts.
 | 9d5846d | Two tests of the doctor expect 1, not 0, from `--salvage` on a damaged folder. | As strict. That is the fix, and they check the same salvaged text. A third gained an assertion. |
 | eb2ea82 | The test of a cut-off peer's copy became one of a power cut and damage. The fuzzer keeps all damage to a log. | Stricter: the copy must now stand in for every commit, whatever the links do. |
 | 2085b42 | The format's number, and new arguments. | As strict. |
-| 03b3a0f, ae30fd0 | A helper was split off. The fuzzer also tears a write before damage. A new test and a new case. | Stricter. |
+| 03b3a0f, ae30fd0 | A function was split off. The fuzzer also tears a write before damage. A new test and a new case. | Stricter. |

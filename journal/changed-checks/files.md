@@ -2,7 +2,7 @@
 
 | Commit | What changed | Verdict |
 |---|---|---|
-| ceb6794 | Two cases expect an empty edit's ids to have length 1, not 0. | As strict: each still holds the peer to one exact length, that of the manual. The manual changed, not the program, as the audit had advised. |
+| ceb6794 | Two cases expect an empty edit's ids to have length 1, not 0. | As strict: each still holds the peer to one exact length, that of the manual. The manual changed, not the program. |
 | 42f18fe | `an_import_changes_only_what_its_user_changed` expects the second wording right below the first. | As strict. It is still the whole text, and the old one had a colleague's line between the two. |
 | 42f18fe | `a_word_is_never_changed_on_a_line_that_only_looks_like_its_own` expects line 3 to be named, and tank 2 before tank 3. | As strict. Line 3 is the clashing wording itself, and the old order had moved a line. |
 | 42f18fe | `lines_that_are_in_already_are_not_doubled` was replaced. | **Weaker**, and it hid new doubling. Both its claims are known issues with tests: see [import-dropped-an-entry](../bugs/import-dropped-an-entry.md). |

@@ -116,6 +116,7 @@ impl Storm {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fleet::Fleet;
 
     #[test]
     fn the_majority_of_a_former_council_may_not_forget_in_either_order() {
@@ -124,5 +125,50 @@ mod tests {
         assert!(!wiped.would_fork(0, &[0, 2, 3]) && !wiped.would_fork(0, &[0]));
         let rolled_back = LostDisks { revived: vec![vec![0, 1, 2]], ..wiped };
         assert!(rolled_back.would_fork(0, &[]) && !rolled_back.would_fork(3, &[]));
+    }
+
+    /// The ship is away, with a copy from when it was the only voter. The camp has had damage, which is mended.
+    fn storm_with_a_former_voters_copy_away() -> (Storm, [usize; 3]) {
+        let (mut fleet, peers @ [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+        fleet.agree(base, Order::SetVoters(vec![ship]));
+        fleet.settle();
+        let backup = fleet.backup(ship);
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.append(base, ", ice");
+        fleet.settle();
+        fleet.stop(camp);
+        fleet.damage_base(camp, 0);
+        fleet.start(camp);
+        fleet.read(camp, "log");
+        fleet.settle();
+        fleet.keep_away(Some(ship));
+        fleet.restore_copy(ship, &backup);
+        fleet.start(ship);
+        fleet.settle();
+        assert!(fleet.was_damaged(camp) && fleet.needs_restoring(ship));
+        (Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false) }, peers)
+    }
+
+    #[test]
+    fn a_former_voters_copy_needs_no_restoring_once_it_is_back() {
+        let (Storm { mut fleet, .. }, [.., ship]) = storm_with_a_former_voters_copy_away();
+        fleet.keep_away(None);
+        fleet.settle();
+        assert!(!fleet.needs_restoring(ship));
+        assert_eq!(fleet.text(ship), "wind 40 kn, ice");
+        fleet.assert_promises_kept();
+    }
+
+    #[test]
+    #[should_panic(expected = "the operator has forked the fleet")]
+    fn known_issue_the_fuzzers_operator_restores_the_council_on_a_copy_that_is_away() {
+        let (mut storm, peers @ [base, ..]) = storm_with_a_former_voters_copy_away();
+        storm.give_up_the_hopeless(base);
+        let Storm { mut fleet, .. } = storm;
+        fleet.keep_away(None);
+        fleet.settle();
+        assert_eq!(fleet.text(base), "wind 40 kn, ice");
+        let names_a_fork = |peer| fleet.inspect(peer, |inspector| inspector.forked_from()).flatten().is_some();
+        assert!(!peers.map(names_a_fork).contains(&true), "the operator has forked the fleet");
     }
 }

@@ -183,3 +183,45 @@ fn a_look_that_was_due_before_an_edit_died_does_not_make_its_report_final() {
     assert!(outcomes(&mut fleet, ship).contains(&(" ahead.".into(), Moved)));
     fleet.assert_promises_kept();
 }
+
+/// The camp deletes the ship's anchor while both are members, and the shore shows that before the ship's edit comes.
+/// Both are removed before a cut has either edit, and the ship returns first. Gives what the ship is told in the end.
+fn told_beside_a_removed_camps_delete(in_one_entry: bool) -> Vec<(Outcome, bool)> {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(camp, " Fog.");
+    fleet.run_to_the_moment(|fleet| fleet.text(base) == "Day 1.");
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| [base, ship, camp].iter().all(|&peer| fleet.text(peer) == "Day 1. Ice."));
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[camp]);
+    if in_one_entry {
+        fleet.agree(base, Order::Remove(vec![ship, camp]));
+    } else {
+        fleet.order(base, Order::Remove(vec![ship]));
+        fleet.agree(base, Order::Remove(vec![camp]));
+    }
+    fleet.settle();
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice.");
+    let told = told(&mut fleet, ship);
+    fleet.assert_promises_kept();
+    told
+}
+
+#[test]
+fn a_members_delete_is_a_rival_though_it_is_removed_soon_after() {
+    assert_eq!(told_beside_a_removed_camps_delete(false), [(Moved, false)]);
+}
+
+/// Whoever is removed in the same entry passes for the ship's crew.
+#[test]
+#[should_panic(expected = "a final `exact` beside a deleted anchor")]
+fn known_issue_an_edit_is_exact_beside_the_delete_of_a_peer_that_was_removed_with_it() {
+    let told = told_beside_a_removed_camps_delete(true);
+    assert_ne!(told, [(Exact, false)], "a final `exact` beside a deleted anchor");
+}

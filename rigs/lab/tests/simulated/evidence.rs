@@ -225,3 +225,55 @@ fn known_issue_an_edit_is_exact_beside_the_delete_of_a_peer_that_was_removed_wit
     let told = told_beside_a_removed_camps_delete(true);
     assert_ne!(told, [(Exact, false)], "a final `exact` beside a deleted anchor");
 }
+
+/// The ship acknowledges a cut that has its mate's delete of its anchor, and is cut off before one has its edit. So cleanup
+/// has waited for it, and still takes the marker before its last look. The `unchecked` is true, and the checker refutes it.
+#[test]
+#[should_panic(expected = "though cleanup waited for it to look at the markers")]
+fn known_issue_the_checker_refutes_an_unchecked_whose_marker_went_between_two_looks() {
+    let (mut fleet, [base, hut, depot, ship, mate, cook, camp]) =
+        Fleet::with_text([0, 1, 2, 3, 3, 3, 4], "Day 1. Fog.");
+    fleet.agree(base, Order::SetVoters(vec![base, hut, depot]));
+    fleet.settle();
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[mate, cook]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(mate, " Fog.");
+    fleet.settle();
+
+    // The cook shows the ship the delete, and the mate goes home without the ship's edit.
+    fleet.isolate(&[mate]);
+    fleet.connect(&[ship, cook]);
+    fleet.agree(base, Order::Remove(vec![ship, mate, cook]));
+    fleet.settle();
+    fleet.isolate(&[cook]);
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+
+    // The ship's row reaches the base, while the council can make no further cut.
+    call_ashore(&mut fleet, ship);
+    run_until_caught_up(&mut fleet, ship);
+    fleet.run_for(Duration::from_secs(1));
+    fleet.isolate(&[hut]);
+    fleet.isolate(&[depot]);
+    fleet.run_for(Duration::from_secs(15));
+    fleet.isolate(&[ship]);
+    assert_eq!(told(&mut fleet, ship), [(Exact, true)]);
+
+    // Enough is written for a compaction, which drops the marker.
+    fleet.keep_away(None);
+    fleet.connect(&[base, hut, depot, mate, camp]);
+    fleet.settle();
+    for _ in 0..40 {
+        fleet.splice(base, 0..0, &"x".repeat(3000));
+        fleet.run_for(Duration::from_secs(1));
+    }
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 0);
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(told(&mut fleet, ship), [(Unchecked, false)]);
+    fleet.assert_promises_kept();
+}

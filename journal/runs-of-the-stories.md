@@ -90,3 +90,243 @@ Beside it ran the other check, on the same program:
 | 2217265491 | 14,953 | passed |
 | 2217265492 | 9,605 | passed |
 | 2217265493 | 7,761 | passed |
+
+## After the fixes, by a third reader
+
+This reader wrote none of the product. The 30 stories were run with the check **as it was frozen**, at 5a9d339, on release builds. No run was repeated, and every story reached its state.
+
+At bbf6b4a, **6 of the 30 runs failed, and 5 promises were broken**: S2, S6, R8, F2 and C4. With four new stories, **14 were**: also F1, F5, T1, C2, S7, N6, R2, R3, and M7, where the judge is wrong.
+Faults 4, 17 and 18 showed at 037bdfb and are still open, which adds W3 and R4. No saved edit that a surviving disk had shown was lost, and no marker went early.
+
+| | Fault | Promises | At bbf6b4a |
+|--:|---|---|---|
+| 3 | Damage on a lone voter stopped the fleet until `restore-council`. | F1, F7, S2, T1, C2, S7 | [Mended](bugs/rebuilt-table-passed-for-a-copy.md) |
+| 4 | [Shipmates and a preview](bugs/shipmates-write-apart-on-a-preview.md) | S2, S6 | Open |
+| 5 | [A returned ship with no council](bugs/returned-members-edits-wait-for-the-council.md) | S2, S6 | Open |
+| 6 | [A newcomer and a ship](bugs/no-proof-of-admission.md) | S2, S6 | Open |
+| 7 | [Half a crew](bugs/crew-of-which-one-is-back.md) | R8, S6 | Open |
+| 8 | [Lost disks answer without what they had](bugs/old-disk-passed-for-current.md). In all six failed runs of `lost_cut`, no surviving peer had shown what confirmed texts lacked. Copies that are apart answer unconfirmed after four minutes. | F2 | Partly mended |
+| 10 | [A cleaned document takes over three times its text](bugs/cleaned-document-takes-over-three-times.md) | C4 | Open |
+| 15 | New: [a council of copies confirmed its text by its old roster](bugs/copies-confirmed-by-their-old-roster.md). | F2, F3 | Mended |
+| 16 | New: `import` doubled a row in which each side had changed another cell. 0d7b917 merged some of those. | I2 | Mended by 3020f48 |
+| 17 | New: [an absent shipmate is counted as in contact](bugs/absent-shipmate-counted-in-contact.md) for some seconds. | W3 | Open |
+| 18 | What is left of 2: [`exact` beside another removed peer's delete](bugs/exact-beside-another-removed-peers-delete.md). | R4 | Open |
+| 19 | New: [a give-up leaves an edit with no report, and blames a sound disk](bugs/give-up-blames-a-sound-disk.md). | R2, R3 | Open |
+| 20 | New: [a restored voter that restarts makes the council wait for an operator](bugs/restarted-copy-waits-for-an-operator.md). | F1, F5, S2, T1, C2, S7 | Open |
+| 21 | [A transfer begins again for ever](bugs/transfers-begin-again.md) if its laptop is shut down between contacts. Through mere outages it arrived in every run. | N6, S2 | Open |
+
+Faults 1, 9 and 11 to 14 did not show. That clears neither 11 nor 12, since their stories ran eight times each, and not 30.
+"Judge" below is a breach that is no fault. In `revocation`, a revoked laptop read an epoch with its reason [withheld](bugs/expelled-key-follows-the-roster.md).
+In `give_up`, the story restores a damaged lone voter's council, as its status offers, and the judge allows that only after a disk is gone.
+
+### At 037bdfb
+
+    check.py --runs 30 --jobs 8 --keep DIR
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 315203964 | `each_other` | 3,191 | passed | | |
+| 315203965 | `lost_cut` | 867 | **failed** | F2 | 8 |
+| 315203966 | `comings_and_goings` | 4,002 | passed | | |
+| 315203967 | `comings_and_a_lost_disk` | 2,708 | passed | | |
+| 315203968 | `failing_disk` | 913 | passed | | |
+| 315203969 | `commands` | 66 | passed | | |
+| 315203970 | `storm` | 1,674 | passed | | |
+| 315203971 | `removal` | 458 | passed | | |
+| 315203972 | `removed_again` | 2,078 | passed | | |
+| 315203973 | `good_standing` | 1,079 | passed | | |
+| 315203974 | `handed_in` | 1,399 | passed | | |
+| 315203975 | `no_council` | 1,863 | **failed** | S2, S6 | 5 |
+| 315203976 | `half_a_crew` | 1,707 | **failed** | R8, S6 | 7 |
+| 315203977 | `newcomer` | 2,664 | **failed** | S2, S6 | 6 |
+| 315203978 | `preview_drop` | 1,732 | **failed** | S2, S6, W3 | 4, 17 |
+| 315203979 | `old_disk` | 1,196 | passed | | |
+| 315203980 | `empty_disk` | 599 | passed | | |
+| 315203981 | `retry_on_lost_disk` | 95 | passed | | |
+| 315203982 | `one_sector` | 1,979 | passed | | |
+| 315203983 | `worse_damage` | 860 | passed | | |
+| 315203984 | `lone_voter_damage` | 506 | **failed** | C2, F1, F7, S2, S7, T1 | 3 |
+| 315203985 | `lone_voter_copy` | 991 | passed | | |
+| 315203986 | `many_restarts` | 2,601 | passed | | |
+| 315203987 | `steady_churn` | 2,081 | passed | | |
+| 315203988 | `thin_churn` | 2,177 | **failed** | C4 | 10 |
+| 315203989 | `ten_thousand` | 15,210 | passed | | |
+| 315203990 | `retirement` | 1,324 | passed | | |
+| 315203991 | `revocation` | 630 | passed | | |
+| 315203992 | `lost_council` | 874 | passed | | |
+| 315203993 | `policy` | 1,788 | passed | | |
+
+    driftline-promises run driftline --first 2512089791 --seeds 12 --jobs 3
+
+| Seed | Saved edits | Verdict |
+|---|--:|---|
+| 2512089791 | 21,025 | passed |
+| 2512089792 | 12,323 | passed |
+| 2512089793 | 12,033 | passed |
+| 2512089794 | 9,877 | passed |
+| 2512089795 | 17,386 | passed |
+| 2512089796 | 14,244 | passed |
+| 2512089797 | 12,704 | passed |
+| 2512089798 | 8,365 | passed |
+| 2512089799 | 21,516 | passed |
+| 2512089800 | 10,573 | passed |
+| 2512089801 | 12,677 | passed |
+| 2512089802 | 12,247 | passed |
+
+Six more of each story whose faults are rare:
+
+    check.py --runs 36 --jobs 8 --keep DIR --story removed_again --story comings_and_goings --story comings_and_a_lost_disk \
+             --story revocation --story handed_in --story lost_cut
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 265277276 | `comings_and_a_lost_disk` | 1,555 | passed | | |
+| 265277277 | `revocation` | 357 | passed | | |
+| 265277278 | `handed_in` | 1,416 | passed | | |
+| 265277279 | `lost_cut` | 896 | **failed** | F2 | 8 |
+| 265277280 | `removed_again` | 942 | passed | | |
+| 265277281 | `comings_and_goings` | 3,575 | passed | | |
+| 265277282 | `comings_and_a_lost_disk` | 3,365 | passed | | |
+| 265277283 | `revocation` | 796 | passed | | |
+| 265277284 | `handed_in` | 853 | passed | | |
+| 265277285 | `lost_cut` | 950 | **failed** | F2 | 8 |
+| 265277286 | `removed_again` | 2,544 | passed | | |
+| 265277287 | `comings_and_goings` | 1,774 | passed | | |
+| 265277288 | `comings_and_a_lost_disk` | 1,386 | passed | | |
+| 265277289 | `revocation` | 1,229 | passed | | |
+| 265277290 | `handed_in` | 1,475 | passed | | |
+| 265277291 | `lost_cut` | 1,288 | passed | | |
+| 265277292 | `removed_again` | 2,954 | passed | | |
+| 265277293 | `comings_and_goings` | 1,699 | passed | | |
+| 265277294 | `comings_and_a_lost_disk` | 2,191 | passed | | |
+| 265277295 | `revocation` | 1,095 | **failed** | M5 | judge |
+| 265277296 | `handed_in` | 1,070 | passed | | |
+| 265277297 | `lost_cut` | 2,388 | **failed** | F2 | 8 |
+| 265277298 | `removed_again` | 1,128 | passed | | |
+| 265277299 | `comings_and_goings` | 1,580 | passed | | |
+| 265277300 | `comings_and_a_lost_disk` | 3,049 | passed | | |
+| 265277301 | `revocation` | 941 | passed | | |
+| 265277302 | `handed_in` | 2,161 | passed | | |
+| 265277303 | `lost_cut` | 686 | passed | | |
+| 265277304 | `removed_again` | 1,595 | passed | | |
+| 265277305 | `comings_and_goings` | 3,292 | passed | | |
+| 265277306 | `comings_and_a_lost_disk` | 5,299 | **failed** | R4 | 18 |
+| 265277307 | `revocation` | 793 | passed | | |
+| 265277308 | `handed_in` | 646 | passed | | |
+| 265277309 | `lost_cut` | 930 | **failed** | F2 | 8 |
+| 265277310 | `removed_again` | 3,378 | passed | | |
+| 265277311 | `comings_and_goings` | 5,880 | passed | | |
+
+### At bbf6b4a
+
+    check.py --runs 30 --jobs 8 --keep DIR
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 689253716 | `comings_and_goings` | 1,688 | passed | | |
+| 689253717 | `comings_and_a_lost_disk` | 6,411 | passed | | |
+| 689253718 | `failing_disk` | 973 | passed | | |
+| 689253719 | `commands` | 70 | passed | | |
+| 689253720 | `storm` | 2,769 | passed | | |
+| 689253721 | `removal` | 799 | passed | | |
+| 689253722 | `removed_again` | 2,256 | passed | | |
+| 689253723 | `good_standing` | 1,588 | passed | | |
+| 689253724 | `handed_in` | 861 | passed | | |
+| 689253725 | `no_council` | 3,061 | **failed** | S2, S6 | 5 |
+| 689253726 | `half_a_crew` | 2,947 | **failed** | R8, S6 | 7 |
+| 689253727 | `newcomer` | 2,954 | **failed** | S2, S6 | 6 |
+| 689253728 | `preview_drop` | 513 | passed | | |
+| 689253729 | `old_disk` | 966 | passed | | |
+| 689253730 | `empty_disk` | 1,409 | passed | | |
+| 689253731 | `retry_on_lost_disk` | 97 | passed | | |
+| 689253732 | `one_sector` | 1,713 | passed | | |
+| 689253733 | `worse_damage` | 994 | passed | | |
+| 689253734 | `lone_voter_damage` | 289 | passed | | |
+| 689253735 | `lone_voter_copy` | 427 | passed | | |
+| 689253736 | `many_restarts` | 2,425 | passed | | |
+| 689253737 | `steady_churn` | 2,095 | **failed** | C4 | 10 |
+| 689253738 | `thin_churn` | 2,145 | **failed** | C4 | 10 |
+| 689253739 | `ten_thousand` | 12,792 | passed | | |
+| 689253740 | `retirement` | 1,123 | passed | | |
+| 689253741 | `revocation` | 1,078 | passed | | |
+| 689253742 | `lost_council` | 1,380 | passed | | |
+| 689253743 | `policy` | 1,879 | passed | | |
+| 689253744 | `each_other` | 3,569 | passed | | |
+| 689253745 | `lost_cut` | 750 | **failed** | F2 | 8 |
+
+    driftline-promises run driftline --first 1905559465 --seeds 12 --jobs 3
+
+| Seed | Saved edits | Verdict |
+|---|--:|---|
+| 1905559465 | 11,023 | passed |
+| 1905559466 | 8,328 | passed |
+| 1905559467 | 15,501 | passed |
+| 1905559468 | 11,438 | passed |
+| 1905559469 | 10,487 | passed |
+| 1905559470 | 11,516 | passed |
+| 1905559471 | 18,242 | passed |
+| 1905559472 | 12,718 | passed |
+| 1905559473 | 15,036 | passed |
+| 1905559474 | 7,659 | passed |
+| 1905559475 | 17,529 | passed |
+| 1905559476 | 11,421 | passed |
+
+### The four new stories, and single runs
+
+`backups_of_three_days`, `give_up`, `imports` and `short_contacts` were added with no change to the judge, and each fails at 0d7b917. These runs used `rigs/stories`, with `--story NAME`.
+Until ef2983b its `lone_voter_damage` called an operator, and its judge let a damaged lone voter be restored: that holds for the runs at 0d7b917 and 037bdfb.
+The runs of `preview_drop` used the frozen check, to see whether fault 17 is old. It is.
+
+| Program | Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|---|--:|---|---|---|
+| 0d7b917 | 210494332 | `backups_of_three_days` | 1,342 | **failed** | C2, F1, F2, F3, F5, S2, S4, S5, S7, T1, W1 | |
+| 0d7b917 | 210494333 | `give_up` | 868 | **failed** | F13 | |
+| 0d7b917 | 210494330 | `imports` | 52 | passed | | |
+| 0d7b917 | 792591257 | `imports` | 385 | **failed** | I2 | |
+| 0d7b917 | 991592612 | `imports` | 392 | **failed** | I2 | |
+| 0d7b917 | 659670124 | `preview_drop` | 525 | passed | | |
+| 0d7b917 | 659670125 | `preview_drop` | 578 | passed | | |
+| 0d7b917 | 659670126 | `preview_drop` | 1,407 | **failed** | S2, S6 | |
+| 0d7b917 | 659670127 | `preview_drop` | 671 | passed | | |
+| 0d7b917 | 210494331 | `short_contacts` | 389 | **failed** | N6, S2 | |
+| 037bdfb | 130276841 | `backups_of_three_days` | 2,089 | **failed** | F2, F3 | 8, 15 |
+| 037bdfb | 454398312 | `backups_of_three_days` | 1,963 | **failed** | F2, F3 | 8, 15 |
+| 037bdfb | 454398316 | `backups_of_three_days` | 3,048 | **failed** | F2, F3 | 8, 15 |
+| 037bdfb | 130276842 | `commands` | 68 | passed | | |
+| 037bdfb | 130276840 | `give_up` | 1,424 | passed | | |
+| 037bdfb | 454398309 | `give_up` | 1,432 | passed | | |
+| 037bdfb | 454398313 | `give_up` | 780 | passed | | |
+| 037bdfb | 454398310 | `imports` | 558 | **failed** | I2 | 16 |
+| 037bdfb | 454398314 | `imports` | 204 | **failed** | I2 | 16 |
+| 037bdfb | 425934975 | `lone_voter_damage` | 636 | passed | | |
+| 037bdfb | 425934976 | `lone_voter_damage` | 984 | passed | | |
+| 037bdfb | 454398311 | `short_contacts` | 397 | **failed** | N6, S2 | 21 |
+| 037bdfb | 454398315 | `short_contacts` | 393 | **failed** | N6, S2 | 21 |
+| 6134cc1 | 626370794 | `give_up` | 2,946 | **failed** | M7, R2, R3 | 19, judge |
+| 6134cc1 | 626370796 | `give_up` | 2,203 | passed | | |
+| 6134cc1 | 626370793 | `lone_voter_damage` | 304 | passed | | |
+| 6134cc1 | 626370795 | `lone_voter_damage` | 452 | passed | | |
+| bbf6b4a | 272215440 | `backups_of_three_days` | 2,075 | **failed** | C2, F1, F2, F5, S2, S7, T1 | 8, 20 |
+| bbf6b4a | 272215444 | `backups_of_three_days` | 1,847 | **failed** | C2, F1, F2, F5, S2, S7, T1 | 8, 20 |
+| bbf6b4a | 272215437 | `give_up` | 1,914 | **failed** | M7, R2, R3 | 19, judge |
+| bbf6b4a | 272215441 | `give_up` | 898 | passed | | |
+| bbf6b4a | 272215438 | `imports` | 51 | passed | | |
+| bbf6b4a | 272215442 | `imports` | 50 | passed | | |
+| bbf6b4a | 272215439 | `short_contacts` | 361 | **failed** | N6, S2 | 21 |
+| bbf6b4a | 272215443 | `short_contacts` | 383 | **failed** | N6, S2 | 21 |
+
+`imports` 210494330 was a first draft, in which nobody added a row. In 991592612 the colleague could still change the row beside the added ones, which is a stated limit.
+
+To find what sets off fault 20, `backups_of_three_days` was run with two minutes apart, with its last restart aimed or left out, and with `restore-council` after eight minutes of waiting.
+The judge takes that restoration for a breach of M7.
+
+| Program | Seed | Restart | Came to rest by itself | Broken promises |
+|---|---|---|---|---|
+| 037bdfb | 131958678 | no | yes | F2, F3 |
+| 037bdfb | 386531017 | no | yes | F2, F3 |
+| 037bdfb | 422900965 | yes | **no** | F2, F3, M7 |
+| 037bdfb | 987630875 | yes | yes | F2, F3 |
+| bbf6b4a | 154876583 | no | yes | |
+| bbf6b4a | 42990642 | no | yes | |
+| bbf6b4a | 484782824 | yes | **no** | M7 |
+| bbf6b4a | 582623180 | yes | **no** | F2, M7 |

@@ -7,7 +7,7 @@
 
 **How it showed.** Fuzz seed 345308410: "the two keep changing the roster". It changed only twice: the copy's storage id after 2 s, and the mark of the dispute 413 s later, where 300 s is allowed.
 Both copies said within 5 s that they were cloned, and from then on neither acknowledges. In between, the original did not even read the first entry. With 0.7 or 1 s of latency, 11 of the test's 40 timings have no mark after 300 s.
-Seed 400351317 did the same at 0.7 s: two entries, 314 s apart, and a link that was reset every 9 s.
+Seed 400351317 did the same at 0.7 s: two entries, 314 s apart, and a link that was reset every 9 s. In 400359020 the last entry came 305 s after the one before.
 
 **Cause.** A parent keeps one link for each key, so each copy's join ends the other's. The loser is sent a reset and joins again at once. The two can fall into a step in which
 no link lasts long enough to bring the ledger.

@@ -10,7 +10,7 @@ once there was contact with it. That laptop had been retired since, and knew it.
 In the test, the wait ends and every promise is kept once the ship reaches the fleet. Only the advice is wrong, and the ship's other advice, to reach the voters, is right.
 
 Seed 538752476 showed the same with `NoQuorum`: the retired laptop was the only voter in the ship's old ledger. There the advice names nobody else but offers `restore-council`,
-although the fleet has a working council. This wait too ends once the ship reaches a member.
+although the fleet has a working council. This wait too ends once the ship reaches a member. Seed 400366556 showed it with `PolicyLimit`.
 
 **Cause.** A peer that knows of its retirement answers no call and takes no child (`may_be_told`), since nobody takes a ledger from a peer that it retires (`tell_ledger`).
 So the ship cannot tell it from one that is away.

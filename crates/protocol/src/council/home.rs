@@ -10,23 +10,26 @@ use crate::store::Store;
 
 pub(super) struct Home {
     instance: Instance,
-    /// Where the ledger ended at the start.
+    /// Where the ledger ended at the start. A copy goes by its first start, until the roster has recorded it.
     found: Option<Position>,
     is_empty: bool,
 }
 
 impl Home {
     pub fn open(store: &mut Store, ledger: Option<&Ledger>, storage_id: u64) -> Home {
-        let kept = store.load::<(u64, Instance)>(HOME_SLOT);
-        let instance = match kept {
-            Some((home, instance)) if home == storage_id => instance,
-            Some(_) => Instance::Copy(storage_id),
-            None => Instance::Original,
+        let kept = store.load::<(u64, Instance, Option<Position>)>(HOME_SLOT);
+        let now_at = ledger.map(Ledger::position);
+        let (instance, first_at) = match kept {
+            Some((home, instance, first_at)) if home == storage_id => (instance, first_at),
+            Some(_) => (Instance::Copy(storage_id), now_at),
+            None => (Instance::Original, None),
         };
-        if kept != Some((storage_id, instance)) {
-            store.save(HOME_SLOT, &(storage_id, instance));
+        let is_recorded = |ledger: &Ledger| ledger.roster().iter().any(|peer| peer.profile.instance == instance);
+        let first_at = first_at.filter(|_| ledger.is_some_and(|ledger| !is_recorded(ledger)));
+        if kept != Some((storage_id, instance, first_at)) {
+            store.save(HOME_SLOT, &(storage_id, instance, first_at));
         }
-        Home { instance, found: ledger.map(Ledger::position), is_empty: ledger.is_none() }
+        Home { instance, found: first_at.or(now_at), is_empty: ledger.is_none() }
     }
 
     pub fn instance(&self) -> Instance {

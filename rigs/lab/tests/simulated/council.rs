@@ -230,6 +230,26 @@ fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_membe
 }
 
 #[test]
+fn copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it() {
+    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.append(base, " 40 kn");
+    fleet.settle();
+    let read = has_read(&mut fleet, ship);
+
+    backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));
+    fleet.start(base);
+    assert!(fleet.run_until(|fleet| has_read(fleet, base) == read));
+    fleet.stop(base);
+    [base, camp].into_iter().for_each(|voter| fleet.start(voter));
+    fleet.delete(ship, "40 ");
+    assert!(fleet.run_until(|fleet| has_read(fleet, ship) > read), "the copies wait for an operator");
+    fleet.assert_promises_kept();
+}
+
+#[test]
 #[should_panic = "the copies have decided"]
 fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });

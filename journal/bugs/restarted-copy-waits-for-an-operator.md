@@ -1,16 +1,20 @@
 # A restored voter that restarts makes a council of copies wait for an operator
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: none
-- Test: the story `backups_of_three_days` in `rigs/stories/stories.py`, when its last restart falls after the newer ledger has come
+- Test: `copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it` in `rigs/lab/tests/simulated/council.rs`
 
-**How it showed.** In seeds 272215440 and 272215444, all three voters were put back from backups. Then everyone was in contact, and the ship brought a newer ledger,
+**How it showed.** In the story `backups_of_three_days`, seeds 272215440 and 272215444, all three voters were put back from backups. Then everyone was in contact, and the ship brought a newer ledger,
 which should be enough. One voter restarted just after it had taken that ledger. An hour later all three were still `rejoining`, with hundreds of saved
 edits stranded, and cleanup had stopped. Their status asked for `restore-council`.
 
-**Cause.** A council of copies goes on once its ledger is [newer than every copy's](old-disks-decided.md). But `Home::open` in `council/home.rs` takes a copy's
+**Cause.** A council of copies goes on once its ledger is [newer than every copy's](old-disks-decided.md). But `Home::open` in `council/home.rs` took a copy's
 position from the ledger at this start, and not at the copy's first. After the restart no ledger is newer.
 
-**Tried.** No fix yet: the position could be kept with the storage id. With a restart aimed at that moment, three runs of four hung, and none of four without it.
+With a restart aimed at that moment, three runs of four hung, and none of four without it.
 `restore-council` ended each, and nothing was lost.
+
+**Fix.** A copy keeps the position of its first start beside its storage id, until a start finds that the roster has recorded it.
+
+**Cost.** A few bytes more in that record.

@@ -112,7 +112,7 @@ Faults 4, 17 and 18 showed at 037bdfb and are still open, which adds W3 and R4. 
 | 17 | New: [an absent shipmate is counted as in contact](bugs/absent-shipmate-counted-in-contact.md) for some seconds. | W3 | Open |
 | 18 | What is left of 2: [`exact` beside another removed peer's delete](bugs/exact-beside-another-removed-peers-delete.md). | R4 | Open |
 | 19 | New: [a give-up leaves an edit with no report, and blames a sound disk](bugs/give-up-blames-a-sound-disk.md). | R2, R3 | Open |
-| 20 | New: [a restored voter that restarts makes the council wait for an operator](bugs/restarted-copy-waits-for-an-operator.md). | F1, F5, S2, T1, C2, S7 | Open |
+| 20 | New: [a restored voter that restarts makes the council wait for an operator](bugs/restarted-copy-waits-for-an-operator.md). | F1, F5, S2, T1, C2, S7 | Mended after these runs |
 | 21 | [A transfer begins again for ever](bugs/transfers-begin-again.md) if its laptop is shut down between contacts. Through mere outages it arrived in every run. | N6, S2 | Open |
 
 Faults 1, 9 and 11 to 14 did not show. That clears neither 11 nor 12, since their stories ran eight times each, and not 30.
@@ -330,3 +330,8 @@ The judge takes that restoration for a breach of M7.
 | bbf6b4a | 42990642 | no | yes | |
 | bbf6b4a | 484782824 | yes | **no** | M7 |
 | bbf6b4a | 582623180 | yes | **no** | F2, M7 |
+
+## At b47a1b1
+
+The frozen check once more, run by the author of the last fix: 30 runs from seed 573272535, with 63,653 saved edits. Five failed, all by open bugs:
+`steady_churn` 573272537 and `thin_churn` 573272538 (C4), `no_council` 573272555 and `newcomer` 573272557 (S2, S6), and `half_a_crew` 573272556 (R8, S6).

@@ -179,3 +179,5 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |
 | [A cut was written off while a member that held it was away](write-off-went-by-an-old-word.md) | promise | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
+
+Four failing [fuzz seeds](../runs-of-the-simulator.md#after-the-fixes-since-0d7b917) are not yet traced, and so have no file.

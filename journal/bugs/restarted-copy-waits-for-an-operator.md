@@ -18,3 +18,6 @@ With a restart aimed at that moment, three runs of four hung, and none of four w
 **Fix.** A copy keeps the position of its first start beside its storage id, until a start finds that the roster has recorded it.
 
 **Cost.** A few bytes more in that record.
+
+**Independent reading.** No way was found for copies to decide where they waited before. Eight runs on real peers came to rest by themselves. The check for "recorded" looks at any
+line of the roster, so where storage ids coincide, as they can in the simulator, a restarted copy waits as before.

@@ -335,3 +335,87 @@ The judge takes that restoration for a breach of M7.
 
 The frozen check once more, run by the author of the last fix: 30 runs from seed 573272535, with 63,653 saved edits. Five failed, all by open bugs:
 `steady_churn` 573272537 and `thin_churn` 573272538 (C4), `no_council` 573272555 and `newcomer` 573272557 (S2, S6), and `half_a_crew` 573272556 (R8, S6).
+
+## At 23eaa1c, by a fourth reader
+
+This reader wrote none of the product. Release builds, fresh seeds, a busy machine. No run was repeated, and every story reached its state.
+With the frozen check, **6 of the 30 runs failed, and 5 promises were broken**: S2, S6, R8, F2 and C4. The four newer stories add N6, R2, R3, and M7, where the judge is wrong.
+Every failure is one of the faults above, and 20 did not show again. The records say more about three of them:
+
+- **Fault 8** is three things. In `backups_of_three_days` no confirmed text was old, but the three copies answered unconfirmed after four minutes with only each other in contact.
+  They also went on doing so for up to 40 s **after the ship, which had everything, was in contact**: 60 reads in the three runs. That had not been noted.
+  In `lost_cut`, confirmed texts lacked 367 characters that the three voters typed about when they were cut off or later, and that no surviving peer had shown.
+- **Fault 19** also hits a member that was never removed. The hut's sound disk called its entry "Saved here, and then damaged. It comes back if another peer has it".
+  The judge is wrong about M7 there because it allows a restoration only after a disk is gone. The only voter was damaged, had decided nothing for five minutes, and offered `restore-council` in its status.
+- **Fault 10**: in `steady_churn`, 2 kB of text took 95 kB at rest.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 971947036 | `many_restarts` | 2,332 | passed | | |
+| 971947037 | `steady_churn` | 2,105 | **failed** | C4 | 10 |
+| 971947038 | `thin_churn` | 2,078 | **failed** | C4 | 10 |
+| 971947039 | `ten_thousand` | 11,522 | passed | | |
+| 971947040 | `retirement` | 1,731 | passed | | |
+| 971947041 | `revocation` | 1,625 | passed | | |
+| 971947042 | `lost_council` | 1,312 | passed | | |
+| 971947043 | `policy` | 1,133 | passed | | |
+| 971947044 | `each_other` | 3,501 | passed | | |
+| 971947045 | `lost_cut` | 2,368 | **failed** | F2 | 8 |
+| 971947046 | `comings_and_goings` | 2,347 | passed | | |
+| 971947047 | `comings_and_a_lost_disk` | 2,413 | passed | | |
+| 971947048 | `failing_disk` | 935 | passed | | |
+| 971947049 | `commands` | 61 | passed | | |
+| 971947050 | `storm` | 1,714 | passed | | |
+| 971947051 | `removal` | 538 | passed | | |
+| 971947052 | `removed_again` | 1,424 | passed | | |
+| 971947053 | `good_standing` | 1,557 | passed | | |
+| 971947054 | `handed_in` | 1,366 | passed | | |
+| 971947055 | `no_council` | 4,960 | **failed** | S2, S6 | 5 |
+| 971947056 | `half_a_crew` | 1,814 | **failed** | R8, S6 | 7 |
+| 971947057 | `newcomer` | 1,814 | **failed** | S2, S6 | 6 |
+| 971947058 | `preview_drop` | 536 | passed | | |
+| 971947059 | `old_disk` | 881 | passed | | |
+| 971947060 | `empty_disk` | 958 | passed | | |
+| 971947061 | `retry_on_lost_disk` | 275 | passed | | |
+| 971947062 | `one_sector` | 1,076 | passed | | |
+| 971947063 | `worse_damage` | 1,585 | passed | | |
+| 971947064 | `lone_voter_damage` | 348 | passed | | |
+| 971947065 | `lone_voter_copy` | 1,009 | passed | | |
+
+With the same check, three more of each of four stories whose faults show only in some runs:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 42596026 | `comings_and_a_lost_disk` | 3,792 | passed | | |
+| 42596027 | `preview_drop` | 1,388 | **failed** | S2, S6 | 4 |
+| 42596028 | `removed_again` | 1,156 | passed | | |
+| 42596029 | `comings_and_goings` | 2,322 | passed | | |
+| 42596030 | `comings_and_a_lost_disk` | 1,878 | passed | | |
+| 42596031 | `preview_drop` | 1,450 | **failed** | S2, S6 | 4 |
+| 42596032 | `removed_again` | 1,480 | passed | | |
+| 42596033 | `comings_and_goings` | 5,583 | passed | | |
+| 42596034 | `comings_and_a_lost_disk` | 1,760 | passed | | |
+| 42596035 | `preview_drop` | 1,353 | **failed** | S2, S6 | 4 |
+| 42596036 | `removed_again` | 3,017 | passed | | |
+| 42596037 | `comings_and_goings` | 1,240 | passed | | |
+
+The four newer stories, from `rigs/stories`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 767530332 | `backups_of_three_days` | 1,148 | **failed** | F2 | 8 |
+| 767530333 | `give_up` | 1,763 | **failed** | M7, R2, R3 | 19, judge |
+| 767530334 | `imports` | 46 | passed | | |
+| 767530335 | `short_contacts` | 362 | **failed** | N6 | 21 |
+| 767530336 | `backups_of_three_days` | 3,048 | **failed** | F2 | 8 |
+| 767530337 | `give_up` | 2,302 | passed | | |
+| 767530338 | `imports` | 52 | passed | | |
+| 767530339 | `short_contacts` | 380 | **failed** | N6, S2 | 21 |
+| 767530340 | `backups_of_three_days` | 1,974 | **failed** | F2 | 8 |
+| 767530341 | `give_up` | 1,411 | passed | | |
+| 767530342 | `imports` | 50 | passed | | |
+| 767530343 | `short_contacts` | 386 | **failed** | N6, S2 | 21 |
+
+`driftline-promises run driftline --first 1900160071 --seeds 24 --jobs 3`: all 24 passed, with 324,738 saved edits.

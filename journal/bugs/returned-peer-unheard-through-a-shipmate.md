@@ -1,14 +1,16 @@
-# Cleanup waits for a returned peer that reaches the leader only through its shipmate
+# A copied peer that asked to remove the voters was never heard, and cleanup waited for it
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_a_returned_peer_is_not_heard_through_its_shipmate` in `rigs/lab/src/fuzz/storm/mod.rs`
+- Test: `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` in `rigs/lab/tests/simulated/council.rs`
 
-**How it showed.** Fuzz seed 400362902: "has for ten minutes given no true reason". A removed peer, on a copied disk, lost its link with the leader, and returned through a shipmate.
-It read the ledger and acknowledged the newest checkpoint. For ten minutes the leader still called it behind, cleanup stood still, and the peer's motions were not decided.
-It ended once all could reach each other. No text was lost.
+**How it showed.** Fuzz seed 400362902: "has for ten minutes given no true reason". A peer on a copied disk returned through a shipmate. The leader went on calling it behind,
+cleanup stood still, and the peer's motions were not decided. No text was lost.
 
-**Cause.** Not found. The leader still had its old, stalled link with that peer, from when it was removed.
+**Cause.** Not the shipmate. The peer's operator had asked to remove all the others, so the peer itself had to take the last voter's seat. For that it must acknowledge a checkpoint,
+which a copy does only once the roster has its new profile. That motion went in one batch with the removal, and the leader holds a batch whole until its voters are unseated.
 
-**Tried.** No mend, for lack of time. Scripts of that story, with the link cut at several moments of the return, did not hang. So the test replays the seed.
+**Fix.** A voter's removal that has waited a minute lets the sender's profile go first, as it already did a guest's request.
+
+**Cost.** None.

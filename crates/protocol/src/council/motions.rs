@@ -21,8 +21,8 @@ const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
 /// also waits as long as it takes to cross, and twice as long after each repeat.
 const MAX_DOUBLINGS: u32 = 5;
 const MOTIONS_PER_BATCH: usize = 64;
-/// How long a guest's request waits with a voter's removal, before it goes on alone.
-const GUEST_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a guest's request, or a profile, waits with a voter's removal, before it goes on alone.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
 const RESTORE_AFTER: Duration = Duration::from_secs(90);
@@ -115,12 +115,15 @@ impl Motions {
         let is_claiming = self.pending.iter().any(|pending| matches!(pending.motion, Motion::Claim(_)));
         // A voter's removal that is stuck lets guests go first too, since one of them may be the only peer that can take
         // the seat. If it did so at once, a stolen laptop could keep its seat by asking again and again.
-        let guest = self.pending.iter().find(|it| matches!(it.motion, Motion::Return | Motion::Join { .. }));
-        let is_sponsoring = guest.is_some_and(|guest| turn.now >= guest.submitted + GUEST_PATIENCE);
+        // The same goes for this peer's own profile: on a copied disk it acknowledges nothing until that is in the roster.
+        let makes_a_successor =
+            |it: &Motion| matches!(it, Motion::Return | Motion::Join { .. } | Motion::SetProfile(_));
+        let request = self.pending.iter().find(|it| makes_a_successor(&it.motion));
+        let is_holding_up = request.is_some_and(|request| turn.now >= request.submitted + PATIENCE);
         let is_ready = |pending: &&PendingMotion| {
             let expelled = pending.motion.expels();
             let gives_way =
-                is_claiming || (is_sponsoring && expelled.iter().any(|peer| ledger.voters().contains(peer)));
+                is_claiming || (is_holding_up && expelled.iter().any(|peer| ledger.voters().contains(peer)));
             expelled.is_empty() || (!gives_way && pending.awaited(ledger, me, turn.cx.contact).is_empty())
         };
         let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();

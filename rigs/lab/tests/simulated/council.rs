@@ -372,3 +372,23 @@ fn the_only_voter_that_is_told_of_its_own_decisions_does_not_give_up_on_removed_
     assert_eq!([ship, base, hut].map(|peer| fleet.text(peer)), ["wind 40 kn, ice"; 3]);
     fleet.assert_promises_kept();
 }
+
+/// The copy acknowledges nothing until the roster has its new profile, and so cannot take the seat before that.
+#[test]
+fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(base, " 40 kn");
+    fleet.run_for(DAY / 24);
+    let backup = fleet.backup(ship);
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.order(ship, Order::Remove(vec![base]));
+    fleet.run_for(Duration::from_secs(10));
+
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(ship)), "its motions are never decided");
+    fleet.assert_promises_kept();
+}

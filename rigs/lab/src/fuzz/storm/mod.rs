@@ -387,10 +387,4 @@ mod known_seeds {
     fn known_issue_an_old_disk_calls_its_reanchored_edit_exact() {
         replay(400_359_163);
     }
-
-    #[test]
-    #[should_panic(expected = "has for ten minutes given no true reason")]
-    fn known_issue_a_returned_peer_is_not_heard_through_its_shipmate() {
-        replay(400_362_902);
-    }
 }

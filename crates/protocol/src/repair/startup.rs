@@ -83,18 +83,19 @@ fn load_changes(
     orphans: &Orphans,
 ) -> Option<(Vec<Change>, Version)> {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
-    let has_hole = trust == Credence::UpToAHole && documents.index_journal(env, doc).is_err();
-    let is_broken = has_hole || trust == Credence::Nothing;
+    let is_broken = trust == Credence::Nothing || documents.index_journal(env, doc).is_err();
     if is_broken {
         let journal = read_journal(&mut env.store, doc);
-        let sound = if has_hole { journal.iter().take_while(|change| change.is_ok()).count() } else { 0 };
+        let up_to_a_hole = journal.iter().take_while(|change| change.is_ok()).count();
+        // Its receipts may be gone as well, and then nothing else would tell of the edits in it.
+        if trust == Credence::UpToAHole || up_to_a_hole < journal.len() {
+            env.counts.bump("damage: hole in a journal");
+            losses.report(env, Some(documents.name(doc)), Lost::Unknown);
+        }
+        let sound = if trust == Credence::UpToAHole { up_to_a_hole } else { 0 };
         let mut changes = journal.into_iter().flatten();
         journal::rewrite(&mut env.store, doc, changes.by_ref().take(sound));
         loose.extend(changes);
-    }
-    if has_hole {
-        env.counts.bump("damage: hole in a journal");
-        losses.report(env, Some(documents.name(doc)), Lost::Unknown);
     }
     let level = documents.level(doc).index;
     let has_lost_its_cut = base.at > level && documents.catalog[doc].condition() != Condition::Incomplete;

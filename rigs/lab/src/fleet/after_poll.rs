@@ -176,8 +176,12 @@ impl Fleet {
                     changed.insert(doc);
                     let gone = |inspector: &mut Inspector| {
                         let is_interim = inspector.is_preview(doc) || inspector.health().damaged.contains(doc);
-                        let spans = ids.spans().filter(|&ids| !is_interim && !inspector.shows(doc, ids));
-                        Version::from_iter(spans)
+                        // Change by change, since the claim that killed a run of them may have renamed only some.
+                        let changes = self.changes.get(doc).into_iter().flatten().copied();
+                        let changes =
+                            Version::from_iter(changes.filter(|&it| ids.covers(it) && inspector.shows(doc, it)));
+                        let rest = ids.without(&changes);
+                        Version::from_iter(rest.spans().filter(|&ids| !is_interim && !inspector.shows(doc, ids)))
                     };
                     // A retired peer withdraws its own living edits, and a damaged base leaves it no copy to show them in.
                     let is_excused = self.machines[peer].is_damaged

@@ -1,13 +1,16 @@
-# A peer that was put back from a backup calls its re-anchored edit `exact`
+# A peer that was put back from a backup called its re-anchored edit `exact`
 
 - Class: wrong
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_an_old_disk_calls_its_reanchored_edit_exact` in `rigs/lab/src/fuzz/storm/mod.rs`
+- Test: `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` and `an_old_disk_finds_that_an_edit_which_needed_no_claim_went_along_with_its_anchor` in `rigs/lab/tests/simulated/unsaid.rs`
 
-**How it showed.** Fuzz seeds 400359163 and 400375308: "Exact … though the fleet had deleted its anchor". In both, a stranded edit was issued again after another anchor, and its author's
-disk was then replaced by an older one. In the end the author reports that edit as `exact`, with an empty id. No text was lost.
+**How it showed.** Fuzz seeds 400359163 and 400375308 at bbf6b4a: "Exact … though the fleet had deleted its anchor", in a report with an empty id.
 
-**Cause.** Not found. In the first seed the backup is older than the edit, and the peer later merged its old copy with a shipmate's, so the edit may have come back that way without its evidence.
+**Cause.** An edit that is typed on an old copy needs no claim, so only its author's disk knows that it moved. A backup from before the edit got the new version from a shipmate,
+and judged it by its new anchor. A backup from when it was stranded took it for one that had lived on as it was, and did not ask whether it had gone along with its anchor.
 
-**Tried.** No mend, for lack of time. Scripts of that story, with one shipmate, kept every promise. So the test replays the first seed.
+**Fix.** Only a disk that has an edit's receipt knows how it was first made, so without one `exact` reads as `unchecked`. And a stranded edit that was never alive, and is back,
+counts as issued again though nobody claimed it. The simulator's checker takes that `unchecked` only from a disk that replaced the one on which the edit was saved.
+
+**Cost.** An edit whose receipt is lost is never `exact`, also where it kept its place.

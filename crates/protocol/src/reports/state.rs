@@ -67,7 +67,9 @@ impl Reports {
         let mut reports = self.log.read(store, documents, &self.outcomes);
         for report in reports.iter_mut().filter(|report| report.outcome == Outcome::Exact) {
             // It has had no last look, and will have none: the peer cannot catch up, or damage has taken the change.
-            if !self.log.is_settled(documents, report.ids) && !self.is_provisional(documents, report) {
+            let lacks_a_look = !self.log.is_settled(documents, report.ids) && !self.is_provisional(documents, report);
+            // With no receipt, this disk may know the edit only in a later version, which has lost its first anchors.
+            if lacks_a_look || report.id.is_empty() {
                 report.outcome = Outcome::Unchecked;
             }
         }

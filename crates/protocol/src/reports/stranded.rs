@@ -82,12 +82,17 @@ impl Reports {
         let (has_markers, has_caught_up) =
             (documents.is_whole(doc), documents.level(doc).index >= documents.progress.admitted());
         let mut ordinary = Version::default();
+        // One that was stranded from birth needs no claim. It can only be back if a later disk of this peer's issued it.
+        let is_as_claimed = |outcomes: &Outcomes, span| {
+            let was_never_live = provenance.fidelity == Fidelity::Exact && !provenance.seen.touches(span);
+            outcomes.is_claimed(span) || was_never_live && !issued_here.touches(span)
+        };
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(judge(documents, doc, &changes, &own_side, copy)) {
             let span = change.span();
             let found = provenance.conflicts.of(span).map(Outcome::from);
             let outcome = found.or(has_markers.then_some(outcome)).filter(|it| it.is_a_conflict());
-            let (is_claimed, is_issued_here) = (self.outcomes.is_claimed(span), issued_here.touches(span));
+            let (is_claimed, is_issued_here) = (is_as_claimed(&self.outcomes, span), issued_here.touches(span));
             env.counts.add("changed sides with other text", u64::from(is_claimed && reordered.touches(span)));
             if is_claimed && (reordered.touches(span) || provenance.moved.touches(span)) {
                 self.outcomes.note(span, Outcome::Moved);
@@ -105,7 +110,7 @@ impl Reports {
         add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
         // One that was not issued again has gone nowhere: damage has stranded it with an anchor that moved before it was made.
         for span in changes.iter().map(Change::span).filter(|&span| moved.touches(span)) {
-            if self.outcomes.is_claimed(span) || issued_here.touches(span) {
+            if is_as_claimed(&self.outcomes, span) || issued_here.touches(span) {
                 self.outcomes.note(span, Outcome::Moved);
             }
         }

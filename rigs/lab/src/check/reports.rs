@@ -195,6 +195,12 @@ impl Case<'_> {
             }
             // The markers went with the rest of the document.
             Outcome::Unchecked if self.fates.given_up.covers(original.ids) => None,
+            // It was made on a disk that is lost, so this one cannot tell its first version from a later one.
+            Outcome::Unchecked
+                if record.lost_a_disk && !record.remembered.covers(original.ids) && report.id.is_empty() =>
+            {
+                None
+            }
             Outcome::Unchecked if is_member && !is_late && !record.damage.is_any => {
                 Some("though cleanup waited for it to look at the markers")
             }

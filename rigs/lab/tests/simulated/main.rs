@@ -26,6 +26,7 @@ mod retiring;
 mod rules;
 mod scenarios;
 mod shipmates;
+mod unsaid;
 mod voyages;
 mod waits;
 mod withdrawals;

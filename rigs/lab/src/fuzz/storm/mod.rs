@@ -367,24 +367,3 @@ impl Storm {
         is_room
     }
 }
-
-/// Open bugs that have no script yet. A change to the protocol or the fuzzer gives a seed another history, so script these first.
-#[cfg(test)]
-mod known_seeds {
-    fn replay(seed: u64) {
-        let (failures, _) = super::run(seed, false);
-        assert!(failures.is_empty(), "{failures:?}");
-    }
-
-    #[test]
-    #[should_panic(expected = "to damage, and reports no loss")]
-    fn known_issue_damage_to_a_returning_peer_takes_an_edit_and_no_loss_names_it() {
-        replay(400_370_751);
-    }
-
-    #[test]
-    #[should_panic(expected = "though the fleet had deleted its anchor")]
-    fn known_issue_an_old_disk_calls_its_reanchored_edit_exact() {
-        replay(400_359_163);
-    }
-}

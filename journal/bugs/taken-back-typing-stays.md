@@ -1,18 +1,19 @@
-# Typing that a paused tab takes back stays, if another tab has saved it
+# Typing that a paused tab took back stayed in silence, if another tab had saved it
 
 - Class: lost
-- State: open
+- State: mended
 - Cases: none
-- Test: `known issue: typing that a paused tab takes back is deleted or listed, though another has saved it` in `web/src/sync/tab.test.ts`
+- Test: `typing that a paused tab takes back is deleted or listed, though another has saved it` in `web/src/sync/tab.test.ts`
 
 **How it showed.** Over plain HTTP, where there are no locks, a tab was taken for gone, and another saved its "Day 2.". Before it had heard
-from the peer again, its user deleted all of that. "Day 2." came back with the text, and nothing was listed. The delete is lost, and no text.
+from the peer again, its user deleted all of that. "Day 2." came back with the text, and nothing was listed.
 
 **Cause.** Typing that was never sent and is deleted leaves nothing pending. The tab does not know the ids under which the other has saved it.
+In the same way, a delete that was undone counted as no change, while the other tab was sending it.
 
-**Fix.** None yet.
+**Fix.** A tab that finds its draft taken over remembers that draft. The first key that deletes any pending typing lists it, with the reason, as every
+other change is listed that the page cannot make. An undone delete is sent, so that the peer's answer shows the clash. `make fuzz-page` had excused
+deletes among tabs that take each other for dead. It now demands that each is made or listed: every batch of 50 runs failed before, and none of 500 runs after.
 
-**Cost.** None.
-
-**Tried.** Nothing in code. The tab would have to keep the draft that was taken over, store it, ask the peer what was saved under each of
-its ids, and delete by those. That is a new mechanism in the replica, and there was no time to fuzz one.
+**Cost.** The user deletes the text again by hand, and the list may name typing that the other tab never got to save. To delete it by id the tab
+would have to guess how the other had cut the draft into edits.

@@ -67,6 +67,8 @@ export class Replica {
   private nextId: string;
   private sharedAt?: number;
   private isForked?: boolean;
+  /** The typing that another tab has gone on with, until some of it is taken back here. */
+  private shared: Hunk[] = [];
   private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; step: Step }[] = [];
@@ -97,9 +99,11 @@ export class Replica {
     return this.sharedAt;
   }
 
-  noteSharedSince(moment: number): void {
-    this.sharedAt ??= moment;
+  /** Another tab has gone on with this draft. */
+  noteShared({ at, hunks }: Draft): void {
+    this.sharedAt ??= at;
     this.isForked = true;
+    this.shared = hunks;
   }
 
   /** How many places the pending typing has, and how much text. */
@@ -111,17 +115,23 @@ export class Replica {
     return size;
   }
 
-  type(typed: ChangeSet): void {
+  /**
+   * Deleting pending typing leaves nothing to send, though another tab may have saved it, under ids that this one does
+   * not know. So the first time, this returns what that tab had.
+   */
+  type(typed: ChangeSet): Hunk[] {
     if (this.isForked && this.isSaved) this.takeNewIds();
     const changes = inWholeCharacters(this.shown, typed);
+    const takenBack = this.shared.length > 0 && deletesFrom(this.pending, changes) ? this.shared.splice(0) : [];
     this.table.type(changes);
     this.show(changes);
+    return takenBack;
   }
 
   /** The next edit to send, if there is one and the last is answered. */
   next(now: number): Edit | undefined {
     if (this.sent || this.unsent.empty) return undefined;
-    const [batch, rest] = splitOffBatch(this.saved.text, this.unsent);
+    const [batch, rest] = splitOffBatch(this.saved.text, this.unsent, this.isForked);
     // Woven anew from just what the peer will be told.
     this.table = new PieceTable(batch, rest);
     if (batch.empty) return undefined;
@@ -237,7 +247,7 @@ export class Replica {
   }
 
   private takeNewIds(): void {
-    [this.nextId, this.isForked] = [`${freshId()}-0`, undefined];
+    [this.nextId, this.isForked, this.shared] = [`${freshId()}-0`, undefined, []];
   }
 
   /** The id alone is not enough: a tab that took this one for dead may have used it too. */
@@ -298,6 +308,16 @@ export class Replica {
 function idsOfText({ patches }: Edit, all: Span): Span {
   const length = countCodePoints(insertedBy(patches));
   return { stream: all.stream, counter: all.counter + all.length - length, length };
+}
+
+/** Whether `later` deletes any of the text that `earlier` inserted. */
+function deletesFrom(earlier: ChangeSet, later: ChangeSet): boolean {
+  const inserted = (changes: ChangeSet) => {
+    let units = 0;
+    changes.iterChangedRanges((_from, _to, from, to) => (units += to - from));
+    return units;
+  };
+  return inserted(earlier.compose(later)) < inserted(earlier) + inserted(later);
 }
 
 function rangesOf(changes: ChangeSet): string {

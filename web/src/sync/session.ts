@@ -74,7 +74,9 @@ export class Session {
   }
 
   type(changes: ChangeSet): void {
-    this.replica.type(changes);
+    this.owner.heed();
+    const takenBack = this.replica.type(changes);
+    if (takenBack.length > 0) this.owner.setAside(takenBack, "taken-back");
     this.flush();
   }
 

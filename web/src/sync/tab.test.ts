@@ -143,17 +143,42 @@ test("nor when that smaller delete comes as a change, just ahead of the answer",
   expect(session.replica.shown.toString()).toBe("Log:");
 });
 
-test.fails(
-  "known issue: typing that a paused tab takes back is deleted or listed, though another has saved it",
-  async () => {
-    const { owner, heir, session } = await shared();
-    saveDay2(heir.connect());
-    session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
-    const socket = owner.connect();
-    socket.tell("Log: Day 2.", "a:0:11");
-    expect([...socket.edits, ...owner.listed()]).not.toEqual([]);
-  },
-);
+test("typing that a paused tab takes back is deleted or listed, though another has saved it", async () => {
+  const { owner, heir, session } = await shared();
+  saveDay2(heir.connect());
+  session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
+  const socket = owner.connect();
+  socket.tell("Log: Day 2.", "a:0:11");
+  expect([...socket.edits, ...owner.listed()]).toEqual([["taken-back", "Day 2."]]);
+});
+
+test("it is listed once, however many keys take it back, and not for a key that deletes other text", async () => {
+  const { owner, heir, session } = await shared();
+  saveDay2(heir.connect());
+  session.type(ChangeSet.of({ from: 4, to: 5 }, 11));
+  expect(owner.listed()).toEqual([]);
+  for (const to of [10, 9, 8]) session.type(ChangeSet.of({ from: to - 1, to }, to));
+  expect(owner.listed()).toEqual([["taken-back", "Day 2."]]);
+});
+
+test("a delete that is undone while another tab sends it is not dropped as no change", async () => {
+  const store = new Profile();
+  const [owner, heir] = [openTab(store), openTab(store)];
+  const session = owner.tab.open("log");
+  const first = owner.connect();
+  first.tell("Log: ", "a:0:5");
+  first.onclose!();
+  session.type(ChangeSet.of({ from: 0, to: 3 }, 5));
+  await heir.tab.adoptDrafts();
+  heir.connect().tell("Log: ", "a:0:5");
+  session.type(ChangeSet.of({ from: 0, insert: "Log" }, 2));
+  const socket = owner.connect();
+  socket.tell("Log: ", "a:0:5");
+  const [{ id }] = socket.edits;
+  socket.say({ type: "change", id, patches: [[0, 3, ""]], ids: "a:5:1", runs: [], version: "2", author: "me" });
+  socket.say({ type: "saved", id, ids: "a:5:1" });
+  expect(owner.listed()).toEqual([["unknown", "Log"]]);
+});
 
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {
   const { store, heir } = await shared();

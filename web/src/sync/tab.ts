@@ -129,7 +129,7 @@ export class Tab {
     if (!this.isOverwritten(key)) return true;
     if (tabOf(key) !== this.name) return false;
     const last: Draft | null = JSON.parse(this.known.get(key) ?? "null");
-    if (last) replica.noteSharedSince(last.at);
+    if (last) replica.noteShared(last);
     this.known.set(key, this.drafts.json(key));
     return true;
   }

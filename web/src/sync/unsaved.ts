@@ -11,6 +11,8 @@ export type Reason =
   | "no-place"
   /** The peer may have saved it, and cannot say. */
   | "unknown"
+  /** Another tab may have saved it, and its user has deleted some of it since. */
+  | "taken-back"
   /** It was typed for a peer that was served from this address before. */
   | "other-peer"
   | { refused: string };

@@ -1,5 +1,6 @@
 // Tabs that take living tabs for dead, against a real peer. Two tabs may then send one piece of typing, so the list may
-// repeat what was saved. But nothing may be saved twice, or be neither saved nor listed. It runs if `RUNS` is set.
+// repeat what was saved. But nothing may be saved twice, or be neither saved nor listed, and that goes for deletes
+// too. It runs if `RUNS` is set.
 
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -72,10 +73,12 @@ async function run(peer: Peer, seed: number): Promise<void> {
     .toBe(true);
   const text = [...(await peer.text(doc))];
   const listed = tab.unsaved.entries.value.flatMap(({ typing }) => typing.flatMap(({ text }) => [...text]));
+  const struck = tab.unsaved.entries.value.flatMap(({ typing }) => typing.flatMap(({ deleted }) => [...deleted]));
   tabs.forEach(({ close }) => close());
   const doubled = text.filter((character, index) => text.indexOf(character) < index);
   const lost = [...kept].filter((character) => !text.includes(character) && !listed.includes(character));
-  expect({ seed, doubled, lost }).toEqual({ seed, doubled: [], lost: [] });
+  const stayed = text.filter((it) => !kept.has(it) && !listed.includes(it) && !struck.includes(it));
+  expect({ seed, doubled, lost, stayed }).toEqual({ seed, doubled: [], lost: [], stayed: [] });
 }
 
 const firsts = Array.from({ length: Math.ceil(RUNS / RUNS_AT_ONCE) }, (_, batch) => FIRST + batch * RUNS_AT_ONCE);

@@ -403,6 +403,9 @@ pub struct Comparison {
     pub lacks: Vec<Span>,
     /// The fleet has since given the document up, or written off some of those edits.
     pub discarded: bool,
+    /// If this copy is from an older checkpoint: its text without what has been typed here since the start. What that
+    /// has and the earlier text has not may have been deleted, for cleanup leaves no id of a delete to be missed.
+    pub older_text: Option<String>,
 }
 
 /// How far a saved edit is known to have got.

@@ -145,6 +145,7 @@ export interface Compared {
   edition: Edition;
   fresh: boolean;
   lacks: Ids[];
+  older_text: string | null;
   text: string;
   version: Version;
 }

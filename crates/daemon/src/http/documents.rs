@@ -107,6 +107,8 @@ pub struct Compared {
     pub lacks: Vec<Ids>,
     /// The fleet has since given the document up, or written off some of those edits.
     pub discarded: bool,
+    /// If this copy is from an older checkpoint than that edition: its text without what was typed here since the start.
+    pub older_text: Option<String>,
 }
 
 /// Read a document, and learn whether it has all that an earlier text had
@@ -125,11 +127,12 @@ pub(super) async fn compare(
         held: Index(held),
     });
     let compared = app.engine.inspect(move |node| {
-        let Comparison { text, revision, edition, lacks, discarded } = node.peer.compare(&name, earlier.as_ref())?;
+        let Comparison { text, revision, edition, lacks, discarded, older_text } =
+            node.peer.compare(&name, earlier.as_ref())?;
         let [ids, lacks] = [edition.ids, lacks].map(|spans| spans.into_iter().map(Ids).collect());
         let edition = Edition { ids, read: edition.read.0, held: edition.held.0 };
         let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
-        Ok(Compared { text, version: RevisionTag(revision), confirmed, fresh, edition, lacks, discarded })
+        Ok(Compared { text, version: RevisionTag(revision), confirmed, fresh, edition, lacks, discarded, older_text })
     });
     compared.await.map(Json)
 }

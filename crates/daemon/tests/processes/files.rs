@@ -460,21 +460,44 @@ async fn an_import_waits_for_what_the_peer_lacks_though_every_member_is_in_conta
     ada.refuses("import backup --replace", "saved edits that this peer lacks");
 }
 
-#[tokio::test]
-#[should_panic(expected = "the deleted line is back")]
-async fn known_issue_an_export_from_an_old_disk_undoes_a_delete_that_cleanup_has_passed() {
-    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\nSouth is safe.\n").await;
-    keep_a_copy(&mut ada).await;
-    let (client, delete) = (ada.client(), json!({"id": "x", "patches": [[7, 15, ""]]}));
+/// Deletes the second line of the log, and waits until cleanup has left no id of that.
+async fn delete_without_a_trace(station: &Station) {
+    let (client, delete) = (station.client(), json!({"id": "x", "patches": [[7, 15, ""]]}));
     let Saved { ids, .. } = client.post("/v1/docs/log/edits", &delete).await.unwrap();
     until("cleanup has left no id of the delete", async || {
         let held: Compared = client.post("/v1/docs/log/compare", &json!({})).await.ok()?;
         held.edition.ids.iter().all(|it| it.0.start.stream != ids.0.start.stream).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_export_from_an_old_disk_does_not_undo_a_delete_that_cleanup_has_passed() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\nSouth is safe.\n").await;
+    keep_a_copy(&mut ada).await;
+    delete_without_a_trace(&ada).await;
     ada.says("export backup");
     bo.stop();
     put_the_copy_back(&mut ada).await;
-    ada.output("export backup", "");
+    write(&ada, "log", "Day 2.\n").await;
+    ada.refuses("export backup", "text that was deleted");
     assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1.\n", "the deleted line is back");
+    bo.start().await;
+    ada.shows("Day 1.\nDay 2.\n").await;
+    until("it exports", async || ada.output("export backup", "").status.success().then_some(())).await;
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1.\nDay 2.\n");
+}
+
+#[tokio::test]
+async fn nor_does_it_bring_in_a_line_that_came_and_went_between_two_exports() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\n").await;
+    ada.says("export backup");
+    write(&bo, "log", "South is safe.\n").await;
+    ada.shows("Day 1.\nSouth is safe.\n").await;
+    keep_a_copy(&mut ada).await;
+    delete_without_a_trace(&ada).await;
+    ada.says("export backup");
+    bo.stop();
+    put_the_copy_back(&mut ada).await;
+    ada.refuses("export backup", "text that was deleted");
 }

@@ -66,6 +66,7 @@ pub fn compare(
 ) -> Result<Comparison, Rejection> {
     let document = &documents.view_to_read(env, doc)?.document;
     let (text, last_ids) = (document.text(), Vec::from_iter(driftline_text::last_ids(document)));
+    let authors = document.authors();
     let (read, held) = (documents.progress.read(), documents.shown(doc).index);
     let (mut lacks, mut discarded) = (Vec::new(), false);
     if let Some(earlier) = earlier {
@@ -80,8 +81,12 @@ pub fn compare(
         discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
         lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));
     }
+    let older_text = earlier.filter(|earlier| held < earlier.held).map(|_| {
+        let streams = authors.into_iter().flat_map(|(stream, len)| std::iter::repeat_n(stream, len));
+        text.chars().zip(streams).filter(|&(_, stream)| !documents.streams.is_open(stream)).map(|(c, _)| c).collect()
+    });
     let edition = Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held };
-    Ok(Comparison { text, revision: documents.catalog[doc].revision, edition, lacks, discarded })
+    Ok(Comparison { text, revision: documents.catalog[doc].revision, edition, lacks, discarded, older_text })
 }
 
 /// Whether a read would include all that was saved under these ids.

@@ -2,7 +2,7 @@
 
 use crate::identity::PeerId;
 use crate::time::Time;
-use driftline_text::{Id, Span, Version};
+use driftline_text::{Id, Span, StreamId, Version};
 use rand::Rng;
 
 /// What becomes of a new change.
@@ -27,6 +27,11 @@ impl Streams {
     /// When this peer last made a change.
     pub fn last_used(&self) -> Option<Time> {
         self.last_used
+    }
+
+    /// Whether it is still being written, and so was drawn since the start.
+    pub fn is_open(&self, stream: StreamId) -> bool {
+        self.next.iter().flatten().any(|next| next.stream == stream)
     }
 
     /// Ends the stream that is sent if it has lost a change among `dead`, so that nothing new follows what is dead.

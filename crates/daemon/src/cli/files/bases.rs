@@ -31,8 +31,8 @@ pub struct Base {
 
 impl Base {
     pub fn is_like(&self, other: &Base) -> bool {
-        (&self.fleet, &self.peer, &self.text, &self.edition.ids)
-            == (&other.fleet, &other.peer, &other.text, &other.edition.ids)
+        (&self.fleet, &self.peer, &self.text, &self.edition.ids, self.edition.held)
+            == (&other.fleet, &other.peer, &other.text, &other.edition.ids, other.edition.held)
     }
 }
 

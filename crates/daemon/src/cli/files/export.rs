@@ -39,7 +39,9 @@ impl Export {
                 let file = file?;
                 // Without a base, less is overwritten.
                 let old = bases.get(&file).ok().flatten();
-                let held = compare(peer, name, old.as_ref()).await?;
+                let mut held = compare(peer, name, old.as_ref()).await?;
+                // Another fleet's checkpoints say nothing of this one's.
+                held.older_text.take_if(|_| old.as_ref().is_some_and(|old| old.fleet != fleet.id));
                 if !held.fresh && !self.replace && root.read(&file).is_ok_and(|old| old != held.text.as_bytes()) {
                     let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
                     ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
@@ -81,8 +83,20 @@ impl Export {
                  let the peer catch up, export to another folder, or overwrite it with --replace",
                 path.display()
             );
+            ensure!(
+                old.zip(held.older_text.as_deref()).is_none_or(|(old, older)| has_all_of(&old.text, older)),
+                "{} is from a later checkpoint, and this peer may still have text that was deleted by then, so it is left \
+                 as it was; let the peer catch up, export to another folder, or overwrite it with --replace",
+                path.display()
+            );
         }
         bases.replace_file(file, &held.text)?;
         Ok(Outcome::Changed)
     }
+}
+
+/// Whether deletes alone can turn `text` into `part`.
+fn has_all_of(text: &str, part: &str) -> bool {
+    let mut rest = text.chars();
+    part.chars().all(|wanted| rest.any(|c| c == wanted))
 }

@@ -2,7 +2,7 @@
 //! short array, and looks into a link only when that has come.
 
 use super::event::LinkId;
-use super::overlay::{Advice, News, NewsSent};
+use super::overlay::{Advice, News, NewsHeard, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::traffic::Traffic;
@@ -33,6 +33,7 @@ pub struct Link {
     /// What a child has reported.
     pub beneath: PeerSet,
     pub news_sent: NewsSent,
+    pub news_heard: NewsHeard,
     /// The last that passed, from the parent to the child.
     pub advice: Option<Advice>,
     pub mail: QueuedMail,
@@ -62,6 +63,11 @@ impl Link {
 
     pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {
         self.session.send(Lane::Tree, &postcard::to_allocvec(news).expect("news can be coded"), traffic);
+    }
+
+    pub fn ask_for_news(&mut self, traffic: &mut Traffic) {
+        let question = self.news_heard.ask();
+        self.tell(&question, traffic);
     }
 
     /// `lag` is this peer's own. A stalled link is told of it when it is back.

@@ -5,7 +5,7 @@
 
 use super::event::{Event, LinkId};
 use super::links::{Link, Links};
-use super::overlay::{Advice, Branch, NewsSent, Parent, Place, Survey, Topology};
+use super::overlay::{Advice, Branch, NewsHeard, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
 use super::traffic::Traffic;
@@ -172,6 +172,7 @@ impl Neighbours {
             nonce,
             beneath: PeerSet::default(),
             news_sent: NewsSent::default(),
+            news_heard: NewsHeard::default(),
             advice: None,
             mail: QueuedMail::default(),
             told_lag: Duration::ZERO,
@@ -224,6 +225,7 @@ impl Neighbours {
 
     pub fn refresh_branch(&mut self, now: Time) {
         if std::mem::take(&mut self.is_reshaped) {
+            self.drop_old_news(now);
             let parent = self.parent.and_then(|id| self.links.get(id)).map(|link| &link.session);
             let children = self.links.iter().filter(|link| link.is_branch());
             let children = children.map(|link| (&link.beneath, !link.session.is_local()));
@@ -236,6 +238,20 @@ impl Neighbours {
             for id in self.links.iter().filter(is_replaced).map(|link| link.id).collect::<Vec<_>>() {
                 self.links.get_mut(id).expect("it was just found").session.expect_little();
             }
+        }
+    }
+
+    /// A link that is back from an outage proves only its neighbour to be in contact, until that has told its news again.
+    pub fn drop_old_news(&mut self, now: Time) {
+        for link in self.links.iter_mut() {
+            let is_back = link.news_heard.follow(now, &link.session);
+            let Some(neighbour) = link.peer.filter(|_| is_back) else { continue };
+            if link.upward {
+                self.branch.doubt_above(neighbour)
+            } else {
+                link.beneath = PeerSet::from_iter([neighbour])
+            }
+            link.ask_for_news(&mut self.traffic);
         }
     }
 

@@ -269,3 +269,28 @@ fn an_idle_site_spends_under_five_megabytes_a_day() {
     let megabytes = idle_megabytes_a_day(1, &polar(), secs(2 * 3600));
     assert!(megabytes < 5.0, "{megabytes}");
 }
+
+/// While a ship's link is out, one of its laptops is shut, and so is one ashore.
+#[test]
+fn a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile() {
+    for (seed, load) in (0..10).zip([Load::Idle, Load::Stream(100)].into_iter().cycle()) {
+        let mut fleet = Fleet::formed(seed, &[BASE.of(3), SHIP.of(2)], load);
+        fleet.run(secs(60));
+        let [gateway, mate] = if fleet.parent(4) == Some(3) { [3, 4] } else { [4, 3] };
+        let ashore = (0..3).find(|&peer| fleet.running().all(|other| fleet.parent(other) != Some(peer))).unwrap();
+        fleet.fabric.cut(1);
+        [mate, ashore].into_iter().for_each(|peer| fleet.kill(peer..peer + 1));
+        fleet.run(secs(420));
+        fleet.fabric.restore(1);
+        for _ in 0..6000 {
+            fleet.run(ms(10));
+            for (peer, gone) in fleet.running().flat_map(|peer| [(peer, mate), (peer, ashore)]) {
+                assert!(!fleet.node(peer).network.contact().contains(PeerId(gone as u16)), "{peer} counts {gone}");
+            }
+        }
+        assert_eq!(fleet.node(gateway).network.contact().len(), 3);
+        assert!(
+            fleet.running().all(|peer| fleet.node(peer).network.contact() == fleet.node(gateway).network.contact())
+        );
+    }
+}

@@ -22,6 +22,8 @@ const UNSETTLED_BY: Duration = Duration::from_secs(15);
 const BUSY_NEWS_GAP: Duration = Duration::from_secs(1);
 const IDLE_NEWS_GAP: Duration = Duration::from_secs(24);
 const IDLE_NEWS_BURST: u32 = 4;
+/// A link may take this long to notice that its neighbour has gone. So news outlasts a satellite's ordinary stall.
+const NEWS_LAPSES_IN: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 pub enum News {
@@ -33,6 +35,10 @@ pub enum News {
     Advice(Advice),
     /// The sender may answer this much later than a sound peer would.
     Lag(Duration),
+    /// The sender has ceased to believe what it was told before an outage, and asks with this number to be told again.
+    Ask(u32),
+    /// The news that follows is newer than that question.
+    Afresh(u32),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -93,6 +99,39 @@ impl NewsSent {
     }
 }
 
+/// Whether a neighbour's word of who is in contact still holds. After an outage it does not, nor does any that was
+/// queued before, since those peers may have gone meanwhile.
+#[derive(Default)]
+pub struct NewsHeard {
+    stalled_since: Option<Time>,
+    asked: u32,
+    answered: u32,
+}
+
+impl NewsHeard {
+    /// Call it whenever the session stalls or resumes. True if an outage has just ended.
+    pub fn follow(&mut self, now: Time, session: &Session) -> bool {
+        if session.is_stalled() {
+            self.stalled_since.get_or_insert(session.heard_at());
+            return false;
+        }
+        self.stalled_since.take().is_some_and(|since| now - since > NEWS_LAPSES_IN)
+    }
+
+    pub fn ask(&mut self) -> News {
+        self.asked += 1;
+        News::Ask(self.asked)
+    }
+
+    pub fn note_answer(&mut self, number: u32) {
+        self.answered = number;
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.answered == self.asked
+    }
+}
+
 /// The neighbour that a piece of news is for.
 #[derive(Clone, Copy)]
 pub struct Listener {
@@ -143,6 +182,11 @@ impl Branch {
     /// Takes effect at the next [`Self::update`].
     pub fn set_above(&mut self, above: Option<(Lineage, PeerSet)>) {
         self.above = above;
+    }
+
+    /// Of the peers above, only the parent is known to be there. Takes effect at the next [`Self::update`].
+    pub fn doubt_above(&mut self, parent: PeerId) {
+        self.above.iter_mut().for_each(|(_, contact)| *contact = PeerSet::from_iter([parent]));
     }
 
     /// `children` are the members beneath each child that answers, and whether it is at another site.

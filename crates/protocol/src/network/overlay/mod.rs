@@ -15,7 +15,7 @@ mod survey;
 mod surveyor;
 mod topology;
 
-pub use branch::{Advice, Branch, Listener, News, NewsSent};
+pub use branch::{Advice, Branch, Listener, News, NewsHeard, NewsSent};
 pub use discovery::Discovery;
 pub use offers::Offers;
 pub use place::{Parent, Place};

@@ -1,12 +1,17 @@
 # On a thin link, a returned ship's edits come home last, or never
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `thin_link_never_brings_it_home`, `own_log_comes_home_last`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first`, `a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers` and `a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate` in `rigs/lab/tests/simulated/returns.rs`
 
 **How it showed.** After 15 to 20 minutes in contact, the shore lacked the one edit to the ship's open log.
 
-**Cause.** A claim needs the whole, current document. A preview's markers wait until nothing else is owed, which under load is never. A document that nobody ashore has changed is never owed, so its level rises only with all the others.
+**Cause.** A claim needs the whole, current document. A preview's markers waited until nothing else was owed, which under load is never. A document that nobody ashore has changed is never owed, so its level rose only with all the others.
+Old copies that go to shipmates starved likewise: a watched one of a megabyte took every turn.
 
-**Tried.** Nothing yet. A peer could ask for a stranded document whole, at the priority of an open one, and be told which checkpoint an unchanged copy holds.
+**Fix.** A peer asks for the markers of a stranded document that is open or prioritised, and they go as a wanted document does. A gateway that lacks them passes the request on.
+For a wanted document that it does not owe, a parent says which checkpoint it holds (`Message::Level`), if the child's is older than stable. That is kept only in memory, so it needs no base, and creates no document.
+Old copies go to shipmates in the order of their age, and watched ones have a share of their own.
+
+**Cost.** Two more messages on the wire. While such markers cross, another open document that has fallen behind waits for them. Those that are live stay so.

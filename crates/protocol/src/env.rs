@@ -70,6 +70,8 @@ pub enum DocEvent {
     DeltaReady,
     /// The document's preview has begun to hide changes.
     Hiding(DocId),
+    /// Stranded changes, here or further from the root, have begun to wait for the markers of the document's preview.
+    NeedsMarkers(DocId),
     /// What this peer last told its neighbours that it holds is no longer so.
     Retracted,
 }

@@ -122,6 +122,17 @@ pub fn install_base(
     installed
 }
 
+/// A neighbour has sent all that checkpoint `at` has of this whole document, which so needs no base to hold it.
+pub fn raise_level(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) {
+    let (level, progress) = (documents.level(doc).index, &mut documents.progress);
+    if level < at.index && at.index <= progress.newest().index && progress.write_offs(level, at.index).is_empty() {
+        env.counts.bump("level raised without a base");
+        progress.keep_cut(&mut env.store, at);
+        documents.catalog[doc].told_level = at.index;
+        documents.stranded.disturb(doc);
+    }
+}
+
 fn install_preview(
     env: &mut Env,
     documents: &mut Documents,

@@ -17,7 +17,7 @@ mod resume;
 mod thin;
 
 pub use encoder::missing;
-pub use install::{Installed, Installing, Unfit, install_base};
+pub use install::{Installed, Installing, Unfit, install_base, raise_level};
 pub use net_change::{Form, NetChange, Priority, Recipient};
 pub use remnant::Remnant;
 pub use resume::Fingerprint;

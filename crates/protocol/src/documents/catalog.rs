@@ -80,6 +80,8 @@ pub struct Metadata {
     pub fetch: Fetch,
     /// Saved with the name.
     pub base: BaseInfo,
+    /// A checkpoint that base and journal together hold, by a neighbour's word. A start forgets it.
+    pub told_level: Index,
     /// Where the ledger last gave it up, or zero. Saved with the name.
     pub given_up: Index,
     /// Worked out from the journal at each start.
@@ -115,6 +117,11 @@ impl Metadata {
     /// Whether there is nothing to compact, and nothing that a later purge could take.
     pub fn is_clean(&self) -> bool {
         self.journal.bytes == 0 && self.base.purged >= self.base.changed
+    }
+
+    /// The newest checkpoint that it holds on its own account, whatever the other documents do.
+    pub(super) fn own_level(&self) -> Index {
+        self.base.at.max(self.told_level)
     }
 
     /// The oldest checkpoint at which a whole base fits beneath the journal.
@@ -201,6 +208,7 @@ impl Catalog {
             condition: Condition::Absent,
             fetch: Fetch::Difference,
             base: BaseInfo::default(),
+            told_level: Index(0),
             given_up: Index(0),
             journal: Journal::default(),
             revision: Revision(env.rng.random::<u64>() >> 1),

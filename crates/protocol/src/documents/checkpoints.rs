@@ -1,5 +1,6 @@
 //! What follows for the documents when the ledger, the held checkpoint or the purged one moves on.
 
+use super::catalog::Metadata;
 use super::inventory::Inventory;
 use super::progress::Progress;
 use super::state::Documents;
@@ -58,7 +59,8 @@ impl Documents {
     fn forget_unused_cuts(&mut self, store: &mut Store) {
         let held = self.progress.held().index;
         let is_in_use = |index: Index| {
-            self.catalog.iter().any(|(_, meta)| (meta.base.at == index && index > held) || meta.base.purged == index)
+            let is_ahead = |meta: &Metadata| index > held && [meta.base.at, meta.told_level].contains(&index);
+            self.catalog.iter().any(|(_, meta)| is_ahead(meta) || meta.base.purged == index)
         };
         self.progress.retain_cuts(store, is_in_use);
     }

@@ -22,6 +22,8 @@ pub struct Preview {
     pub hidden: Version,
     /// The links have heard that there are some.
     has_told: bool,
+    /// Stranded changes wait for its markers.
+    is_urgent: bool,
 }
 
 /// The documents that show a preview in place of their base.
@@ -44,7 +46,7 @@ impl Previews {
     }
 
     fn insert(&mut self, doc: DocId, at: Checkpoint, since: Index) {
-        self.0.insert(doc, Preview { at, since, hidden: Version::default(), has_told: false });
+        self.0.insert(doc, Preview { at, since, hidden: Version::default(), has_told: false, is_urgent: false });
     }
 
     /// From memory and from the store.
@@ -87,6 +89,19 @@ impl Previews {
     /// Whether this journalled change waits for a marker.
     pub fn hides(&self, doc: DocId, ids: Span) -> bool {
         self.get(doc).is_some_and(|preview| preview.hidden.touches(ids))
+    }
+
+    /// The documents whose markers should not wait until nothing else is owed.
+    pub fn urgent(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.iter().filter(|(_, preview)| preview.is_urgent).map(|(doc, _)| doc)
+    }
+
+    /// Has the parent send this preview's markers now. Does nothing if there is no preview.
+    pub fn hurry(&mut self, effects: &mut Effects, doc: DocId) {
+        if let Some(preview) = self.get_mut(doc).filter(|preview| !preview.is_urgent) {
+            preview.is_urgent = true;
+            effects.raise(DocEvent::NeedsMarkers(doc));
+        }
     }
 
     /// One hidden change soon hides all that follow, so a newer preview is worth asking for.

@@ -104,9 +104,9 @@ impl Documents {
         self.ahead(doc).unwrap_or(self.progress.held())
     }
 
-    /// The base's checkpoint, if it has come ahead of the other documents.
+    /// The document's level, if it has come ahead of the others.
     pub fn ahead(&self, doc: DocId) -> Option<&Checkpoint> {
-        let at = self.catalog[doc].base.at;
+        let at = self.catalog[doc].own_level();
         (at > self.progress.held().index).then(|| self.progress.cut(at)).flatten()
     }
 

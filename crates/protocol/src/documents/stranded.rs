@@ -268,7 +268,7 @@ impl Stranded {
     }
 
     /// The fleet's copy of this document has changed.
-    pub(super) fn disturb(&mut self, doc: DocId) {
+    pub fn disturb(&mut self, doc: DocId) {
         if let Some(stranded) = self.docs.get_mut(&doc) {
             (stranded.outstanding, self.is_disturbed) = (Outstanding::Unknown, true);
         }

@@ -4,7 +4,7 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
-use crate::catch_up::{Fingerprint, Form, Installing, NetChange, NetChanges, Recipient, Remnant, Unfit};
+use crate::catch_up::{Fingerprint, Form, Installing, NetChange, NetChanges, Recipient, Remnant, Unfit, raise_level};
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
@@ -12,6 +12,7 @@ use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
 use crate::reports::{Reports, Stub};
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span};
@@ -75,6 +76,14 @@ impl DocAccess<'_> {
 
     pub(super) fn unwant(&mut self, doc: DocId) {
         self.documents.demand.unwant(&mut self.env.effects, doc);
+    }
+
+    pub(super) fn hurry_markers(&mut self, doc: DocId) {
+        self.documents.previews.hurry(&mut self.env.effects, doc);
+    }
+
+    pub(super) fn raise_level(&mut self, doc: DocId, at: &Checkpoint) {
+        raise_level(self.env, self.documents, doc, at);
     }
 
     pub(super) fn warm(&mut self, doc: DocId) {

@@ -94,6 +94,8 @@ pub struct Feed {
     pub(super) marker_queue: VecDeque<DocId>,
     /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
     pub(super) hiding: BTreeSet<DocId>,
+    /// Previewed documents whose markers go as a wanted document does, because stranded changes wait for them.
+    pub(super) urgent: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
@@ -174,6 +176,11 @@ impl Feed {
                 self.theirs.previews.remove(&doc);
             }
         }
+        self.note_level(doc, at);
+    }
+
+    /// The neighbour's copy shows this checkpoint, and it knows that.
+    pub fn note_level(&mut self, doc: DocId, at: &Checkpoint) {
         if at.index > self.theirs.ahead.get(&doc).unwrap_or(&self.theirs.held).index {
             self.theirs.ahead.insert(doc, at.clone());
         }

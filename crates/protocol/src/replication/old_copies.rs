@@ -55,7 +55,8 @@ impl EncodedCopy {
 /// What one feed has sent of them.
 #[derive(Default)]
 pub struct OldCopiesSent {
-    editions: BTreeMap<DocId, Edition>,
+    /// Each with when it was sent.
+    editions: BTreeMap<DocId, (Edition, Time)>,
     next_at: Time,
 }
 
@@ -88,7 +89,7 @@ impl OldCopiesSent {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
         let is_news = |&doc: &DocId| {
-            let is_sent = self.editions.get(&doc) == Some(&Edition::of(&cx.docs, doc));
+            let is_sent = self.editions.get(&doc).is_some_and(|(sent, _)| *sent == Edition::of(&cx.docs, doc));
             cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_sent
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(is_news));
@@ -98,24 +99,26 @@ impl OldCopiesSent {
         docs.retain(|&doc| {
             !is_owed(doc) && !batcher.low_priority.is_in_transit(doc) && !cx.network.is_congested(batcher.link)
         });
-        docs.sort_by_key(|&doc| !cx.docs.views.is_watched(doc));
-        let mut bytes = 0;
+        docs.sort_by_key(|doc| self.editions.get(doc).map(|&(_, sent_at)| sent_at));
+        // Watched documents have a share of their own, and so can neither starve the rest nor wait behind them.
+        let (mut of_watched, mut of_others) = (0, 0);
         for doc in docs {
-            if bytes >= SHARE_BYTES {
-                break;
+            let bytes = if cx.docs.views.is_watched(doc) { &mut of_watched } else { &mut of_others };
+            if *bytes >= SHARE_BYTES {
+                continue;
             }
-            self.editions.insert(doc, Edition::of(&cx.docs, doc));
+            self.editions.insert(doc, (Edition::of(&cx.docs, doc), cx.now));
             let shared = cx.docs.shared_copy(doc);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
             let stubs = cx.docs.stubs_of(doc, |span| ids.covers(span));
             let copy = EncodedCopy::of(shared, cx.docs.progress.read());
-            bytes += copy.len();
+            *bytes += copy.len();
             if copy.len() <= MAX_BYTES {
                 batcher.send_stubs(Channel::Live, doc, stubs, cx);
                 batcher.send(cx.now, cx.network, &Message::OldCopy { doc: cx.docs.name(doc), copy });
             }
         }
-        self.next_at = cx.now + PAUSE * (bytes / SHARE_BYTES).max(1) as u32;
+        self.next_at = cx.now + PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
         self.next_at
     }
 }

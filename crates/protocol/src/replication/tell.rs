@@ -45,6 +45,31 @@ impl Feed {
         }
     }
 
+    /// Until a neighbour that cleanup has passed by knows a document to be current, all that is typed on it is stranded.
+    /// If nobody else has changed it no base comes to say so, and a wanted one should not wait for all the others.
+    pub(super) fn tell_levels(&mut self, turn: &mut FeedContext) {
+        let stable = turn.cx.docs.stability.stable();
+        if turn.upward || self.theirs.held.index >= stable {
+            return;
+        }
+        for &doc in turn.wanted {
+            let (docs, known) = (&turn.cx.docs, self.level(doc).index);
+            if known >= stable || !docs.is_current(doc) {
+                continue;
+            }
+            let has_all = !self.owed.contains_key(&doc)
+                && !self.theirs.previews.contains_key(&doc)
+                && !self.theirs.lost.contains_key(&doc)
+                && !turn.batcher.low_priority.is_in_transit(doc);
+            if has_all && docs.progress.write_offs(known, docs.level(doc).index).is_empty() {
+                let (name, level) = (docs.name(doc).clone(), docs.level(doc).clone());
+                self.note_level(doc, &level);
+                let at = turn.batcher.mention(&level);
+                turn.send(&Message::Level { doc: &name, at });
+            }
+        }
+    }
+
     pub(super) fn tell_progress(&mut self, turn: &mut FeedContext) {
         // A peer that has not joined yet is nobody to be caught up with.
         let joining = !turn.cx.docs.progress.has_caught_up();

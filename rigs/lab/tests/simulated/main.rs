@@ -23,6 +23,7 @@ mod promises;
 mod reach;
 mod reports;
 mod retiring;
+mod returns;
 mod rules;
 mod scenarios;
 mod shipmates;

@@ -1,0 +1,130 @@
+//! What a returned ship has open comes home first, however much else it has to fetch.
+
+use driftline_lab::fleet::{Crowding, Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::State;
+use driftline_protocol::config::Thresholds;
+use driftline_protocol::ledger::Standing;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
+
+const BASE: usize = 0;
+const CAMP: usize = 1;
+const GATEWAY: usize = 2;
+const MATE: usize = 3;
+
+fn noise(seed: u64, bytes: usize) -> String {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    (0..bytes).map(|_| rng.random_range('!'..='~')).collect()
+}
+
+fn write(fleet: &mut Fleet, peer: usize, doc: &str, text: &str) {
+    if fleet.read(peer, doc).is_none() {
+        fleet.create(peer, doc);
+    }
+    let now = fleet.read(peer, doc).unwrap();
+    assert!(fleet.append_to(peer, &now, text));
+}
+
+fn shows(fleet: &mut Fleet, peer: usize, doc: &str, words: &str) -> bool {
+    fleet.read(peer, doc).is_some_and(|it| it.text.contains(words))
+}
+
+/// The ship is removed and cleanup passes it. Only `author` knows what it has written, and it is stopped.
+fn after_a_voyage(author: usize, doc: &str) -> Fleet {
+    let thresholds = Thresholds { preview_markers: 100, ..Thresholds::USUAL };
+    let mut fleet = Fleet::new(Plan {
+        thresholds,
+        audit_chance: 0.0,
+        site_kbit: vec![10_000, 9_999, 352],
+        ..Plan::new(&[0, 1, 2, 2], "Day 1.")
+    });
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.crowd(2, Crowding { kbit: 8, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.settle();
+    [GATEWAY, MATE].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    write(&mut fleet, author, doc, " Fire in the hold.");
+    [GATEWAY, MATE].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(BASE, Order::Remove(vec![GATEWAY, MATE]));
+    write(&mut fleet, BASE, "soundings", &noise(0, 2_000_000));
+    fleet.settle();
+    fleet.heal();
+    fleet
+}
+
+/// The soundings take the ship half an hour.
+#[track_caller]
+fn assert_comes_home_first(mut fleet: Fleet, author: usize, doc: &str) -> Fleet {
+    fleet.start(GATEWAY);
+    assert!(fleet.run_until(|fleet| fleet.standing(BASE, GATEWAY) == Some(Standing::Member)));
+    fleet.start(MATE);
+    fleet.toggle_watch(author, doc, true);
+    fleet.settle();
+    assert!(shows(&mut fleet, BASE, doc, "Fire"), "the shore lacks the ship's edit");
+
+    write(&mut fleet, BASE, doc, " Ice ahead.");
+    write(&mut fleet, author, doc, " It is out.");
+    fleet.run_for(Duration::from_secs(30));
+    assert!(shows(&mut fleet, author, doc, "Ice ahead") && shows(&mut fleet, BASE, doc, "It is out"));
+    assert!(!shows(&mut fleet, GATEWAY, "soundings", ""), "the backlog was over too soon");
+    fleet
+}
+
+fn assert_ends_well(mut fleet: Fleet) {
+    fleet.crowd(2, Crowding { kbit: 352, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.start(CAMP);
+    assert!(fleet.run_until(|fleet| fleet.state(MATE) == Some(State::Member) && fleet.is_at_rest()));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first() {
+    for (author, doc) in [(GATEWAY, Fleet::LOG), (MATE, Fleet::LOG), (GATEWAY, "diary"), (MATE, "diary")] {
+        assert_ends_well(assert_comes_home_first(after_a_voyage(author, doc), author, doc));
+    }
+}
+
+#[test]
+fn a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers() {
+    for author in [GATEWAY, MATE] {
+        let mut fleet = after_a_voyage(author, Fleet::LOG);
+        fleet.stop(CAMP);
+        let draft = noise(1, 40_000);
+        fleet.append(BASE, &draft);
+        fleet.delete(BASE, &draft);
+        fleet.settle();
+        let mut fleet = assert_comes_home_first(fleet, author, Fleet::LOG);
+        assert!(fleet.counts().contains_key("preview"));
+        assert_ends_well(fleet);
+    }
+}
+
+#[test]
+fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() {
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 2], "Day 1.") });
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    write(&mut fleet, BASE, "soundings", &noise(0, 1_500_000));
+    fleet.settle();
+    fleet.isolate(&[GATEWAY, MATE]);
+    [Fleet::LOG, "soundings"].into_iter().for_each(|doc| write(&mut fleet, MATE, doc, " At sea."));
+    fleet.agree(BASE, Order::Remove(vec![GATEWAY, MATE]));
+    fleet.append(BASE, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| {
+        [GATEWAY, MATE].iter().all(|&it| fleet.inspect(it, |it| it.health().stranded) > Some(0))
+    });
+    fleet.isolate(&[GATEWAY, MATE]);
+    fleet.toggle_watch(MATE, "soundings", true);
+    fleet.settle();
+
+    write(&mut fleet, MATE, "soundings", "Depths:");
+    fleet.append(MATE, " Fire in the hold.");
+    for _ in 0..30 {
+        write(&mut fleet, MATE, "soundings", " 40 m");
+        fleet.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(fleet.state(MATE), Some(State::Rejoining));
+    assert!(shows(&mut fleet, GATEWAY, "soundings", "40 m") && fleet.text(GATEWAY).contains("Fire"));
+    fleet.assert_promises_kept();
+}

@@ -2,6 +2,7 @@
 
 use crate::change::Index;
 use crate::identity::{Invitation, Key, Profile};
+use std::time::Duration;
 
 /// What a driver tells its peer at each start.
 #[derive(Clone, Debug)]
@@ -45,8 +46,8 @@ pub struct Thresholds {
     pub view_bytes: usize,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
-    /// A base of more than this, on a thin link, goes on from where it was if its transfer is cut short.
-    pub resumable_bytes: usize,
+    /// A transfer that has lasted this long is kept on both disks, and goes on from there if it is cut short.
+    pub resumable_after: Duration,
     /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
@@ -68,7 +69,7 @@ pub struct Limits {
     pub unpacked_batch_bytes: u64,
     /// What a delta may take in memory. A heavier document goes as an image, which does not unpack.
     pub unpacked_delta_bytes: u64,
-    /// A larger change that comes too late for its subscription is kept, so that it need not cross the link again.
+    /// A larger change goes by itself, in pieces.
     pub small_change_bytes: u64,
 }
 
@@ -101,7 +102,7 @@ impl Thresholds {
         many_markers: 250_000,
         view_bytes: 224 << 10,
         piece_bytes: 2_500,
-        resumable_bytes: 128 << 10,
+        resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
         subscription_holes: 500,
@@ -119,7 +120,7 @@ impl Thresholds {
         many_markers: 8,
         view_bytes: 1_500,
         piece_bytes: 40,
-        resumable_bytes: 40,
+        resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
         subscription_holes: 1,

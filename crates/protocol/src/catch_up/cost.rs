@@ -19,6 +19,13 @@ pub fn bytes_from(documents: &Documents, doc: DocId, level: Index) -> u64 {
     meta.journal.bytes / 4 + if meta.base.changed > level { meta.base.bytes / 2 } else { 0 }
 }
 
+/// What a net change is sure to take, more or less. One that would be coded as a job counts as endless.
+pub fn least_bytes(documents: &Documents, doc: DocId, level: Index, thresholds: &Thresholds) -> usize {
+    let is_whole = level == Index(0) || level < documents.purge_level(doc).index;
+    let text_bytes = if is_whole { documents.catalog[doc].base.live_bytes as usize } else { 0 };
+    if documents.is_large(doc, thresholds) { usize::MAX } else { text_bytes / 4 }
+}
+
 /// How many times over its text has been rewritten since the last purge, in quarters. The higher that is, the more
 /// edits a preview stands for, byte for byte.
 pub fn turnover(documents: &Documents, doc: DocId) -> u64 {

@@ -11,7 +11,9 @@
 pub mod cost;
 mod encoder;
 mod install;
+mod kept;
 mod net_change;
+mod parts;
 mod remnant;
 mod resume;
 mod thin;
@@ -19,52 +21,61 @@ mod thin;
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
 pub use net_change::{Form, NetChange, Priority, Recipient};
+pub use parts::{Brings, Label, NamedPart, PartId};
 pub use remnant::Remnant;
-pub use resume::Fingerprint;
+pub use resume::{Fingerprint, Prefix};
 
-use crate::change::{DocId, Index};
+use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::ledger::Ledger;
 use encoder::Encoder;
+use kept::KeptBases;
+use parts::Parts;
 use remnant::Remnants;
-use resume::{InterruptedBases, PartialBases};
 
 /// The net changes that outlast a link or a poll.
 pub struct NetChanges {
     /// Those that are being made or sent.
     pub encoder: Encoder,
-    /// Those whose sending was cut short.
-    pub interrupted: InterruptedBases,
-    /// Those of which a part has arrived.
-    pub partial: PartialBases,
+    /// Those that are slow to send, or whose sending was cut short.
+    pub kept: KeptBases,
+    /// Those of which a part has arrived, and large changes too.
+    pub parts: Parts,
     /// Those that were too old to mend their documents.
     pub remnants: Remnants,
 }
 
 impl NetChanges {
-    /// Only the partial bases survive a restart.
+    /// Only the kept bases and the parts survive a restart.
     pub fn open(env: &mut Env) -> NetChanges {
         NetChanges {
             encoder: Encoder::default(),
-            interrupted: InterruptedBases::default(),
-            partial: PartialBases::load(env),
+            kept: KeptBases::load(&mut env.store),
+            parts: Parts::load(&mut env.store),
             remnants: Remnants::default(),
         }
     }
 
-    /// The ledger has given this document up `at` that index. No net change that was made before may bring it back.
-    pub fn note_given_up(&mut self, env: &mut Env, doc: DocId, at: Index) {
+    /// The ledger has given this document up. No net change that was made before may bring it back.
+    pub fn note_given_up(&mut self, env: &mut Env, doc: DocId, name: &str) {
         self.encoder.forget(env, doc);
-        self.interrupted.note_given_up(at);
+        self.kept.delete_if(&mut env.store, |kept| kept.doc == name);
+        self.parts.delete_if(&mut env.store, |label| label.doc == name);
         self.remnants.take(doc);
+    }
+
+    /// Forgets the transfers that the ledger shows will never go on.
+    pub fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger) {
+        let is_out = |peer| ledger.roster().get(peer).is_none_or(|peer| peer.standing.is_final());
+        self.kept.delete_if(&mut env.store, |kept| is_out(kept.to) || ledger.row(kept.to) > kept.at);
+        self.parts.delete_if(&mut env.store, |label| is_out(label.from));
     }
 
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.
     pub fn review(&mut self, env: &mut Env, documents: &Documents) {
-        let stable = documents.stability.stable();
         self.encoder.review(env);
         self.remnants.forget_mended(documents);
-        self.interrupted.expire(env.now, stable);
-        self.partial.expire(&mut env.store, stable);
+        self.parts.delete_if(&mut env.store, |label| label.is_overtaken(documents));
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// What turns a document that holds `since` into the sender's base, or into a preview of it.
+#[derive(Clone)]
 pub struct NetChange {
     /// Zero, with an empty cut, if this is the whole base.
     pub since: Checkpoint,

@@ -15,9 +15,9 @@ use crate::time::Time;
 use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again};
 use smallvec::SmallVec;
 
-/// A change crosses a link in one piece, and all other changes wait behind it.
+/// A change is applied whole, and later ones to its document wait until it has crossed each link.
 const MAX_INSERTED_BYTES: usize = 8 << 20;
-/// Half of the largest base that a peer takes, since others may be adding to the text at the same time.
+/// Peers that are apart can each add this much, so a text may come to be longer.
 const MAX_TEXT_BYTES: usize = 512 << 20;
 /// Larger buffers are not kept for the next change.
 const KEPT_BUFFER_BYTES: usize = 4096;

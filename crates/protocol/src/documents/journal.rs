@@ -90,6 +90,11 @@ pub struct Replay {
 }
 
 impl Replay {
+    /// What its changes take as records.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
     /// Whether every change has been taken.
     pub fn is_done(&self) -> bool {
         self.taken == self.records.len()

@@ -4,7 +4,7 @@
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
 use crate::api::Observation;
-use crate::catch_up::{Installed, Installing, NetChanges, Unfit};
+use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::DocId;
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
@@ -57,6 +57,7 @@ impl Replica {
         self.documents.begin_reading(&mut env.store, ledger, me);
         self.reports.outcomes.read(ledger, me);
         self.read_give_ups(env, ledger);
+        self.net_changes.read_ledger(env, ledger);
 
         let Replica { documents, reports, recovery, cleanup, .. } = self;
         let has_withdrawn = recovery.read_ledger(env, documents, reports, ledger, read_in_full);
@@ -77,7 +78,7 @@ impl Replica {
     fn read_give_ups(&mut self, env: &mut Env, ledger: &Ledger) {
         for (index, claim) in ledger.claims_after(self.documents.progress.read()) {
             let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
-            self.net_changes.note_given_up(env, doc, index);
+            self.net_changes.note_given_up(env, doc, self.documents.name(doc));
             // Only a peer that has lost its place in the ledger reads one again, and may have the new text by then.
             let meta = &self.documents.catalog[doc];
             if meta.given_up.max(meta.base.at) < index {
@@ -202,7 +203,8 @@ impl Replica {
             match slot.kind {
                 Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
                 Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
-                Kind::Partial => self.net_changes.partial.delete(&mut env.store, slot.number),
+                Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
+                Kind::Kept => self.net_changes.kept.note_damaged(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.
                 _ => _ = env.store.read(slot),
             }

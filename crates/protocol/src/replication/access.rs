@@ -4,19 +4,22 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
-use crate::catch_up::{Fingerprint, Form, Installing, NetChange, NetChanges, Recipient, Remnant, Unfit, raise_level};
-use crate::change::{Change, DocId, Index};
+use crate::catch_up::{
+    Brings, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient, Remnant,
+    Unfit, raise_level,
+};
+use crate::change::{Change, DocId};
 use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
+use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::reports::{Reports, Stub};
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span};
-use std::collections::BTreeMap;
 use std::ops::Deref;
 
 /// A loan of the documents to one link, for one call.
@@ -157,37 +160,55 @@ impl DocAccess<'_> {
     }
 }
 
-/// Large bases that outlast a link.
+/// Transfers that outlast a link.
 impl DocAccess<'_> {
-    pub(super) fn partial_bases(&self) -> BTreeMap<Fingerprint, u32> {
-        self.net_changes.partial.lengths()
+    pub(super) fn parts_to_name(&self, neighbour: Option<PeerId>, of_the_rest: usize) -> Vec<NamedPart> {
+        self.net_changes.parts.to_name(neighbour, of_the_rest)
     }
 
-    /// Unless every member has got beyond checkpoint `at`.
-    pub(super) fn keep_partial_base(&mut self, fingerprint: Fingerprint, at: Index, bytes: &[u8]) {
-        if at >= self.stability.stable() {
-            self.net_changes.partial.keep(self.env, fingerprint, at, bytes);
-        }
+    pub(super) fn keep_part(&mut self, id: Option<PartId>, label: &Label, bytes: &[u8]) -> PartId {
+        self.env.counts.add("part of a transfer kept", id.is_none().into());
+        self.net_changes.parts.keep(&mut self.env.store, id, label, bytes)
     }
 
-    pub(super) fn partial_base(&mut self, fingerprint: Fingerprint, len: usize) -> Option<Vec<u8>> {
-        self.net_changes.partial.read(self.env, fingerprint, len)
+    pub(super) fn resume_part(&mut self, label: &Label, prefix: Prefix) -> Option<(Vec<u8>, Option<PartId>)> {
+        let what = if matches!(label.brings, Brings::Base(_)) { "base resumed" } else { "large change resumed" };
+        self.net_changes.parts.resume(&mut self.env.store, label, prefix).inspect(|_| self.env.counts.bump(what))
     }
 
-    pub(super) fn forget_partial_base(&mut self, fingerprint: Fingerprint) {
-        self.net_changes.partial.forget(&mut self.env.store, fingerprint);
+    pub(super) fn delete_part(&mut self, id: Option<PartId>) {
+        id.into_iter().for_each(|id| self.net_changes.parts.delete(&mut self.env.store, id));
     }
 
-    pub(super) fn keep_interrupted_base(&mut self, doc: DocId, fingerprint: Fingerprint, change: NetChange) {
-        self.net_changes.interrupted.keep(self.env.now, doc, fingerprint, change);
+    pub(super) fn keep_base(&mut self, to: PeerId, doc: DocId, change: &NetChange) -> Fingerprint {
+        self.net_changes.kept.keep(&mut self.env.store, to, self.documents.name(doc), change)
     }
 
-    pub(super) fn take_interrupted_base(
+    /// One that `suits` the neighbour, and that the ledger has not voided since.
+    pub(super) fn kept_base(
         &mut self,
+        to: PeerId,
         doc: DocId,
-        suits: impl Fn(Fingerprint, &NetChange) -> bool,
+        suits: impl Fn(&NetChange) -> bool,
     ) -> Option<NetChange> {
-        let change = self.net_changes.interrupted.take(&self.documents.progress, doc, suits);
-        change.inspect(|_| self.env.counts.bump("interrupted base sent on"))
+        let (meta, progress) = (&self.documents.catalog[doc], &self.documents.progress);
+        let stands = |at: &Checkpoint| {
+            meta.given_up < at.index
+                && at.index <= progress.newest().index
+                && progress.newest().cut.includes(&at.cut)
+                && progress.write_offs(at.index, progress.read()).is_empty()
+        };
+        let change = self.net_changes.kept.find(&mut self.env.store, to, &meta.name, |it| stands(&it.at) && suits(it));
+        change.inspect(|_| self.env.counts.bump("kept base sent on"))
+    }
+
+    pub(super) fn let_go_of_base(&mut self, to: PeerId, base: Fingerprint) {
+        self.net_changes.kept.delete_if(&mut self.env.store, |kept| (kept.to, kept.fingerprint) == (to, base));
+    }
+
+    /// Of all that are kept for this neighbour, but for those of which it has `named` parts.
+    pub(super) fn let_go_of_bases(&mut self, to: PeerId, named: &[NamedPart]) {
+        let is_named = |doc: &str, at| named.iter().any(|part| part.doc == doc && part.brings == Brings::Base(at));
+        self.net_changes.kept.delete_if(&mut self.env.store, |kept| kept.to == to && !is_named(&kept.doc, kept.at));
     }
 }

@@ -8,9 +8,10 @@ use super::backlog::{Backlog, BacklogWarning};
 use super::channel::ChannelWriter;
 use super::context::LinkContext;
 use super::dates::{CLOSELY, ROUGHLY};
+use super::large_change::LargeChange;
 use super::low_priority::{LowPriorityQueue, Place};
 use super::message::{CheckpointRef, Message};
-use super::repeat::LastSent;
+use super::their_parts::TheirParts;
 use crate::change::{Change, DocId, Index};
 use crate::codec::Coding;
 use crate::config::Thresholds;
@@ -47,6 +48,8 @@ const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 const LOW_PRIORITY_CAPACITIES: usize = 10;
 /// A change that is this many times what may gather would hold up the other open documents for seconds.
 const HUGE_CHANGE_CAPACITIES: usize = 4;
+/// Whatever is short passes a transfer that has longer than this to go.
+const LONG_SECONDS: usize = 5;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A thin link becomes fast at the first rate, and a fast one thin under the second.
 const FAST_LINK_KBIT: u32 = 5_000;
@@ -64,6 +67,10 @@ pub enum Medium {
 }
 
 impl Medium {
+    fn coding(self) -> Coding {
+        if self == Medium::Local { Coding::Plain } else { Coding::Entropy }
+    }
+
     pub fn between_sites(rate_kbit: u32) -> Medium {
         if rate_kbit < FAST_LINK_KBIT { Medium::Thin } else { Medium::Fast }
     }
@@ -79,8 +86,11 @@ pub struct Batcher {
     pub low_priority: LowPriorityQueue,
     /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
     bulk_through: Place,
-    /// Of those that went as bulk.
-    last_large: LastSent,
+    /// The last to be taken from that queue, until all of it has been handed to the link.
+    large: Option<LargeChange>,
+    pub their_parts: TheirParts,
+    /// More than this is long, at the rate that the link was last found to have.
+    pub long_bytes: usize,
     /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
     holds: VecDeque<(Place, Checkpoint)>,
     shared: VecDeque<Checkpoint>,
@@ -98,11 +108,13 @@ impl Batcher {
             link,
             medium,
             thresholds,
-            live: ChannelWriter::live(now, link, if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
+            live: ChannelWriter::live(now, link, medium.coding()),
             bulk: None,
             low_priority: LowPriorityQueue::default(),
             bulk_through: Place::default(),
-            last_large: LastSent::default(),
+            large: None,
+            their_parts: TheirParts::default(),
+            long_bytes: usize::MAX,
             holds: VecDeque::new(),
             shared: VecDeque::new(),
             warning: BacklogWarning::default(),
@@ -115,6 +127,7 @@ impl Batcher {
     /// The link may turn out to be faster or slower than was expected, or fail over.
     pub fn follow_rate(&mut self, network: &Network) {
         let rate_kbit = network.rate_kbit(self.link);
+        self.long_bytes = (LONG_SECONDS * 125 * rate_kbit as usize).max(self.thresholds.piece_bytes);
         if self.medium == Medium::Thin || (self.medium == Medium::Fast && rate_kbit < THIN_LINK_KBIT) {
             self.medium = Medium::between_sites(rate_kbit);
         }
@@ -144,6 +157,13 @@ impl Batcher {
 
     /// Adds it to the live batch. Its document must not be in transit.
     pub fn push(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
+        if self.is_large(change) {
+            let mut large = self.begin_large(Channel::Live, doc, change.clone(), cx);
+            while large.unsent_bytes() > 0 {
+                self.live.send(&large.next_piece(self.thresholds.piece_bytes), cx.network);
+            }
+            return;
+        }
         self.date(Channel::Live, doc, cx);
         if self.batch_bytes() == 0 {
             self.batch_began = self.low_priority.end();
@@ -152,6 +172,30 @@ impl Batcher {
         if self.is_thin() {
             self.live.cut_at(self.thresholds.piece_bytes);
         }
+    }
+
+    /// Whether it goes by itself, in pieces.
+    pub fn is_large(&self, change: &Change) -> bool {
+        change.unpacked_bytes() > self.thresholds.limits.small_change_bytes
+    }
+
+    fn begin_large(&mut self, channel: Channel, doc: DocId, change: Change, cx: &mut LinkContext) -> LargeChange {
+        let (name, coding) = (cx.docs.name(doc).clone(), self.medium.coding());
+        let (large, message) = LargeChange::begin((doc, &name), change, coding, &mut self.their_parts, cx);
+        self.writer(channel, cx.network).flush(cx.network);
+        self.date(channel, doc, cx);
+        self.writer(channel, cx.network).send(&message, cx.network);
+        large
+    }
+
+    /// When the large change that is not all sent began to go.
+    pub fn sending_since(&self) -> Option<Time> {
+        self.large.as_ref().map(|large| large.began)
+    }
+
+    /// Whether a large change will take the bulk channel for long.
+    pub fn has_long_change(&self) -> bool {
+        self.large.as_ref().is_some_and(|large| large.unsent_bytes() > self.long_bytes)
     }
 
     pub fn batch_bytes(&self) -> usize {
@@ -305,13 +349,12 @@ impl Batcher {
     /// Whether the link is behind, or would be with this change, so that it should let the others pass.
     pub fn is_deferring(&self, change: &Change) -> bool {
         let most_bytes = self.thresholds.low_priority_bytes * if self.is_thin() { 1 } else { FAST_LINK_BATCHES };
-        let is_large = change.unpacked_bytes() > self.thresholds.limits.small_change_bytes;
-        is_large || self.batch_bytes() >= most_bytes || self.has_any_in_transit()
+        self.is_large(change) || self.batch_bytes() >= most_bytes || self.has_any_in_transit()
     }
 
     /// Whether it must let others pass even if someone is waiting for it.
     pub fn is_huge(&self, change: &Change, network: &Network) -> bool {
-        change.unpacked_bytes() > self.thresholds.limits.small_change_bytes
+        self.is_large(change)
             && change.unpacked_bytes() > (HUGE_CHANGE_CAPACITIES * self.capacity(network)) as u64
             && self.low_channel() == Channel::Bulk
     }
@@ -336,7 +379,7 @@ impl Batcher {
 
     /// Whether some of the queue is to go as bulk now.
     pub fn has_bulk(&self) -> bool {
-        self.is_long() || self.low_priority.taken() < self.bulk_through
+        self.large.is_some() || self.is_long() || self.low_priority.taken() < self.bulk_through
     }
 
     /// Sends pieces of the queue as bulk, while the link has room.
@@ -351,17 +394,25 @@ impl Batcher {
     }
 
     fn send_bulk_batch(&mut self, cx: &mut LinkContext) {
-        while self.writer(Channel::Bulk, cx.network).batch_bytes() < self.thresholds.piece_bytes
+        while self.large.is_none()
+            && self.writer(Channel::Bulk, cx.network).batch_bytes() < self.thresholds.piece_bytes
             && let Some((doc, change)) = self.low_priority.take()
         {
             if self.low_priority.taken() > self.batch_began {
                 self.live.flush(cx.network);
             }
-            self.date(Channel::Bulk, doc, cx);
-            if self.last_large.is_repeated_by(doc, &change, &self.thresholds.limits) {
-                self.writer(Channel::Bulk, cx.network).send(&Message::Repeat, cx.network);
+            if self.is_large(&change) {
+                self.large = Some(self.begin_large(Channel::Bulk, doc, change, cx));
             } else {
+                self.date(Channel::Bulk, doc, cx);
                 self.writer(Channel::Bulk, cx.network).push(doc, &change, cx);
+            }
+        }
+        if let Some(mut large) = self.large.take() {
+            let piece = large.next_piece(self.thresholds.piece_bytes);
+            self.writer(Channel::Bulk, cx.network).send(&piece, cx.network);
+            if large.unsent_bytes() > 0 {
+                return self.large = Some(large);
             }
         }
         self.writer(Channel::Bulk, cx.network).flush(cx.network);
@@ -370,7 +421,7 @@ impl Batcher {
 
     /// Hands all of the queue to the link as bulk, since a base is to follow. It must be short.
     pub fn make_way(&mut self, channel: Channel, cx: &mut LinkContext) {
-        while channel == Channel::Bulk && self.low_priority.bytes() > 0 {
+        while channel == Channel::Bulk && (self.large.is_some() || self.low_priority.bytes() > 0) {
             self.send_bulk_batch(cx);
         }
     }
@@ -450,7 +501,8 @@ impl Batcher {
     }
 
     /// The neighbour has subscribed afresh, and ignores what was in transit.
-    pub fn forget_feed(&mut self) {
+    pub fn forget_feed(&mut self, their_parts: TheirParts) {
+        (self.large, self.their_parts) = (None, their_parts);
         (self.low_priority, self.holds, self.bulk_through, self.batch_began, self.warning.until) = Default::default();
     }
 

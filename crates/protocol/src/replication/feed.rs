@@ -10,8 +10,9 @@ use super::freshness::Freshness;
 use super::low_priority::Place;
 use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
+use super::their_parts::BasesInFlight;
 use super::witness::Witness;
-use crate::catch_up::{Fingerprint, Form, NetChange, cost};
+use crate::catch_up::{Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
@@ -33,8 +34,6 @@ pub struct Holdings {
     pub previews: BTreeMap<DocId, TheirPreview>,
     /// Documents that only a whole base will do for, each with the oldest checkpoint that it may be at.
     pub lost: BTreeMap<DocId, Index>,
-    /// How many bytes it has of bases whose transfers were cut short.
-    pub partial: BTreeMap<Fingerprint, u32>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.
@@ -45,7 +44,7 @@ pub struct TheirPreview {
 
 /// What one transfer has still to send.
 pub enum Payload {
-    Base { change: Box<NetChange>, fingerprint: Option<Fingerprint>, sent: usize, began: Time },
+    Base { change: Box<NetChange>, sent: usize, began: Time },
     Changes(Replay),
 }
 
@@ -90,6 +89,8 @@ pub struct Feed {
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
     pub(super) wanted_queue: Vec<DocId>,
     pub(super) queue: VecDeque<DocId>,
+    /// Taken from the `queue` to pass a long transfer, and found to be long themselves.
+    pub(super) long_queue: VecDeque<DocId>,
     /// Previewed documents, whose markers come when nothing else is owed.
     pub(super) marker_queue: VecDeque<DocId>,
     /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
@@ -97,6 +98,7 @@ pub struct Feed {
     /// Previewed documents whose markers go as a wanted document does, because stranded changes wait for them.
     pub(super) urgent: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
+    pub(super) in_flight: BasesInFlight,
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
     /// The documents that this peer cannot mend for the neighbour, and has offered a remnant of instead.
@@ -204,8 +206,10 @@ impl Feed {
     }
 
     pub fn promote(&mut self, doc: DocId) {
-        if let Some(at) = self.owed.get(&doc).and_then(|_| self.queue.iter().position(|&queued| queued == doc)) {
-            self.wanted_queue.extend(self.queue.remove(at));
+        for queue in [&mut self.queue, &mut self.long_queue] {
+            if let Some(at) = self.owed.get(&doc).and_then(|_| queue.iter().position(|&queued| queued == doc)) {
+                self.wanted_queue.extend(queue.remove(at));
+            }
         }
         let is_its_replay =
             |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
@@ -253,14 +257,14 @@ impl Feed {
     }
 
     pub fn has_backlog(&self) -> bool {
-        let queued = self.wanted_queue.len() + self.queue.len() + self.marker_queue.len();
+        let queued = self.wanted_queue.len() + self.queue.len() + self.long_queue.len() + self.marker_queue.len();
         queued > 0 || self.transfers.iter().any(Option::is_some)
     }
 
     pub fn check_invariants(&self) {
         let under_way = self.transfers.iter().flatten().map(|transfer| &transfer.doc);
-        let listed =
-            BTreeSet::from_iter(self.wanted_queue.iter().chain(&self.queue).chain(&self.parked).chain(under_way));
+        let queued = self.wanted_queue.iter().chain(&self.queue).chain(&self.long_queue);
+        let listed = BTreeSet::from_iter(queued.chain(&self.parked).chain(under_way));
         assert!(
             self.owed.keys().all(|doc| listed.contains(doc)),
             "every owed document is on a list, and so gets its turn"

@@ -1,22 +1,20 @@
-//! The receiving end of a feed: whether this peer is subscribed, and the bases that are arriving.
+//! The receiving end of a feed: whether this peer is subscribed, and the bases and large changes that are arriving.
 //!
 //! Documents are taken only in answer to the newest subscription. Messages that follow a base wait until it is in
 //! place.
 
 use super::access::DocAccess;
+use super::arriving::Arriving;
 use super::freshness::Freshness;
-use super::message::{Garbage, Resumable, TransferLane};
-use super::repeat::LastIgnored;
-use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
+use super::placement::Placement;
+use crate::catch_up::{Installing, NetChange, PartId, Unfit};
 use crate::change::DocId;
 use crate::network::Channel;
+use crate::reports::RequestHash;
 use crate::time::Time;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-/// Twice the longest text that a client may write, and it is only allocated as it arrives.
-const MAX_BASE_BYTES: u32 = 1 << 30;
 /// Once this much has gathered behind a base, the peer waits for its decoding.
 const MAX_UNHEARD_BYTES: usize = 16 << 20;
 
@@ -35,14 +33,8 @@ pub enum Stage {
     Fed,
 }
 
-/// A base of which some pieces have come.
-struct Arriving {
-    doc: DocId,
-    change: NetChange,
-    final_len: usize,
-    resumable: Option<Resumable>,
-    began: Time,
-}
+/// With the hash for its stub, if it has one.
+type ArrivingChange = Arriving<(Placement, Option<RequestHash>)>;
 
 #[derive(Default)]
 pub struct Intake {
@@ -53,18 +45,20 @@ pub struct Intake {
     pub ask_at: Time,
     /// How many bases in a row did not fit.
     refusals: u32,
-    pub last_large: LastIgnored,
-    arriving: [Option<Arriving>; 2],
+    /// By lane, and by channel.
+    pub(super) bases: [Option<Arriving<NetChange>>; 2],
+    pub(super) changes: [Option<ArrivingChange>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
+    /// Its part stays until then, since a large one takes seconds.
+    part_of_installing: Option<PartId>,
     unheard: VecDeque<(Channel, Vec<u8>)>,
     unheard_bytes: usize,
 }
 
 impl Intake {
     pub fn reset(&mut self) {
-        (self.stage, self.arriving) = (Stage::Unsubscribed, [None, None]);
-        self.installing = None;
+        (self.stage, self.bases, self.changes, self.installing, self.part_of_installing) = Default::default();
         self.freshness.forget();
     }
 
@@ -74,7 +68,7 @@ impl Intake {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_fed() && self.installing.is_none() && self.arriving.iter().all(Option::is_none)
+        self.is_fed() && self.installing.is_none() && self.receiving_since().is_none()
     }
 
     pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) {
@@ -93,6 +87,7 @@ impl Intake {
 
     /// What came of that.
     pub fn note_installed(&mut self, result: Result<(), Unfit>, docs: &mut DocAccess) {
+        docs.delete_part(self.part_of_installing.take());
         match result {
             Ok(()) => self.refusals = 0,
             Err(Unfit) => self.refuse_base(docs),
@@ -106,11 +101,13 @@ impl Intake {
         Some((channel, bytes))
     }
 
-    pub fn install(&mut self, doc: DocId, change: NetChange, docs: &mut DocAccess) {
+    pub fn install(&mut self, doc: DocId, change: NetChange, part: Option<PartId>, docs: &mut DocAccess) {
         match docs.begin_install(doc, change) {
-            Ok(installing) => self.installing = installing,
-            Err(_) => self.refuse_base(docs),
+            Ok(Some(installing)) => return (self.installing, self.part_of_installing) = (Some(installing), part),
+            Ok(None) => {}
+            Err(Unfit) => self.refuse_base(docs),
         }
+        docs.delete_part(part);
     }
 
     pub fn keeps_refusing(&self) -> bool {
@@ -123,7 +120,7 @@ impl Intake {
             self.unheard_bytes,
             "what waits is counted"
         );
-        let has_base = self.installing.is_some() || self.arriving.iter().any(Option::is_some);
+        let has_base = self.installing.is_some() || self.receiving_since().is_some();
         assert!(self.is_fed() || !has_base, "a base is taken only in answer to the current subscription");
         assert!(self.stage == Stage::Unsubscribed || self.serial > 0, "a subscription has a number");
     }
@@ -137,66 +134,9 @@ impl Intake {
         self.reset();
     }
 
-    pub fn begin_base(
-        &mut self,
-        lane: TransferLane,
-        doc: DocId,
-        mut change: NetChange,
-        len: u32,
-        resumable: Option<Resumable>,
-        docs: &mut DocAccess,
-    ) -> Result<(), Garbage> {
-        if let Some(Resumable { fingerprint, skipped }) = resumable.filter(|resumable| resumable.skipped > 0) {
-            let Some(bytes) = docs.partial_base(fingerprint, skipped as usize) else {
-                // The next subscription does not name it.
-                self.reset();
-                return Ok(());
-            };
-            change.bytes = bytes.into();
-        }
-        let arriving = Arriving { doc, change, final_len: len as usize, resumable, began: docs.now() };
-        self.arriving[lane as usize] = Some(arriving);
-        if len <= MAX_BASE_BYTES { Ok(()) } else { Err(Garbage) }
-    }
-
-    /// When the oldest base that is still incomplete began to arrive.
+    /// When the oldest transfer that is still incomplete began to arrive.
     pub fn receiving_since(&self) -> Option<Time> {
-        self.arriving.iter().flatten().map(|base| base.began).min()
-    }
-
-    /// Returns the base if this piece completes it.
-    pub fn add_piece(
-        &mut self,
-        lane: TransferLane,
-        piece: &[u8],
-        docs: &mut DocAccess,
-    ) -> Result<Option<(DocId, NetChange)>, Garbage> {
-        let arriving = &mut self.arriving[lane as usize];
-        let Arriving { change, final_len: len, resumable, .. } = arriving.as_mut().ok_or(Garbage)?;
-        let bytes = Arc::make_mut(&mut change.bytes);
-        if bytes.len() + piece.len() > *len {
-            return Err(Garbage);
-        }
-        if bytes.capacity() - bytes.len() < piece.len() {
-            // It doubles, but not past its final length.
-            bytes.reserve_exact(bytes.len().min(*len - bytes.len()).max(piece.len()));
-        }
-        bytes.extend_from_slice(piece);
-        let complete = change.bytes.len() >= *len;
-        match *resumable {
-            Some(Resumable { fingerprint, .. }) if !complete => {
-                docs.keep_partial_base(fingerprint, change.at.index, &change.bytes);
-            }
-            Some(Resumable { fingerprint, skipped }) => {
-                docs.forget_partial_base(fingerprint);
-                // A damaged log may have lost some of the first part.
-                if skipped > 0 && Fingerprint::of(&change.bytes) != fingerprint {
-                    self.reset();
-                    return Ok(None);
-                }
-            }
-            None => {}
-        }
-        Ok(arriving.take_if(|_| complete).map(|base| (base.doc, base.change)))
+        let changes = self.changes.iter().flatten().map(|change| change.began);
+        self.bases.iter().flatten().map(|base| base.began).chain(changes).min()
     }
 }

@@ -105,7 +105,6 @@ impl Link {
     }
 
     pub fn close(self, docs: &mut DocAccess) {
-        self.feed.into_iter().for_each(|feed| feed.end(docs));
         self.wanted.into_iter().filter(|_| !self.upward).for_each(|doc| docs.unwant(doc));
     }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
-pub const FORMAT: u32 = 14;
+pub const FORMAT: u32 = 15;
 pub const HEAD: Slot = Kind::Head.slot(0);
 
 /// The [`Layers`] follow it, in the same slot.

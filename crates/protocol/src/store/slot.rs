@@ -37,12 +37,14 @@ pub enum Kind {
     Losses,
     /// A returned peer's own changes that never died, until it can say what became of them.
     Unreported,
-    /// What has come so far of a large base.
+    /// What has come so far of a base or a large change.
     Partial,
     /// What the fleet remembers of every author's receipts.
     Stubs,
     /// Whether this disk may be an old one.
     Lapse,
+    /// A base that a neighbour has a part of.
+    Kept,
 }
 
 /// The name of one thing in the store.

@@ -27,6 +27,7 @@ mod returns;
 mod rules;
 mod scenarios;
 mod shipmates;
+mod transfers;
 mod unsaid;
 mod voyages;
 mod waits;

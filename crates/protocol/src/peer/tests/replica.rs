@@ -648,7 +648,7 @@ fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
     while env.now - Time::default() < Duration::from_secs(3600) {
         let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
-        intake.install(doc, change, &mut replica.access(&mut env));
+        intake.install(doc, change, None, &mut replica.access(&mut env));
         let result = replica.install(&mut env, intake.take_decoded().unwrap());
         intake.note_installed(result, &mut replica.access(&mut env));
         assert_eq!(replica.documents.catalog[doc].fetch, Fetch::WholeBase);

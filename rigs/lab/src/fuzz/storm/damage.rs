@@ -17,7 +17,7 @@ const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
 
 /// Most bytes are in a few slots, so the others are aimed at.
-const TARGETS: [Kind; 12] = [
+const TARGETS: [Kind; 13] = [
     Kind::Base,
     Kind::Base,
     Kind::Journal,
@@ -30,6 +30,7 @@ const TARGETS: [Kind; 12] = [
     Kind::Unreported,
     Kind::Dates,
     Kind::Partial,
+    Kind::Kept,
 ];
 
 /// Chance would hardly ever hit both copies of these.

@@ -67,7 +67,7 @@ impl Storm {
         }
         self.fleet.run_for(CLEANUP_TAKES);
         self.fleet.start(ship);
-        let kept = |fleet: &mut Fleet| fleet.counts().get("part of a base kept").copied();
+        let kept = |fleet: &mut Fleet| fleet.counts().get("part of a transfer kept").copied();
         let before = kept(&mut self.fleet);
         let has_begun = (0..300).any(|_| {
             self.fleet.run_for(Duration::from_millis(200));

@@ -1,0 +1,186 @@
+//! Contacts that are shorter than a transfer: each adds to the last, and what is small does not wait.
+
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::ledger::Policy;
+use driftline_protocol::store::{Harm, Kind, Region};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
+use std::time::Duration;
+
+const SHORE: usize = 0;
+const SHIP: usize = 1;
+const WEATHER: &str = "weather";
+const CONTACT: Duration = Duration::from_secs(60);
+const NIGHT: Duration = Duration::from_secs(600);
+
+/// A shore that decides alone, and ships whose links carry `kbit` and are set up for `told_kbit`.
+fn shore_and_ships(ships: usize, kbit: u32, told_kbit: u32, seed: u64) -> Fleet {
+    let mut plan = Plan::new(&Vec::from_iter(0..=ships), "Day 1.");
+    plan.documents.push((WEATHER.into(), "Calm.".into()));
+    let site_kbit = vec![50_000, told_kbit];
+    let mut fleet = Fleet::new(Plan { seed, site_kbit, policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.settle();
+    for site in 1..=ships {
+        fleet.crowd(site, Crowding { kbit, queue: Duration::from_secs(2), transfers: [false; 2] });
+    }
+    fleet
+}
+
+/// Text that fills such a link for so many contacts. A letter takes 4.7 bits.
+fn noise(contacts: f64, kbit: u32) -> String {
+    let (rng, letters) = (&mut SmallRng::seed_from_u64(1), contacts * CONTACT.as_secs_f64() * f64::from(kbit) / 0.0047);
+    String::from_iter((0..letters as usize).map(|_| rng.random_range('a'..='z')))
+}
+
+/// Without opening it, which would send it first.
+fn has(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
+    fleet.inspect(peer, |inspector| inspector.peek(Fleet::LOG).is_ok_and(|it| it.contains(text))) == Some(true)
+}
+
+/// In the last slot of this kind, if there is one.
+fn flips_a_bit(fleet: &mut Fleet, peer: usize, kind: Kind) -> bool {
+    (0..8).rev().any(|number| fleet.damage(peer, Harm::FlipBit, &[Region::Slot(kind.slot(number))]))
+}
+
+fn count(fleet: &mut Fleet, what: &str) -> u64 {
+    fleet.counts().get(what).copied().unwrap_or(0)
+}
+
+/// Whether the text comes within so many contacts. Both are switched on for each, after `night` has passed.
+fn arrives(fleet: &mut Fleet, to: usize, text: &str, contacts: usize, mut night: impl FnMut(&mut Fleet)) -> bool {
+    (0..contacts).any(|_| {
+        fleet.heal();
+        [SHORE, SHIP].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(CONTACT);
+        let has_arrived = has(fleet, to, text);
+        if !has_arrived {
+            fleet.isolate(&[SHIP]);
+            night(fleet);
+        }
+        has_arrived
+    })
+}
+
+fn switch_off(fleet: &mut Fleet, peer: usize, rng: &mut SmallRng) {
+    match Crash::ALL.get(rng.random_range(0..=Crash::ALL.len())) {
+        Some(&how) => fleet.crash(peer, how),
+        None => fleet.stop(peer),
+    }
+}
+
+/// The shore writes this while the ship is off, and folds it into the base.
+fn write_ashore(fleet: &mut Fleet, text: &str) {
+    fleet.start(SHORE);
+    fleet.append(SHORE, text);
+    fleet.run_for(NIGHT);
+}
+
+/// Three contacts' worth, either way and on any link. One end or both restart after each, and the shore writes on.
+fn short_contacts(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let kbit = *[4, 8, 22, 44].choose(rng).unwrap();
+    let mut fleet = shore_and_ships(1, kbit, *[kbit, kbit, 20_000].choose(rng).unwrap(), seed);
+    let (text, from) = (noise(3.0, kbit), *[SHORE, SHIP].choose(rng).unwrap());
+    let restarting = *[&[SHORE][..], &[SHIP], &[SHORE, SHIP]].choose(rng).unwrap();
+    fleet.isolate(&[SHIP]);
+    fleet.append(from, &text);
+    fleet.run_for(NIGHT);
+    if from == SHORE && rng.random() {
+        fleet.restore(SHIP, &Backup::default());
+    }
+    let night = |fleet: &mut Fleet| {
+        restarting.iter().for_each(|&peer| switch_off(fleet, peer, rng));
+        write_ashore(fleet, " Night.");
+    };
+    assert!(arrives(&mut fleet, SHORE + SHIP - from, &text, 12, night), "seed {seed}: {:?}", fleet.counts());
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts() {
+    let seeds = std::env::var("CONTACT_SEEDS").map_or(24, |seeds| seeds.parse().unwrap());
+    (0..seeds).into_par_iter().for_each(short_contacts);
+}
+
+#[test]
+fn a_base_goes_on_after_weeks() {
+    let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
+    fleet.stop(SHIP);
+    write_ashore(&mut fleet, &text);
+    let weeks = |fleet: &mut Fleet| {
+        fleet.stop(SHIP);
+        write_ashore(fleet, " Night.");
+        fleet.run_for(Duration::from_secs(8 * 86_400));
+    };
+    assert!(arrives(&mut fleet, SHIP, &text, 4, weeks));
+}
+
+#[test]
+fn a_base_reaches_each_of_a_dozen_ships_that_take_turns() {
+    let (mut fleet, text, ships) = (shore_and_ships(12, 22, 22, 0), noise(1.3, 22), 1..=12);
+    ships.clone().for_each(|ship| fleet.stop(ship));
+    write_ashore(&mut fleet, &text);
+    for ship in ships.clone().cycle().take(3 * 12) {
+        write_ashore(&mut fleet, " Night.");
+        fleet.start(ship);
+        fleet.run_for(CONTACT);
+        fleet.stop(ship);
+    }
+    for ship in ships {
+        fleet.isolate(&[ship]);
+        fleet.start(ship);
+        assert!(has(&mut fleet, ship, &text), "ship {ship} lacks it");
+    }
+}
+
+#[test]
+fn a_line_in_another_document_does_not_wait_for_a_long_transfer() {
+    for (from, to) in [(SHIP, SHORE), (SHORE, SHIP)] {
+        let (mut fleet, text) = (shore_and_ships(1, 8, 8, 0), noise(5.0, 8));
+        fleet.isolate(&[SHIP]);
+        fleet.append(from, &text);
+        let weather = fleet.read(from, WEATHER).unwrap();
+        fleet.append_to(from, &weather, " Gale.");
+        fleet.stop(SHIP);
+        fleet.run_for(NIGHT);
+        fleet.heal();
+        fleet.start(SHIP);
+        fleet.run_for(CONTACT);
+        fleet.isolate(&[SHIP]);
+        assert_eq!(fleet.read(to, WEATHER).unwrap().text, "Calm. Gale.", "from {from}");
+        assert!(!has(&mut fleet, to, &text));
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn damage_to_what_either_end_has_kept_only_costs_time() {
+    for (peer, kind) in [(SHIP, Kind::Partial), (SHORE, Kind::Kept)] {
+        let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
+        fleet.stop(SHIP);
+        write_ashore(&mut fleet, &text);
+        assert!(!arrives(&mut fleet, SHIP, &text, 1, |fleet| fleet.stop(SHIP)));
+        fleet.stop(SHORE);
+        assert!(flips_a_bit(&mut fleet, peer, kind));
+        assert!(arrives(&mut fleet, SHIP, &text, 5, |fleet| fleet.stop(SHIP)));
+        assert_eq!(fleet.text(SHIP), fleet.text(SHORE));
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn nothing_of_a_transfer_stays_on_either_disk_once_it_has_arrived() {
+    let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
+    fleet.stop(SHIP);
+    write_ashore(&mut fleet, &text);
+    assert!(arrives(&mut fleet, SHIP, &text, 5, |fleet| fleet.stop(SHIP)));
+    assert!(count(&mut fleet, "base resumed") > 0);
+    fleet.run_for(NIGHT);
+    for (peer, kind) in [(SHIP, Kind::Partial), (SHORE, Kind::Kept)] {
+        fleet.stop(peer);
+        assert!(!flips_a_bit(&mut fleet, peer, kind), "there is still a {kind:?}");
+    }
+}

@@ -65,7 +65,7 @@ copy of these long edits. Keystrokes should cost less, since their syncs outweig
 Parity was [out of date during a flush](bugs/parity-was-stale-in-a-flush.md), and is now kept twice, which doubles its size on the disk.
 
 
-Past parity, five pages of 78 cost the whole table. [Now only a branch of its tree can](bugs/one-page-past-parity-cost-the-table.md). The loss is reported, the file is kept,
+Past parity, five pages of 78 cost the whole table. [Now a page costs at most the values in it](bugs/one-page-past-parity-cost-the-table.md). The loss is reported, the file is kept,
 and `doctor --salvage` gives its text as fragments. On a real ship without parity or copies, a flipped bit cost at most one keystroke, and 8 of 109 sectors of the table cost 150 to 1,100.
 
 ## A full disk

@@ -16,4 +16,4 @@
 **Tried.** A lone voter still waits for an operator if it has lost a commit, a blob or the council's records, or stops between the rebuilding and the note.
 That is meant: it may have forgotten what it decided, and to go on could fork the fleet.
 
-**Independent reading.** Put single old pages into a table without parity. [One can now pass for current](old-page-is-believed.md).
+**Independent reading.** Put single old pages into a table without parity. [One could pass for current](old-page-is-believed.md), which is mended.

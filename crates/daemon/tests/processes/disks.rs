@@ -51,10 +51,10 @@ async fn another_format_is_named_and_left_alone() {
     ada.stop();
     let format = ada.folder.data().join("format");
     let ours = fs::read(&format).unwrap();
-    fs::write(&format, "7 bc93e7a5\n").unwrap();
-    ada.refuses("run", "has format 7, and this build reads format 6");
+    fs::write(&format, "8 e4f0f7f3\n").unwrap();
+    ada.refuses("run", "has format 8, and this build reads format 7");
     fs::write(&format, "1 1\n").unwrap();
-    ada.refuses("run", "has format 1, and this build reads format 6");
+    ada.refuses("run", "has format 1, and this build reads format 7");
     fs::write(&format, ours).unwrap();
     ada.start().await;
     assert_eq!(ada.read("log").await.unwrap().text, "one");

@@ -16,12 +16,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
+use twox_hash::XxHash3_64;
 
 pub const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pieces");
 /// Every blob has one. It ends with the blob's length, since damage that cuts a blob between two blocks fails no checksum.
 pub const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
 /// How many commits there have been. Of a table and a parity that disagree, it says which is the newer.
 pub const COMMITS: TableDefinition<(), u64> = TableDefinition::new("commits");
+/// The hash of each piece and tail. Only a rebuilding reads it, to know which values are in use when their own trees do not say.
+pub const SUMS: TableDefinition<(u64, u32), u64> = TableDefinition::new("value-sums");
+/// Among the sums, a tail has this in place of a piece's number.
+pub const TAIL: u32 = u32::MAX;
 const LENGTH_BYTES: usize = 4;
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
@@ -245,6 +250,7 @@ fn count_in(commits: &impl ReadableTable<(), u64>) -> Result<u64, redb::Error> {
 /// Returns the size of the blobs that were there before.
 fn replace(writing: &redb::WriteTransaction, blobs: &Batch) -> Result<usize, redb::Error> {
     let (mut pieces, mut tails) = (writing.open_table(PIECES)?, writing.open_table(TAILS)?);
+    let mut sums = writing.open_table(SUMS)?;
     let length = |old: Option<AccessGuard<&[u8]>>| old.map_or(0, |old| old.value().len());
     let mut freed = 0;
     for (key, blob) in blobs {
@@ -252,20 +258,37 @@ fn replace(writing: &redb::WriteTransaction, blobs: &Batch) -> Result<usize, red
         while let Some(piece) = PIECE_BYTES.iter().find_map(|&bytes| rest.split_off(..bytes)) {
             // A journal only grows, so most of its pieces are there already.
             let same = pieces.get((*key, number))?.is_some_and(|old| old.value() == piece);
-            freed += if same { piece.len() } else { length(pieces.insert((*key, number), piece)?) };
+            if same {
+                freed += piece.len();
+            } else {
+                freed += length(pieces.insert((*key, number), piece)?);
+                sums.insert((*key, number), sum_of(piece))?;
+            }
             number += 1;
         }
         while let old @ Some(_) = pieces.remove((*key, number))? {
             freed += length(old);
+            sums.remove((*key, number))?;
             number += 1;
         }
         let old = match blob {
-            Some(blob) => tails.insert(key, &[rest, &length_of(blob)].concat()[..])?,
-            None => tails.remove(key)?,
+            Some(blob) => {
+                let tail = [rest, &length_of(blob)].concat();
+                sums.insert((*key, TAIL), sum_of(&tail))?;
+                tails.insert(key, &tail[..])?
+            }
+            None => {
+                sums.remove((*key, TAIL))?;
+                tails.remove(key)?
+            }
         };
         freed += length(old).saturating_sub(LENGTH_BYTES);
     }
     Ok(freed)
+}
+
+pub fn sum_of(value: &[u8]) -> u64 {
+    XxHash3_64::oneshot(value)
 }
 
 fn length_of(blob: &[u8]) -> [u8; LENGTH_BYTES] {

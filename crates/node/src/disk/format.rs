@@ -7,7 +7,7 @@ use std::io::Write;
 use std::path::Path;
 
 pub const FORMAT_FILE: &str = "format";
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 pub fn write(data: &Path) -> Result<(), DiskError> {
     let (path, draft) = (data.join(FORMAT_FILE), data.join(FORMAT_FILE).with_extension("new"));

@@ -90,6 +90,10 @@ impl Survey {
         summary(self) == summary(other)
     }
 
+    pub fn has_parity(&self) -> bool {
+        self.side.is_some()
+    }
+
     pub fn would_change(&self) -> bool {
         !self.mends.is_empty() || self.parity.pages() > self.pages.count()
     }

@@ -8,7 +8,7 @@ use super::blobs::Blobs;
 use super::pages::Writes;
 use super::parity_file::parity_of;
 use super::protected::ProtectedFile;
-use super::remains::Remains;
+use super::remains::{Remains, has_an_old_header};
 use super::survey::Survey;
 use super::{BLOBS, aside, failure, rename};
 use driftline_protocol::store::DiskError;
@@ -70,7 +70,11 @@ pub fn judge(path: &Path, survey: &Survey, lost: &BadPages) -> Result<Verdict, D
         if !trial.has_read_the_same_as(survey) {
             return Err(DiskError::Unreadable(BLOBS.into()));
         }
-        Blobs::open(path, choice(trial).map_err(failure)?)?.map(|mut blobs| blobs.commits()).transpose()
+        let file = choice(trial).map_err(failure)?;
+        if !survey.has_parity() && has_an_old_header(&file) {
+            return Ok(None);
+        }
+        Blobs::open(path, file)?.map(|mut blobs| blobs.commits()).transpose()
     };
     let mended = commits_after(Survey::mend)?;
     let as_it_is = if survey.would_change() { commits_after(Survey::accept)? } else { mended };

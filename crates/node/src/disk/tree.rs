@@ -58,6 +58,12 @@ pub fn read(file: &ProtectedFile, place: Range<u64>) -> Option<Vec<u8>> {
     file.read(place.start, &mut bytes).ok().map(|()| bytes)
 }
 
+/// Each page that can be read, and where it begins.
+pub fn pages(file: &ProtectedFile) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    let offsets = (0..file.len().unwrap_or(0)).step_by(PAGE_BYTES);
+    offsets.filter_map(|offset| Some((offset, read(file, offset..offset + PAGE_BYTES as u64)?)))
+}
+
 /// A name and a root.
 pub type Table<'a> = (&'a [u8], Pointer);
 
@@ -82,38 +88,58 @@ pub fn lone_number(file: &ProtectedFile, root: Pointer) -> Option<u64> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Belief {
-    /// The tree is known to be the right one, so a page that fails its checksum is only damaged.
+    /// The tree is known to be the right one, so a page that fails its checksum may be only damaged.
     AnyPage,
     /// The tree may be an old one, some of whose pages have been used again.
     SoundPages,
 }
 
-/// What a tree still has, whose keys are of one length.
+pub struct Entry {
+    pub key: Vec<u8>,
+    /// Where in the file its value is.
+    pub place: Range<u64>,
+    /// Every page on the way to it has passed its checksum. Otherwise it may be damaged, or of another day.
+    pub is_vouched_for: bool,
+}
+
+/// What a tree still has.
 #[derive(Default)]
 pub struct Entries {
-    /// Each key, and where in the file its value is.
-    pub places: Vec<(Vec<u8>, Range<u64>)>,
+    pub all: Vec<Entry>,
     pub damaged_pages: usize,
 }
 
+/// How a tree's leaves are laid out.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub key_bytes: usize,
+    /// None if they differ.
+    pub value_bytes: Option<usize>,
+}
+
 impl Entries {
-    pub fn under(root: Option<Pointer>, key_bytes: usize, file: &ProtectedFile, belief: Belief) -> Entries {
-        let (mut entries, mut left, mut seen) = (Entries::default(), Vec::from_iter(root), FxHashSet::default());
-        while let Some(pointer) = left.pop() {
+    pub fn under(root: Option<Pointer>, shape: Shape, file: &ProtectedFile, belief: Belief) -> Entries {
+        let (mut entries, mut seen) = (Entries::default(), FxHashSet::default());
+        let mut left = Vec::from_iter(root.map(|root| (root, true)));
+        while let Some((pointer, is_trusted)) = left.pop() {
             let page = seen.insert(pointer.offset).then(|| pointer.read(file)).flatten().unwrap_or_default();
             let count = number(&page, 2, 2).unwrap_or(0);
             let used = match page.first() {
-                Some(&BRANCH) => Some(8 + 24 * (count + 1) + key_bytes * count),
-                Some(&LEAF) => number(&page, 4 * count, 4),
+                Some(&BRANCH) => Some(8 + 24 * (count + 1) + shape.key_bytes * count),
+                Some(&LEAF) => shape.end_of(&page, count, count),
                 _ => None,
             };
             let is_sound = used.and_then(|used| page.get(..used)).is_some_and(|used| pointer.vouches_for(used));
+            let is_vouched_for = is_sound && is_trusted;
             entries.damaged_pages += usize::from(!is_sound);
             match page.first().filter(|_| is_sound || belief == Belief::AnyPage) {
-                Some(&BRANCH) => left.extend((0..=count).filter_map(|at| child(&page, count + 1, at))),
-                Some(&LEAF) => {
-                    entries.places.extend((0..count).filter_map(|at| entry(&page, pointer, key_bytes, [count, at])))
+                Some(&BRANCH) => {
+                    left.extend((0..=count).filter_map(|at| Some((child(&page, count + 1, at)?, is_vouched_for))))
                 }
+                Some(&LEAF) => entries.all.extend((0..count).filter_map(|at| {
+                    let (key, value) = shape.entry(&page, count, at).filter(|(_, value)| value.end <= page.len())?;
+                    Some(Entry { key: key.to_vec(), place: within(pointer.offset, value), is_vouched_for })
+                })),
                 _ => {}
             }
         }
@@ -121,17 +147,44 @@ impl Entries {
     }
 }
 
+/// A leaf has where each value ends, unless they are of one length, then the keys, and then the values.
+impl Shape {
+    /// Where the values would be, if a leaf of this shape began with the page at `offset`. Nothing says that one does.
+    pub fn values_at(self, offset: u64, page: &[u8]) -> impl Iterator<Item = Range<u64>> {
+        let count = number(page, 2, 2).filter(|_| page[0] == LEAF).unwrap_or(0);
+        let values = (0..count).map_while(move |at| self.value(page, count, at));
+        values.take_while(|value| value.end as u64 <= LARGEST_PAGE_BYTES).map(move |value| within(offset, value))
+    }
+
+    fn entry(self, leaf: &[u8], count: usize, at: usize) -> Option<(&[u8], Range<usize>)> {
+        let key = leaf.get(self.first_key(count) + self.key_bytes * at..)?.get(..self.key_bytes)?;
+        Some((key, self.value(leaf, count, at)?))
+    }
+
+    fn value(self, leaf: &[u8], count: usize, at: usize) -> Option<Range<usize>> {
+        Some(self.end_of(leaf, count, at)?..self.end_of(leaf, count, at + 1)?).filter(|it| it.start <= it.end)
+    }
+
+    /// Where the first so many values end.
+    fn end_of(self, leaf: &[u8], count: usize, values: usize) -> Option<usize> {
+        match self.value_bytes {
+            None if values > 0 => number(leaf, 4 * values, 4),
+            bytes => Some(self.first_key(count) + self.key_bytes * count + bytes.unwrap_or(0) * values),
+        }
+    }
+
+    fn first_key(self, count: usize) -> usize {
+        if self.value_bytes.is_some() { 4 } else { 4 + 4 * count }
+    }
+}
+
+fn within(page: u64, bytes: Range<usize>) -> Range<u64> {
+    page + bytes.start as u64..page + bytes.end as u64
+}
+
 /// A branch has a checksum for each child, and then the place of each.
 fn child(branch: &[u8], count: usize, at: usize) -> Option<Pointer> {
     Pointer::new(branch.get(8 + 16 * count + 8 * at..)?, branch.get(8 + 16 * at..)?)
-}
-
-/// A leaf has where each value ends, then the keys, and then the values.
-fn entry(leaf: &[u8], pointer: Pointer, key_bytes: usize, [count, at]: [usize; 2]) -> Option<(Vec<u8>, Range<u64>)> {
-    let key = leaf.get(4 + 4 * count + key_bytes * at..)?.get(..key_bytes)?;
-    let start = if at == 0 { 4 + (4 + key_bytes) * count } else { number(leaf, 4 * at, 4)? };
-    let end = number(leaf, 4 + 4 * at, 4).filter(|&end| start <= end && end <= leaf.len())?;
-    Some((key.to_vec(), pointer.offset + start as u64..pointer.offset + end as u64))
 }
 
 fn number(bytes: &[u8], at: usize, len: usize) -> Option<usize> {

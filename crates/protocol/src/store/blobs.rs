@@ -1,7 +1,7 @@
 //! Slots as blobs. One that grows by appends spills into further **extents**, so that a flush costs what was
 //! added, however long the slot has become.
 
-use super::block::HOLE;
+use super::block::{self, HOLE, Parsed};
 use super::disk::{Blob, Disk, DiskError};
 use super::slot::{Kind, Slot};
 use super::spare::{original_of, spare_of};
@@ -123,6 +123,28 @@ fn extents_for(bytes: usize) -> u64 {
 
 pub fn extent(key: u64, number: u64) -> u64 {
     number << KEY_BITS | key
+}
+
+/// For a blob that is known not to be as it was written. Its blocks may all be sound, and of an earlier day. So unless a
+/// reader would meet a hole in it anyway, it is made to begin with one.
+pub fn show_damage(key: u64, blob: &mut Vec<u8>) {
+    let slot = key & ((1 << KEY_BITS) - 1);
+    // A sheet is written only once, and is read by where things are in it.
+    if Slot::from_key(slot).is_some_and(|slot| slot.kind == Kind::Layer) {
+        return;
+    }
+    // A later extent may begin in the middle of a block.
+    let (mut rest, mut is_aligned) = (&blob[..], key == slot);
+    loop {
+        match block::start_of(slot, rest) {
+            Parsed::Block(entries) => (rest, is_aligned) = (&rest[entries.end..], true),
+            Parsed::Damage if is_aligned => return,
+            Parsed::Short if is_aligned && !rest.is_empty() && blob.len() < LARGEST_EXTENT_BYTES => return,
+            _ if is_aligned || rest.is_empty() => break,
+            _ => rest = &rest[1..],
+        }
+    }
+    blob.splice(..0, HOLE.iter().copied());
 }
 
 /// None if it is missing, or the disk cannot read it.

@@ -26,8 +26,9 @@ mod spare;
 #[cfg(test)]
 mod tests;
 
-pub use contents::Damaged;
+pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
+pub use contents::{DOUBT, Damaged};
 pub use disk::{Blob, Disk, DiskError, LogHealth};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;

@@ -1,6 +1,6 @@
 //! Opening a store: the blobs, and then whichever logs they have not overtaken. No damage stops that.
 
-use super::contents::{Contents, Damaged, FORMAT, HEAD, Superblock};
+use super::contents::{Contents, DOUBT, Damaged, FORMAT, HEAD, Superblock};
 use super::disk::{Disk, DiskError};
 use super::layers::Layers;
 use super::log::{LogFiles, Replayed, Wal, Write};
@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 pub enum StoreLoss {
     /// A confirmed commit is gone. The slots are as they were before it, and the writes after it are orphans.
     Commit,
-    /// Blobs have vanished from the table. Any slot may be missing, or have lost its newest entries.
+    /// Blobs have vanished from the table, or may be old ones. Any slot may be missing, or have lost its newest entries.
     Blobs,
     /// The same, and among them is, or may be, a document's name.
     Names,
@@ -46,6 +46,10 @@ impl Recovered {
         let needs_flush = contents.restore_from_spares();
         let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
         recovery.read_head()?;
+        if recovery.contents.blobs.extents(DOUBT.key()) > 0 {
+            recovery.loss.get_or_insert(StoreLoss::Blobs);
+            recovery.contents.remember(Write::Delete, DOUBT.key(), &[]);
+        }
         let is_torn = recovery.replay_logs()?;
         if recovery.loss.is_some() {
             recovery.contents.disk.give_up_logs()?;

@@ -6,7 +6,7 @@ use super::*;
 use crate::disk::pages::PAGE_BYTES;
 use crate::disk::parity_file::parity_of;
 use crate::folder::{Folder, Settings};
-use driftline_protocol::store::StoreLoss;
+use driftline_protocol::store::{Slot, StoreLoss};
 use rand::seq::IndexedRandom;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -321,37 +321,70 @@ fn a_table_that_is_found_without_its_header_says_that_it_may_be_old() {
 }
 
 #[test]
-#[should_panic = "one page has cost"]
-fn known_issue_without_parity_a_branch_of_the_tree_costs_all_beneath_it() {
-    let [branches, _] = worst_losses_without_parity();
-    assert!(branches < 50, "one page has cost {branches} of 300 slots");
+fn without_parity_a_branch_of_the_tree_costs_nothing() {
+    assert_eq!(worst_losses_without_parity()[0], 0);
 }
 
-/// The drive has dropped a write, so each page in turn is as it was some flushes ago.
-#[test]
-#[should_panic = "an old vote passes for the last"]
-fn known_issue_without_parity_an_old_page_is_believed() {
-    let folder = tempfile::tempdir().unwrap();
-    let data = folder.path().join("data");
-    let (table, vote) = (data.join(BLOBS), Kind::Council.slot(0));
-    let tables = Vec::from_iter((0..8).map(|term| {
-        let mut store = open_store(&data);
-        store.put(vote, &[term; 40]);
+const VOTE: Slot = Kind::Council.slot(0);
+const DAYS: u8 = 8;
+
+/// Each day rewrites a vote, and bases of which some are pieces too. Returns the table of each day.
+fn tables_of_many_days(data: &Path, bases: u32) -> Vec<Vec<u8>> {
+    Vec::from_iter((0..DAYS).map(|day| {
+        let mut store = open_store(data);
+        slots_of(day, bases).for_each(|(slot, bytes)| store.put(slot, &bytes));
         store.want_flush();
         store.commit().unwrap();
         drop(store);
-        fs::read(&table).unwrap()
-    }));
-    let (backup, last) = (Backup::of(&data), tables.last().unwrap());
-    let pages = tables[4..].iter().flat_map(|old| old.chunks(PAGE_BYTES).zip(last.chunks(PAGE_BYTES)).enumerate());
-    for (page, (old, _)) in pages.filter(|(_, (old, new))| old != new) {
-        backup.put_back();
-        fs::remove_file(parity_of(&table)).unwrap();
-        overwrite(&table, page * PAGE_BYTES, old);
-        let mut store = open_store(&data);
-        let is_old = store.try_read(vote).is_ok_and(|it| it.as_deref() != Some(&[7; 40]));
-        assert!(!is_old || store.loss().is_some(), "an old vote passes for the last");
+        fs::read(data.join(BLOBS)).unwrap()
+    }))
+}
+
+fn slots_of(day: u8, bases: u32) -> impl Iterator<Item = (Slot, Vec<u8>)> {
+    let bases = (0..bases).map(move |it| (Kind::Base.slot(it), [day, it as u8].repeat(it as usize * 200 + 9)));
+    bases.chain([(VOTE, vec![day; 40])])
+}
+
+fn assert_nothing_old_passes(store: &mut Store, bases: u32) {
+    for (slot, bytes) in slots_of(DAYS - 1, bases) {
+        let is_old = store.try_read(slot).is_ok_and(|it| it.as_deref() != Some(&bytes));
+        assert!(!is_old || store.loss().is_some(), "an old {slot:?} passes for the last");
     }
+}
+
+/// The drive has dropped a write, so each page in turn, or its first sector, is as it was some flushes ago.
+#[test]
+fn without_parity_no_old_page_or_sector_is_believed() {
+    for (bases, len) in [(0, PAGE_BYTES), (0, 512), (14, PAGE_BYTES), (14, 512)] {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        let (tables, table) = (tables_of_many_days(&data, bases), data.join(BLOBS));
+        fs::remove_file(parity_of(&table)).unwrap();
+        let last = tables.last().unwrap();
+        let pages = tables.iter().flat_map(|old| old.chunks(PAGE_BYTES).zip(last.chunks(PAGE_BYTES)).enumerate());
+        for (page, (old, new)) in pages.filter(|(_, (old, new))| old[..len] != new[..len]) {
+            overwrite(&table, page * PAGE_BYTES, &old[..len]);
+            assert_nothing_old_passes(&mut Store::open(Box::new(ScratchDisk::open(&data).unwrap())).unwrap(), bases);
+            overwrite(&table, page * PAGE_BYTES, new);
+        }
+    }
+}
+
+#[test]
+fn without_parity_or_sums_a_leaf_that_may_be_old_is_a_loss_until_the_next_commit() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("data");
+    let (last, table) = (tables_of_many_days(&data, 0).pop().unwrap(), data.join(BLOBS));
+    fs::remove_file(parity_of(&table)).unwrap();
+    let vote = [DAYS - 1; 40];
+    let first_sum = [&Kind::Head.slot(0).key().to_le_bytes()[..], &[0xff; 4]].concat();
+    for (page, bytes) in last.chunks(PAGE_BYTES).enumerate() {
+        let at = bytes.windows(40).position(|it| it == vote).or((bytes[4..16] == first_sum).then_some(4));
+        at.into_iter().for_each(|at| overwrite(&table, page * PAGE_BYTES + at, &[9]));
+    }
+    (0..2).for_each(|_| assert_eq!(open_store(&data).loss(), Some(StoreLoss::Blobs)));
+    open_store(&data).commit().unwrap();
+    assert_eq!(open_store(&data).loss(), None);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 # A document that was damaged on the only holder of the newest cut could only be given up
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Cases: `lone_voter_cannot_be_mended`
 - Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs`
 
@@ -19,5 +19,5 @@ The policy no longer removes the members that a damaged leader keeps waiting, wh
 **Cost.** If an edit may be missing, a write-off: it waits for every member or for an operator, and every peer fetches every document again. A new form of base on the wire, and two new fields on disk.
 
 **Independent reading.** 4,000 fuzz seeds that were bent towards this fault split no text, though only 14 reached `complete`. Of 600 random histories with removals, deletes and a hole in the voter's journal,
-543 reached it and kept every promise. The others ended early, since the script typed in the document while it could not be read. Scripts found [a silent loss](old-base-passed-for-a-missing-one.md), which is mended, and [a wait](remnant-stops-at-a-damaged-peer.md), which is open.
+543 reached it and kept every promise. The others ended early, since the script typed in the document while it could not be read. Scripts found [a silent loss](old-base-passed-for-a-missing-one.md) and [a wait](remnant-stops-at-a-damaged-peer.md), which are both mended.
 Damage on the leader at a write-off now has a test: `a_document_that_is_damaged_on_the_leader_at_a_write_off_is_mended_from_another_copy`.

@@ -1,17 +1,16 @@
-# An older copy does not reach a damaged leader through a peer that is damaged too
+# An older copy did not reach a damaged leader through a peer that was damaged too
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_an_older_copy_does_not_pass_through_a_peer_that_is_damaged_too` in `rigs/lab/tests/simulated/mending.rs`
+- Test: `an_older_copy_passes_through_a_peer_that_is_damaged_too` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** An independent reader damaged one edit on both holders of the cut: the only voter, and a ship's gateway. The gateway's shipmate had an older, sound copy.
-The document stayed damaged on both, and cleanup waited. `status` names the damage, and nothing more is lost.
+The document stayed damaged on both, and cleanup waited.
 
-**Cause.** A remnant goes to neighbours only, and a damaged peer does not pass it on. So the leader never counts as starved.
+**Cause.** A remnant went to neighbours only, and a damaged peer did not pass it on. So the leader never counted as starved.
 
-**Fix.** None yet. A damaged peer could offer the remnant that it holds.
+**Fix.** A starved peer passes on the remnant that it holds, with the changes of the cut that it can read itself, and again whenever that has grown. Two peers that have lost different edits so lose none.
+The test also showed that a document that a remnant had completed went on showing its old copy until the next poll. It is now completed before recovery has its turn.
 
-**Cost.** None.
-
-**Tried.** Only a way round: once the gateway had been stopped, removed and started again, every peer was mended.
+**Cost.** Some 20 s for each damaged peer on the way. The wire is unchanged.

@@ -22,7 +22,7 @@ pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
 pub use net_change::{Form, NetChange, Priority, Recipient};
 pub use parts::{Brings, Label, NamedPart, PartId};
-pub use remnant::Remnant;
+pub use remnant::{Remnant, Remnants};
 pub use resume::{Fingerprint, Prefix};
 
 use crate::change::DocId;
@@ -32,7 +32,6 @@ use crate::ledger::Ledger;
 use encoder::Encoder;
 use kept::KeptBases;
 use parts::Parts;
-use remnant::Remnants;
 
 /// The net changes that outlast a link or a poll.
 pub struct NetChanges {

@@ -2,11 +2,12 @@
 //!
 //! That peer takes no older base, and its neighbours cannot get the newest cut. Once one of them is starved, it sends all
 //! that it has of the document: a *remnant*. That changes nothing by itself. It waits in memory until the damaged
-//! peer can [piece the document together](crate::repair::piece_together), or a good base comes after all.
+//! peer can [piece the document together](crate::repair::piece_together), or a good base comes after all. If that
+//! peer is starved in its turn, it passes the remnant on to neighbours that are damaged too.
 
 use super::install::Unfit;
 use super::net_change::{Form, NetChange};
-use crate::change::{Change, DocId, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{read_change, write_change};
 use crate::documents::{Documents, journal};
 use crate::env::Env;
@@ -36,8 +37,25 @@ impl Remnant {
         base.purge(&purged.cut);
         let is_due = |span| documents.progress.newest().cut.covers(span) && !at.cut.covers(span);
         journal::for_each(&mut env.store, doc, is_due, |change| write_change(&mut changes, &change));
-        let (since, image) = (Checkpoint::default(), base.into_snapshot_fast());
-        Some(NetChange { since, at, purged, form: Form::Remnant, bytes: store::encode(&(image, changes)).into() })
+        Some(as_sent(at, purged, base, changes))
+    }
+
+    /// A neighbour's, as it is passed on.
+    pub fn encode_again(&self) -> NetChange {
+        let mut changes = Vec::new();
+        self.changes.iter().for_each(|change| write_change(&mut changes, change));
+        as_sent(self.at.clone(), self.purged.clone(), self.base.clone(), changes)
+    }
+
+    /// They must be of a cut.
+    pub fn add(&mut self, changes: Vec<Change>) {
+        let more = changes.into_iter().filter(|change| !self.at.cut.covers(change.span()));
+        self.changes = in_causal_order(std::mem::take(&mut self.changes).into_iter().chain(more).collect());
+    }
+
+    /// It rises whenever something is added to it.
+    pub fn extent(&self) -> (Index, usize) {
+        (self.at.index, self.changes.len())
     }
 
     fn decode(documents: &Documents, NetChange { at, purged, bytes, .. }: NetChange) -> Option<Remnant> {
@@ -51,6 +69,11 @@ impl Remnant {
             base.clock() <= most_clock && (purged.index..=documents.progress.newest().index).contains(&at.index);
         is_plausible.then_some(Remnant { at, purged, base, changes })
     }
+}
+
+fn as_sent(at: Checkpoint, purged: Checkpoint, base: Document, changes: Vec<u8>) -> NetChange {
+    let bytes = store::encode(&(base.into_snapshot_fast(), changes)).into();
+    NetChange { since: Checkpoint::default(), at, purged, form: Form::Remnant, bytes }
 }
 
 /// The best that neighbours have sent of each damaged document.
@@ -72,8 +95,7 @@ impl Remnants {
             if other.at.index > remnant.at.index {
                 std::mem::swap(&mut other, &mut remnant);
             }
-            let more = other.changes.into_iter().filter(|change| !remnant.at.cut.covers(change.span()));
-            remnant.changes = in_causal_order(remnant.changes.into_iter().chain(more).collect());
+            remnant.add(other.changes);
         }
         self.all.insert(doc, remnant);
         self.news.push(doc);
@@ -81,9 +103,14 @@ impl Remnants {
     }
 
     /// One that has come since this was last asked.
-    pub fn next_new(&mut self) -> Option<(DocId, &Remnant)> {
+    pub fn next_new(&mut self) -> Option<(DocId, &mut Remnant)> {
         let doc = std::iter::from_fn(|| self.news.pop()).find(|doc| self.all.contains_key(doc))?;
-        Some((doc, &self.all[&doc]))
+        Some((doc, self.all.get_mut(&doc)?))
+    }
+
+    /// None unless the document is damaged here.
+    pub fn get(&self, doc: DocId) -> Option<&Remnant> {
+        self.all.get(&doc)
     }
 
     /// For a document that is about to be pieced together, or given up.

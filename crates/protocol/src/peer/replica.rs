@@ -96,6 +96,13 @@ impl Replica {
         is_fresh: impl Fn(DocId) -> bool,
         parent: ParentLocation,
     ) -> Option<Claim> {
+        // Recovery must follow, to stop showing the old copy of a document that is mended.
+        while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
+            if let Some(installed) = repair::complete(env, &mut self.documents, &mut self.reports, ledger, doc, remnant)
+            {
+                self.note_installed(env, installed);
+            }
+        }
         let advance = self.recovery.advance(env, &mut self.documents, &mut self.reports, ledger, is_fresh, parent);
         if advance.has_reissued {
             self.cleanup.acknowledger.renew_row();
@@ -105,12 +112,6 @@ impl Replica {
 
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
-        while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
-            if let Some(installed) = repair::complete(env, &mut self.documents, &mut self.reports, ledger, doc, remnant)
-            {
-                self.note_installed(env, installed);
-            }
-        }
         if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
             self.hold(env, newest);
         }

@@ -17,13 +17,14 @@ use driftline_text::{Span, Version, last_ids};
 use std::cmp::max_by_key;
 
 /// Mends a damaged document, if the remnant and the changes that can be read here make up its checkpoint beyond doubt.
+/// Otherwise the remnant keeps those changes, since a neighbour may be damaged in another place.
 pub fn complete(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
     ledger: &Ledger,
     doc: DocId,
-    remnant: &Remnant,
+    remnant: &mut Remnant,
 ) -> Option<Installed> {
     let (level, meta) = (documents.level(doc).clone(), &documents.catalog[doc]);
     let is_in_reach = meta.is_damaged()
@@ -47,6 +48,7 @@ pub fn complete(
         journal::for_each(&mut env.store, other, |span| due.covers(span), |change| found.push(change.span()));
     }
     if !Version::from(found).includes(&due) {
+        remnant.add(changes);
         return None;
     }
     env.counts.bump("document completed from a remnant");

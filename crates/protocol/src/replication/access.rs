@@ -155,6 +155,10 @@ impl DocAccess<'_> {
         Remnant::encode(self.env, self.documents, doc)
     }
 
+    pub(super) fn neighbours_remnant(&self, doc: DocId) -> Option<NetChange> {
+        self.net_changes.remnants.get(doc).map(Remnant::encode_again)
+    }
+
     pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
         self.net_changes.encoder.delta(self.env, self.documents, self.reports, doc, recipient)
     }

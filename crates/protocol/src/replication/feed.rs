@@ -12,7 +12,7 @@ use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use super::their_parts::BasesInFlight;
 use super::witness::Witness;
-use crate::catch_up::{Form, NetChange, cost};
+use crate::catch_up::{Form, NetChange, Remnant, Remnants, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
@@ -63,6 +63,12 @@ pub struct Offer {
     pub is_due: bool,
 }
 
+/// Another peer's remnant of a document that is damaged at both ends. It is sent again only if it has grown.
+pub struct Relay {
+    extent: (Index, usize),
+    pub is_due: bool,
+}
+
 /// What the neighbour was last told of its progress.
 #[derive(Default)]
 pub struct ProgressSent {
@@ -103,6 +109,7 @@ pub struct Feed {
     pub(super) parked: Vec<DocId>,
     /// The documents that this peer cannot mend for the neighbour, and has offered a remnant of instead.
     pub(super) remnants: BTreeMap<DocId, Offer>,
+    pub(super) relays: BTreeMap<DocId, Relay>,
     pub(super) told: ProgressSent,
     pub(super) old_copies: OldCopiesSent,
 }
@@ -240,8 +247,14 @@ impl Feed {
     }
 
     /// For a peer that is starved: what it cannot mend for the neighbour, it sends a remnant of.
-    pub fn offer_remnants(&mut self, documents: &Documents, wanted: &BTreeSet<DocId>) {
+    pub fn offer_remnants(&mut self, documents: &Documents, others: &Remnants, wanted: &BTreeSet<DocId>) {
         for doc in Vec::from_iter(self.theirs.lost.keys().copied()) {
+            let relayed = self.relays.get(&doc).map(|relay| relay.extent);
+            if let Some(extent) = others.get(doc).map(Remnant::extent).filter(|&extent| Some(extent) > relayed) {
+                self.relays.insert(doc, Relay { extent, is_due: true });
+                self.owe(doc, &Checkpoint::default(), wanted);
+                self.unpark();
+            }
             let (level, have) = (documents.level(doc).index, documents.have());
             let is_due = match self.remnants.get(&doc) {
                 Some(offer) => offer.level < level || offer.lacking.overlaps(have),

@@ -601,15 +601,26 @@ fn a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_
 }
 
 #[test]
-#[should_panic(expected = "still damaged")]
-fn known_issue_an_older_copy_does_not_pass_through_a_peer_that_is_damaged_too() {
-    let (mut fleet, [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
-    fleet.stop(mate);
-    ["Day 2.", "Day 3."].into_iter().for_each(|day| fleet.append(ada, day));
-    fleet.settle();
-    [ada, gateway].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 2"));
-    [ada, gateway, mate].into_iter().for_each(|peer| come_home(&mut fleet, peer));
-    assert!(fleet.damaged(ada).is_empty(), "still damaged");
+fn an_older_copy_passes_through_a_peer_that_is_damaged_too() {
+    for (damaged, left) in [
+        (["Day 2", "Day 2"], "Day 1.Day 3."),
+        (["Day 1", "Day 1"], "Day 1.Day 2.Day 3."),
+        (["Day 2", "Day 3"], "Day 1.Day 2.Day 3."),
+        (["Day 3", "Day 2"], "Day 1.Day 2.Day 3."),
+        (["Day 3", "Day 1"], "Day 1.Day 2.Day 3."),
+    ] {
+        let (mut fleet, peers @ [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
+        fleet.agree(ada, Order::SetVoters(vec![ada]));
+        fleet.settle();
+        fleet.stop(mate);
+        for (peer, day) in [(gateway, "Day 2."), (ada, "Day 3.")] {
+            fleet.append(peer, day);
+            fleet.settle();
+        }
+        [ada, gateway].into_iter().zip(damaged).for_each(|(peer, text)| fleet.flip_a_bit(peer, text));
+        peers.into_iter().for_each(|peer| come_home(&mut fleet, peer));
+        assert!(peers.iter().all(|&peer| fleet.damaged(peer).is_empty()), "{damaged:?}: still damaged");
+        assert_eq!(peers.map(|peer| fleet.text(peer)), [left; 3], "{damaged:?}");
+        fleet.assert_promises_kept();
+    }
 }

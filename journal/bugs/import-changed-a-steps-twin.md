@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Cases: none
-- Test: `a_renumbered_step_is_not_taken_for_its_twin` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_renumbered_step_is_not_taken_for_its_twin`, `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Two steps both read "Shut valve A now", and a colleague put a step first. A change to the second went into the first, in silence.
 An independent reader found it: in random lists of 60 steps that repeat, 1,120 of 24,000 were taken for another.
@@ -12,7 +12,15 @@ An independent reader found it: in random lists of 60 steps that repeat, 1,120 o
 
 **Fix.** If more items are equal without their numbers than with them, the numbers do not count. Now 7 of the 24,000 are paired with another text.
 
-**Cost.** Two more comparisons of the lines, for a text that has a numbered list.
+"Step 3:" has the form of "Tank 3:", whose number does say which line it is. So there the merge does not choose (`merge/rivals.rs`). A line is *contested* if
+its label stands on another line than its partner, or if a renumbering explains its passage better than the pairing does. The other side's change to such a line
+is kept beside it, and named. So is a line that it dropped, or added there. `a_change_to_a_row_that_has_moved_to_another_label_follows_it_or_is_named` draws
+such lists, with as few as two wordings. In its first form, 4,699 of 30,000 draws went wrong in silence, some 300 of them only among twins. Now none of 400,000 does.
 
-**Tried.** That holds for "3." and "3)". "Step 3:" has the form of "Tank 3:", whose number does say which line it is, so it is still mistaken where
-steps repeat: see `known_issue_a_renumbered_step_with_a_label_is_taken_for_its_twin`.
+**Cost.** Four more comparisons of the lines at most. A contested row that was not renumbered after all stands twice, with a warning: 13 more of 20,000 tables of tanks
+with a corrected column, and none more of those with times.
+
+**Tried.** What is left cannot be mended. To put a step first, and to change two tanks and add a third, give the same file from the same base. An edit that arrives
+*after* the import follows characters, which can stay with only one of the two lines, and no command is running that could name it. To type the lines anew
+would misplace it in both stories. See `known_issue_a_step_with_a_label_leaves_its_characters_to_its_twin`. Nor does a file show which of two neighbours that read the
+same was dropped.

@@ -15,8 +15,10 @@ unless a name or earlier evidence speaks against it. Of 20,000 tables like the s
 
 **Cost.** One more pass over the changed lines.
 
-**Tried.** Of those 13, the three that were read had [readings that became another row's](import-mistook-rows-of-readings.md). A row that begins with a plain
-number, or whose time repeats or has moved, stays doubtful, since a renumbering or a shift gives the same text: see
-`two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only_a_number`.
+**Tried.** Of those 13, the three that were read had [readings that became another row's](import-mistook-rows-of-readings.md). What is left cannot be mended without a guess.
+Rows 9 to 13 that become rows 9 to 14 with a changed column have gained a row at the end, or gained one at the top and been renumbered. The files are the same, and the colleague's
+word belongs in row 11 or in row 12. So a row that begins with a plain number, or whose time repeats or has moved, stands twice and is named: see
+`two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only_a_number`. That is common: with "Tank 3:" in place of the times, 11,618 of 20,000 such
+tables had a warning. In 498 more the text differed from what was meant with none. The eight that were read had only the two sides' new last rows in the other order.
 
 **Independent reading.** Ran six swaps, shifts and renumberings through the merge before and after. Only [a swap of two rows](import-took-swapped-rows-for-corrected.md) had become worse.

@@ -9,14 +9,18 @@
 
 **Cause.** Lines that began or ended the other side's were taken for the same ones, in case an earlier import had sent them.
 
-**Fix.** That is assumed only of an import that was written down and never answered. Otherwise both are kept, and named. Additions that are equal in
-full still count once, and are named, since the same file may be imported from two folders: see `known_issue_an_entry_that_is_all_that_two_people_added_counts_once`.
+**Fix.** That is assumed only of an import that was written down and never answered. Otherwise both are kept, and named. If the two sides have added the very same at the
+end of a document, `import` asks who wrote it. Another laptop's entry is not ours, so both are kept, and named: see
+`an_entry_that_another_laptop_wrote_too_stands_twice_and_one_from_a_copy_of_the_file_once` in `crates/daemon/tests/processes/files.rs`.
 
-**Cost.** If two copies of an export share some of their new lines, importing both doubles those, with a warning: see
+**Cost.** One more request for a file with a conflict. If two copies of an export share only some of their new lines, or are imported on two peers, those lines stand twice, with a warning: see
 `known_issue_lines_that_came_from_another_copy_of_the_file_are_doubled` and `known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note`.
 
 **Tried.** An independent reader found that doubling, so for a while lines with which the other side's began counted once, if they had a number or were
 at least three. A second reader showed the price on real peers: if two people each wrote "Took 1 drum.", and one went on with more, it stood once.
-The texts are the same in both stories. Nor would it help to know who wrote the lines, or from which base: two people can share a laptop and an export, and
-one person can import two copies on two peers. A lost entry is the worse harm, so that rule is gone: see
-`an_entry_that_two_people_wrote_is_kept_twice_and_named_if_one_wrote_more`.
+A lost entry is the worse harm, so that rule is gone: see `an_entry_that_two_people_wrote_is_kept_twice_and_named_if_one_wrote_more`.
+
+The very same addition still counts once, and is named, if it was written on this laptop or stands before the end:
+`known_issue_an_entry_that_is_all_that_two_people_added_on_one_laptop_counts_once`. No program can get both of these right. Two people with a copy each, and one person who
+imports two copies, leave the same bytes in the folders and on the peer. And two who add the same missing step to a manual are promised that it stands once,
+which in the middle of a text looks no different from two entries. Only text typed on this laptop at the end could still be told from an import's, and the peer does not record which was which.

@@ -16,6 +16,8 @@ by itself, apart from its line end, and makes the patches from what it knows, wi
 are sure, and only in different space-separated words. What remains cannot be known from a file: a line that is dropped, with a look-alike added in
 its place, is the same text as a change.
 
+The property test fails at its first seed if the merge and the diff of 0d7b917 are put behind it.
+
 **Cost.** Two changes to different cells of one row of comma-separated values now give both rows, named. So do two changes to a line that one side
 renumbered.
 

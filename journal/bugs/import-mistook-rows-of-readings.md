@@ -16,5 +16,7 @@ pair. All 20,000 are now paired rightly.
 **Cost.** One sort of the changed lines. Rows of nothing but figures that were renumbered, or had their times shifted, and found no partner
 before, are now sometimes paired by their old numbers. Two changes to such a row are not merged, unless it has [kept its time and its place](import-doubles-a-row-that-both-changed.md).
 
-**Tried.** Three readings in a row that each become their neighbour's, or two among a few changed rows, are the very text of dropping a row, adding one and renumbering, and are
-taken for that. See `known_issue_readings_that_all_shift_by_a_row_pass_for_a_renumbering`.
+**Tried.** Three readings in a row that each become their neighbour's are the very text of dropping a row, adding one and renumbering, and are
+paired as that. Such rows are now [contested](import-changed-a-steps-twin.md), so no change of a colleague's goes to one unnamed: see
+`a_note_among_readings_that_have_all_shifted_by_a_row_is_named`. An edit that arrives after the import still follows the reading and not the label. That cannot be
+mended: "Tank 1: 20, Tank 2: 30" and a rolling forecast's "Day 1: 20, Day 2: 30" change in the same way, and want opposite answers.

@@ -3,16 +3,16 @@
 - Class: wrong
 - State: partly mended
 - Cases: none
-- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** An independent reader swapped the tanks of "10:00 tank 1 open" and "11:00 tank 2 open", while a colleague shut tank 1. The merge gave
 "10:00 tank 2 shut", with no warning. Until [rows were known by their times](import-doubles-a-row-that-both-changed.md), both wordings had been kept and named.
 
 **Cause.** A row that has kept its time and its place was taken for the same, whatever had become of its figures.
 
-**Fix.** Not if it has swapped all that follows its time with another changed row.
+**Fix.** Not if it has swapped all that follows its time with another changed row. That at first held only among neighbours. Now rows that have passed their wordings
+round, however many and however far apart, are [contested](import-changed-a-steps-twin.md): a colleague's change to one is kept beside it, and named.
 
-**Cost.** One more pass over the changed lines.
+**Cost.** A few more passes over the changed lines. Two corrections that happen to give each row the other's wording count as a swap.
 
-**Tried.** With an unchanged line between them, each row is alone in its stretch, and passes for corrected, as it did before. That is the very text of two corrections:
-see `known_issue_rows_that_swap_times_across_an_unchanged_one_pass_for_corrected`.
+**Tried.** An edit that arrives after the import stays with the time. A swap is the very text of two corrections, so that cannot be mended.

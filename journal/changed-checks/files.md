@@ -16,3 +16,7 @@ one counted a phrase. `--force` changes neither the files nor any limit of `pile
 Later `lines_that_came_from_another_copy_of_the_file_are_not_doubled` was given up, which is **weaker**: its rule dropped an entry that two people wrote.
 Its three claims against doubling are now `known_issue_lines_that_came_from_another_copy_of_the_file_are_doubled`. Its other two, and the known issue of
 the dropped entry, are in `an_entry_that_two_people_wrote_is_kept_twice_and_named_if_one_wrote_more`.
+
+Two known issues demanded one reading of a file that has two: that a change follows a renumbered "Step 3:", and that a note stays with "Tank 3". The same files with other words demand the
+opposite, so no merge could pass both. Their successors have the same texts. `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` asserts the whole result and the
+line that is named, and `a_note_among_readings_that_have_all_shifted_by_a_row_is_named` that the rows are whole and the note is named.

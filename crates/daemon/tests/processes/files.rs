@@ -309,6 +309,25 @@ async fn an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest
 }
 
 #[tokio::test]
+async fn an_entry_that_another_laptop_wrote_too_stands_twice_and_one_from_a_copy_of_the_file_once() {
+    let [ada, bo] = fleet(["ada", "bo"], "Fuel\n").await;
+    ada.says("export out");
+    put_file(&ada, "out/log", "Fuel\nTook 1 drum.\n");
+    write(&bo, "log", "Took 1 drum.\n").await;
+    ada.shows("Fuel\nTook 1 drum.\n").await;
+    assert!(warnings(&ada, "import out").contains("look at line 2"));
+    assert_eq!(ada.read("log").await.unwrap().text, "Fuel\nTook 1 drum.\nTook 1 drum.\n");
+
+    ada.says("export out");
+    let text = "Fuel\nTook 1 drum.\nTook 1 drum.\nTook the last.\n";
+    put_file(&ada, "out/log", text);
+    copy(&ada, "out", "stick");
+    ada.says("import out");
+    assert!(warnings(&ada, "import stick").contains("look at line 4"));
+    assert_eq!(ada.read("log").await.unwrap().text, text);
+}
+
+#[tokio::test]
 async fn an_import_on_an_old_disk_waits_for_what_that_lacks() {
     let [ada, mut bo] = with_an_old_disk().await;
     ada.refuses("import backup --replace", "saved edits that this peer lacks");

@@ -10,7 +10,7 @@ use crate::cli::losses::give_up_if_hopeless;
 use crate::cli::words::count;
 use crate::client::{Client, document_path};
 use crate::http::MAX_REQUEST_BYTES;
-use crate::http::documents::{Compared, Created, Edit, Edition, Saved};
+use crate::http::documents::{Authors, Compared, Created, Edit, Edition, Saved};
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, bail, ensure};
@@ -48,14 +48,23 @@ impl Import {
         let turn = std::fs::File::open(folder.path().join("api-token"))?;
         take_turn(&turn, "another import on this peer")?;
         let fleet = peer.get("/v1/fleet").await?;
-        let Status { key, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
+        let Status { key, name: peer_name, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         let imports = source.files.iter().map(async |file| {
             let import = async {
                 let (name, text) = (&source.document_of(file)?, source.root.read_to_string(file)?);
                 let bases = source.bases.as_ref();
-                let importer =
-                    Importer { options: self, peer, key: &key, is_confirmed, fleet: &fleet, bases, file, name };
+                let importer = Importer {
+                    options: self,
+                    peer,
+                    key: &key,
+                    peer_name: &peer_name,
+                    is_confirmed,
+                    fleet: &fleet,
+                    bases,
+                    file,
+                    name,
+                };
                 if self.replace { importer.replace(&text).await } else { importer.update(&text).await }
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
@@ -69,6 +78,7 @@ struct Importer<'a> {
     options: &'a Import,
     peer: &'a Client,
     key: &'a str,
+    peer_name: &'a str,
     /// The peer, when the command began.
     is_confirmed: bool,
     fleet: &'a Fleet,
@@ -206,7 +216,10 @@ impl Importer<'_> {
         let (mut done, mut step, mut tries, mut has_changed, mut conflicts) = (0, size, 0, false, Vec::new());
         loop {
             let [before, after] = [done, done + step].map(|budget| apply_part(base, &hunks, budget));
-            let merged = merge(&before, &held.text, &after, sent);
+            let mut merged = merge(&before, &held.text, &after, sent);
+            if !merged.conflicts.is_empty() && sent == Sent::Never && self.ends_in_anothers_text(&held).await? {
+                merged = merge(&before, &held.text, &after, Sent::NorByACopy);
+            }
             let is_change = !merged.patches.is_empty();
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
@@ -234,6 +247,14 @@ impl Importer<'_> {
             (true, true) => Outcome::Changed,
             (true, false) => Outcome::Unchanged,
         })
+    }
+
+    /// Whether its last word was written on another peer, or may have been.
+    async fn ends_in_anothers_text(&self, held: &Compared) -> Result<bool> {
+        let Authors { version, runs } = self.peer.get(&format!("{}/authors", document_path(self.name))).await?;
+        let mut authors = runs.iter().rev().flat_map(|(name, len)| std::iter::repeat_n(name.as_str(), *len));
+        let last = authors.nth(held.text.chars().rev().take_while(|c| c.is_whitespace()).count());
+        Ok(version != held.version || last != Some(self.peer_name))
     }
 
     /// Makes one edit to `held`. If that is saved, `next` is the file's base.
@@ -312,8 +333,8 @@ impl Importer<'_> {
     fn name_conflicts(&self, lines: &[usize]) -> String {
         let lines = Vec::from_iter(lines.iter().map(usize::to_string));
         format!(
-            "someone else had written the same lines of {}, or changed them; no wording was dropped, but an entry that \
-             you both added may stand twice or only once, so look at line {}",
+            "someone else had written the same lines of {}, or changed or renumbered them; no wording was dropped, but an \
+             entry that you both added may stand twice or only once, so look at line {}",
             self.name,
             lines.join(", ")
         )

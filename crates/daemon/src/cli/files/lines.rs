@@ -153,13 +153,17 @@ fn without_item_numbers<'a>(whole: &[Vec<&'a str>; 2]) -> Option<[Vec<&'a str>; 
     if !whole[0].iter().any(|line| is_item(line)) {
         return None;
     }
-    let bare = whole.each_ref().map(|lines| Vec::from_iter(lines.iter().map(|line| &line[item_number(line).len()..])));
+    let bare = whole.each_ref().map(|lines| Vec::from_iter(lines.iter().copied().map(after_item_number)));
     (common(&bare[0], &bare[1]).len() > common(&whole[0], &whole[1]).len()).then_some(bare)
 }
 
 /// With what stands before it. It is empty if the line is no item.
 fn item_number(line: &str) -> &str {
     if is_item(line) { &line[..line.len() - around_number(line).1.len()] } else { "" }
+}
+
+pub fn after_item_number(line: &str) -> &str {
+    &line[item_number(line).len()..]
 }
 
 /// The equal lines, but for those that may be equal by accident, as a blank line between two changed ones is.
@@ -192,7 +196,7 @@ fn renumbered(old: &[&str], new: &[&str], mut pairs: Vec<Pair>, least_run: usize
     rising(&Vec::from_iter(runs.filter(|run| run.len() >= least_run || is_item(old[run[0].0])).flatten().copied()))
 }
 
-fn is_item(line: &str) -> bool {
+pub fn is_item(line: &str) -> bool {
     let (before, after) = around_number(line);
     words(before).next().is_none() && (after.starts_with(". ") || after.starts_with(") "))
 }
@@ -202,6 +206,20 @@ fn time(line: &str) -> Vec<&str> {
     let numbers = |word: &str, marks: &[char]| word.split(marks).take_while(|part| is_number(part)).count();
     let is_time = |word: &&str| numbers(word, &[':']) > 1 || numbers(word, &['-', '/']) > 2;
     line.split([' ', '\t', ',', ';']).take_while(is_time).collect()
+}
+
+pub fn has_time(line: &str) -> bool {
+    !time(line).is_empty()
+}
+
+/// A line as far as its time or its first number, if it has one, and the rest.
+pub fn around_label(line: &str) -> (&str, &str) {
+    let rest = match around_number(line) {
+        _ if has_time(line) => after_time(line),
+        (before, _) if before == line => line,
+        (_, after) => after,
+    };
+    line.split_at(line.len() - rest.len())
 }
 
 fn after_time(line: &str) -> &str {

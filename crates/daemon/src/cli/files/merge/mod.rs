@@ -3,12 +3,13 @@
 //! Each line of the base is settled by itself, so a clash moves no other line. The same change made twice counts once,
 //! and changes to different words of a line merge. Failing that, both sides' lines are kept whole, one after the other.
 
+mod rivals;
 #[cfg(test)]
 mod tests;
 
 use super::common::{Pair, Stretch};
 use super::diff::{apply, between, by_token, patches};
-use super::lines::{Line, Pairing, lines};
+use super::lines::{Line, Pairing, after_item_number, lines};
 use driftline_node::ids::Patch;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -24,16 +25,20 @@ pub struct Merged {
 /// Whether their text may have our changes already.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sent {
+    /// Not from this folder. The very same additions still count once, for they may have come from a copy of it.
     Never,
+    /// Nor from a copy, as far as the end of their text goes. An entry there is their own, even if it reads like ours.
+    NorByACopy,
     /// Then lines of ours that stand among theirs are not a second entry in the same words.
     Perhaps,
 }
 
 pub fn merge(base: &str, their_text: &str, ours: &str, sent: Sent) -> Merged {
+    let have_both_changed = their_text != base && ours != base && their_text != ours;
     let base = lines(base);
-    let (theirs, ours) = (Side::of(&base, their_text), Side::of(&base, ours));
+    let [theirs, ours] = [their_text, ours].map(|text| Side::of(&base, text, have_both_changed));
     let gone = (0..base.len()).filter(|&at| theirs.partners[at].is_none() && ours.partners[at].is_none());
-    let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| base[at].text).collect();
+    let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| after_item_number(base[at].text)).collect();
     let mut merger = Merger { theirs: &theirs, ours: &ours, sent, gone, rewrite: None, draft: Draft::default() };
     for at in 0..=base.len() {
         merger.settle_additions(at);
@@ -50,6 +55,8 @@ struct Side<'a> {
     /// For each line of the base.
     partners: Vec<Option<usize>>,
     doubtful: HashSet<usize>,
+    /// Lines of the base that may have [other partners](rivals). No change by the other side goes to one unnamed.
+    contested: HashSet<usize>,
     /// Its lines that have no partner, and those of the base that they replace, by the first of the latter.
     blocks: HashMap<usize, Stretch>,
     /// For each line of the base, the key of the block that replaces or deletes it.
@@ -57,9 +64,10 @@ struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
-    fn of(base: &[Line], text: &'a str) -> Side<'a> {
+    fn of(base: &[Line], text: &'a str, have_both_changed: bool) -> Side<'a> {
         let lines = lines(text);
         let Pairing { pairs, doubtful } = Pairing::of(base, &lines);
+        let contested = if have_both_changed { rivals::contested(base, &lines, &pairs) } else { HashSet::new() };
         let (mut partners, mut replaced_by) = (vec![None; base.len()], vec![None; base.len()]);
         let mut blocks = HashMap::new();
         for (stretch, pair) in Stretch::whole(base.len(), lines.len()).split(pairs) {
@@ -69,7 +77,7 @@ impl<'a> Side<'a> {
                 blocks.insert(stretch.old.start, stretch);
             }
         }
-        Side { lines, partners, doubtful, blocks, replaced_by }
+        Side { lines, partners, doubtful, contested, blocks, replaced_by }
     }
 
     /// The lines that it has put before this line of the base, or in its place.
@@ -85,6 +93,11 @@ impl<'a> Side<'a> {
     /// Whether the lines on both sides of this place have gone.
     fn has_dropped_around(&self, at: usize) -> bool {
         self.replaced_by.get(at).copied().flatten().is_some_and(|block| block < at)
+    }
+
+    /// Whether a line beside this place could be another. The end of the text is the end either way.
+    fn is_unclear_around(&self, at: usize) -> bool {
+        at < self.partners.len() && [at.wrapping_sub(1), at].iter().any(|at| self.contested.contains(at))
     }
 
     fn texts(&self, lines: Range<usize>) -> Vec<&'a str> {
@@ -121,13 +134,15 @@ impl<'a> Merger<'a> {
             !part.trim().is_empty() && all.contains(&part)
         };
         let are_ours_in = is_within(&our_texts, &their_texts);
-        let is_same = their_texts == our_texts || are_ours_in && self.sent == Sent::Perhaps;
+        let are_two_entries =
+            self.sent == Sent::NorByACopy && are_ours_in && at == ours.partners.len() && is_rewrite == [false; 2];
+        let is_same = their_texts == our_texts && !are_two_entries || are_ours_in && self.sent == Sent::Perhaps;
         // Only a person can tell one entry that came both ways from two that read the same.
         let numbered = HashSet::<&str>::from_iter(their_texts.iter().copied().filter(|text| has_number(text)));
         let repeats =
             are_ours_in || is_within(&their_texts, &our_texts) || our_texts.iter().any(|text| numbered.contains(text));
         let clashes = if is_same {
-            repeats && self.sent == Sent::Never && is_rewrite == [false; 2]
+            repeats && self.sent != Sent::Perhaps && is_rewrite == [false; 2]
         } else {
             let both_lack = |side: &Side, other: &Side| {
                 let replaced = side.blocks.get(&at).filter(|block| !block.new.is_empty());
@@ -135,9 +150,11 @@ impl<'a> Merger<'a> {
             };
             repeats
                 || [theirs, ours].iter().any(|side| side.has_dropped_around(at))
+                || !our_lines.is_empty() && theirs.is_unclear_around(at)
+                || !their_lines.is_empty() && ours.is_unclear_around(at)
                 || both_lack(theirs, ours)
                 || both_lack(ours, theirs)
-                || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(text))
+                || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(after_item_number(text)))
         };
         let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
         let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
@@ -156,13 +173,15 @@ impl<'a> Merger<'a> {
     fn settle_line(&mut self, at: usize, base: Line<'a>) {
         let theirs = self.theirs.partners[at].map(|at| Kept::theirs(self.theirs, at));
         let ours = self.ours.partners[at].map(|at| Kept::ours(self.ours, at));
+        let [is_theirs_contested, is_ours_contested] = [self.theirs, self.ours].map(|it| it.contested.contains(&at));
         match (theirs, ours) {
             (Some(mut theirs), Some(ours)) => {
                 let is_doubtful = self.theirs.doubtful.contains(&at) || self.ours.doubtful.contains(&at);
                 let merged = match (&*theirs.text, &*ours.text) {
-                    (their_text, our_text) if our_text == base.text || our_text == their_text => {
-                        Some(theirs.text.clone())
-                    }
+                    (their_text, our_text) if our_text == their_text => Some(theirs.text.clone()),
+                    (_, our_text) if is_theirs_contested && our_text != base.text => None,
+                    (their_text, _) if is_ours_contested && their_text != base.text => None,
+                    (_, our_text) if our_text == base.text => Some(theirs.text.clone()),
                     (their_text, _) if their_text == base.text => Some(ours.text.clone()),
                     _ if is_doubtful => None,
                     (their_text, our_text) => merge_words(base.text, their_text, our_text).map(Cow::Owned),
@@ -175,10 +194,14 @@ impl<'a> Merger<'a> {
                 self.draft.begin(false);
                 self.draft.lines.push(theirs);
             }
-            (Some(kept), None) | (None, Some(kept)) if kept.text != base.text => {
+            (Some(kept), None) | (None, Some(kept))
+                if kept.text != base.text
+                    || if kept.source.is_some() { is_theirs_contested } else { is_ours_contested } =>
+            {
                 self.draft.begin(true);
                 self.draft.lines.push(kept);
             }
+            (None, None) if is_theirs_contested || is_ours_contested => self.draft.begin(true),
             _ => {}
         }
     }

@@ -91,9 +91,21 @@ fn known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note() {
 
 #[test]
 #[should_panic(expected = "one of the two drums is missing")]
-fn known_issue_an_entry_that_is_all_that_two_people_added_counts_once() {
+fn known_issue_an_entry_that_is_all_that_two_people_added_on_one_laptop_counts_once() {
     let (text, _) = merged("Fuel\n", "Fuel\nTook 1 drum.\n", "Fuel\nTook 1 drum.\n");
     assert_eq!(text.matches("Took 1 drum.").count(), 2, "one of the two drums is missing");
+}
+
+#[test]
+fn only_an_entry_at_the_end_counts_twice_for_being_anothers() {
+    let both = |base, text| {
+        let Merged { patches, conflicts } = merge(base, text, text, Sent::NorByACopy);
+        (String::from_iter(patched(text, patches).into_iter().map(|(c, _)| c)), conflicts)
+    };
+    assert_eq!(both("Fuel", "Fuel\nTook 1 drum."), ("Fuel\nTook 1 drum.\nTook 1 drum.".into(), vec![2]));
+    for (base, text) in [("a\nb\n", "a\nnew\nb\n"), ("a\nb\n", "a\nB\n"), ("a\nb\n", "a\nc\nd\n"), ("a\n", "a\n\n")] {
+        assert_eq!(both(base, text).0, text);
+    }
 }
 
 #[test]
@@ -146,8 +158,7 @@ fn two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another() {
 }
 
 #[test]
-#[should_panic(expected = "the wrong tank is shut")]
-fn known_issue_rows_that_swap_times_across_an_unchanged_one_pass_for_corrected() {
+fn nor_if_an_unchanged_row_stands_between_the_two() {
     swap_two_rows("10:30 Lunch\n");
 }
 
@@ -176,31 +187,45 @@ fn two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only
 }
 
 /// A colleague puts a step first, and we change the last, which reads like the one before it.
-fn change_a_step_that_repeats(label: fn(usize) -> String) {
+fn change_a_step_that_repeats(label: fn(usize) -> String) -> (String, (String, Vec<usize>)) {
     let list = |steps: &[&str]| String::from_iter(steps.iter().zip(1..).map(|(step, n)| label(n) + step + "\n"));
     let [base, theirs] =
         [list(&["Open A", "Shut B now", "Shut B now"]), list(&["Isolate", "Open A", "Shut B now", "Shut B now"])];
-    let (text, conflicts) = merged(&base, &theirs, &list(&["Open A", "Shut B now", "Shut B slowly"]));
-    assert!(text.starts_with(&theirs) && text.ends_with("slowly\n") && conflicts == [4], "the wrong step was changed");
+    let got = merged(&base, &theirs, &list(&["Open A", "Shut B now", "Shut B slowly"]));
+    (theirs, got)
 }
 
 #[test]
 fn a_renumbered_step_is_not_taken_for_its_twin() {
-    change_a_step_that_repeats(|n| format!("{n}. "));
+    let (theirs, (text, conflicts)) = change_a_step_that_repeats(|n| format!("{n}. "));
+    assert!(text.starts_with(&theirs) && text.ends_with("slowly\n") && conflicts == [4], "the wrong step was changed");
 }
 
+/// Were they tanks, the colleague would have changed the first two, and the third would be ours to change.
 #[test]
-#[should_panic(expected = "the wrong step was changed")]
-fn known_issue_a_renumbered_step_with_a_label_is_taken_for_its_twin() {
-    change_a_step_that_repeats(|n| format!("Step {n}: "));
+fn a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named() {
+    let (theirs, got) = change_a_step_that_repeats(|n| format!("Step {n}: "));
+    assert_eq!(got, (theirs.replace("Step 4", "Step 3: Shut B slowly\nStep 4"), vec![3]));
 }
 
+/// An edit that comes after the import holds on to the characters of its line, and there is nobody left to warn.
 #[test]
-#[should_panic(expected = "the warning has moved")]
-fn known_issue_readings_that_all_shift_by_a_row_pass_for_a_renumbering() {
+#[should_panic(expected = "a late edit would go to the twin")]
+fn known_issue_a_step_with_a_label_leaves_its_characters_to_its_twin() {
+    let base = "Step 1: Open A\nStep 2: Shut B\nStep 3: Shut B\n";
+    let ours = "Step 1: Isolate\nStep 2: Open A\nStep 3: Shut B\nStep 4: Shut B\n";
+    let chars = patched(base, merge(base, base, ours, Sent::Never).patches);
+    assert_eq!(chars[ours.rfind('B').unwrap()].1, base.rfind('B'), "a late edit would go to the twin");
+}
+
+/// Were they days of a forecast, the note would belong with the 30.
+#[test]
+fn a_note_among_readings_that_have_all_shifted_by_a_row_is_named() {
     let tanks = |first: usize| String::from_iter((1..6).map(|n| format!("Tank {n}: {}0\n", first + n)));
-    let warn = |text: &str| text.replace("Tank 3", "DO NOT USE THE TANK ABOVE\nTank 3");
-    assert_eq!(merged(&tanks(0), &tanks(1), &warn(&tanks(0))).0, warn(&tanks(1)), "the warning has moved");
+    let note = "DO NOT USE THE TANK ABOVE\n";
+    let (text, conflicts) = merged(&tanks(0), &tanks(1), &tanks(0).replace("Tank 3", &format!("{note}Tank 3")));
+    assert_eq!(text.replacen(note, "", 1), tanks(1));
+    assert_eq!(Vec::from_iter(conflicts.iter().map(|line| text.split_inclusive('\n').nth(line - 1))), [Some(note)]);
 }
 
 #[test]
@@ -225,6 +250,10 @@ fn two_changes_to_a_time_make_no_third() {
 #[test]
 fn a_line_that_one_moved_and_the_other_deleted_is_named() {
     assert_eq!(merged("a\nb\nc\nd\n", "b\nc\nd\n", "b\nc\nd\na\n"), ("b\nc\nd\na\n".into(), vec![4]));
+    assert_eq!(
+        merged("1. a\n2. b\n3. c\n", "2. b\n3. c\n", "1. b\n2. c\n3. a\n"),
+        ("1. b\n2. c\n3. a\n".into(), vec![3])
+    );
 }
 
 /// A line that knows who it is. The merge sees only its text.
@@ -425,5 +454,54 @@ fn any_text_comes_out_as_it_is_if_only_one_side_changed_it_and_no_new_word_is_lo
         let text = merged(&base, &theirs, &ours).0;
         assert_eq!(["THEIRS", "OURS"].map(|word| text.matches(word).count()), [1, 1], "seed {seed}: {text:?}");
         assert_eq!(apply(&base, &super::super::diff::diff(&base, &ours)), ours, "seed {seed}");
+    }
+}
+
+/// One side moves what its rows say to other labels. The other changes a row, drops it, or puts a note before it.
+#[test]
+fn a_change_to_a_row_that_has_moved_to_another_label_follows_it_or_is_named() {
+    let labels: [fn(usize) -> String; 4] =
+        [|n| format!("{}:00 ", 9 + n), |n| format!("Step {n}: "), |n| format!("{n} "), |n| format!("{n}. ")];
+    for seed in 0..30_000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (label, kinds) = (rng.random_range(0..4), *[2, 4, 100].choose(&mut rng).unwrap());
+        let wording: fn(usize) -> String =
+            if rng.random() { |n| format!("shut v{n} ok") } else { |n| format!("{n}0 cm ok") };
+        let rows = Vec::from_iter((0..rng.random_range(4..12)).map(|_| wording(rng.random_range(1..=kinds))));
+        let [row, at, other] = [(); 3].map(|()| rng.random_range(0..rows.len()));
+        let change = rng.random_range(0..3);
+        // Among rows that read the same, a move leaves no trace.
+        let are_twins = |at: usize| rows[at.min(row)..=at.max(row)].iter().all(|it| *it == rows[row]);
+        // For each row, the one of the base whose wording it has. Times are not renumbered.
+        let mut sources = Vec::from_iter((0..rows.len()).map(Some));
+        match rng.random_range(0..if label == 0 { 1 } else { 4 }) {
+            0 if rows[at] != rows[other] => sources.swap(at, other),
+            // Two additions at one place have no true order.
+            1 if (at, change) != (row, 2) => sources.insert(at, None),
+            2 if !are_twins(at) => drop(sources.remove(at)),
+            3 if !are_twins(0) => sources = sources[1..].iter().copied().chain([None]).collect(),
+            _ => continue,
+        }
+        let Some(place) = sources.iter().position(|&it| it == Some(row)) else { continue };
+        let labelled =
+            |rows: &[String]| Vec::from_iter(rows.iter().zip(1..).map(|(it, n)| labels[label](n) + it + "\n"));
+        let moved = Vec::from_iter(sources.iter().map(|it| it.map_or("isolate it".into(), |at| rows[at].clone())));
+        let (base, moved) = (labelled(&rows), labelled(&moved));
+        let changed = |lines: &[String], at: usize| {
+            let line = [&lines[at].replace("ok", "iced"), "", &format!("NOTE\n{}", lines[at])][change].to_string();
+            lines[..at].concat() + &line + &lines[at + 1..].concat()
+        };
+        let mut sides = [moved.concat(), changed(&base, row)];
+        sides.rotate_left(rng.random_range(0..2));
+        let (text, conflicts) = merged(&base.concat(), &sides[0], &sides[1]);
+        let story = format!("seed {seed}: {:?}\n{sides:?}\n{text:?}", base.concat());
+        // Where items of a list have changed places, as where plain lines have, a note keeps one of its neighbours.
+        let above = row.checked_sub(1).map_or(Some(0), |row| Some(1 + sources.iter().position(|&it| it == Some(row))?));
+        let keeps_the_other = |at: usize| text == moved[..at].concat() + "NOTE\n" + &moved[at..].concat();
+        let is_right = text == changed(&moved, place) || label == 3 && above.is_some_and(keeps_the_other);
+        assert!(is_right || !conflicts.is_empty(), "{story}");
+        // No line is made that neither side has, but for the one that is meant.
+        let written = sides.concat() + &changed(&moved, place);
+        assert!(text.lines().all(|line| written.lines().any(|it| it == line)), "{story}");
     }
 }

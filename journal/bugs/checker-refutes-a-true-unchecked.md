@@ -1,15 +1,15 @@
-# The simulator's checker refutes an `unchecked` that seems to be true
+# An edit was `unchecked` though cleanup had waited for its author to look
 
 - Class: promise
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_the_checker_refutes_an_unchecked_whose_marker_went_between_two_looks` in `rigs/lab/tests/simulated/evidence.rs`
+- Test: `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` in `rigs/lab/tests/simulated/evidence.rs`
 
-**How it showed.** One of 3,000 fresh fuzz seeds failed with "Unchecked … though cleanup waited for it to look at the markers":
-`driftline-lab fuzz --seeds 1 --first 3315601425`, at 037bdfb and at 7e50cb6.
+**How it showed.** About one fuzz seed in 25,000 failed with "Unchecked … though cleanup waited for it to look at the markers": 3315601425 at 7e50cb6, and four of the long run at bbf6b4a.
 
-**Cause.** An independent reader of the trace judged the report true, and the checker's [new rule](../changed-checks/reports.md) too strict. The peer acknowledged a cut that had
-its own side's delete of the anchor, but not yet the edit. So cleanup waited for it, and still took the marker before its last look. The rule, in
-`rigs/lab/src/check/reports.rs`, allows `unchecked` only for a marker that cleanup could take without waiting for that peer, after damage, or in a document that was given up.
+**Cause.** The peer acknowledged a cut that had its shipmate's delete of the anchor, but not yet the edit. So cleanup took the marker before the last look. The report was true, and was
+first taken for a fault of the checker. But the peer had had the evidence: whoever has seen an edit hands it on first, so that delete had not seen it.
 
-**Tried.** Nothing: the program and the rule are unchanged. The test scripts the reader's account, and fails by the same rule.
+**Fix.** In the program. Such a delete is a rival, and a cut that has a shipmate's delete is a reason for a look. The checker's rule is unchanged.
+
+**Cost.** A few more looks in a crew's return.

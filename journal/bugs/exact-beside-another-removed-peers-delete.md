@@ -1,23 +1,27 @@
-# An edit is called `exact` though a peer that was removed with its author had deleted its anchor
+# An edit was called `exact` though a peer that was removed with its author had deleted its anchor
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Cases: none
-- Test: `known_issue_an_edit_is_exact_beside_the_delete_of_a_peer_that_was_removed_with_it` in `rigs/lab/tests/simulated/evidence.rs`
+- Test: `a_members_delete_is_a_rival_though_it_is_removed_soon_after`, `the_delete_of_a_removed_peer_of_another_site_is_a_rival`, `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` and `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` in `rigs/lab/tests/simulated/evidence.rs`
 
 **How it showed.** Rarely, in the check from outside: story `comings_and_a_lost_disk`, seed 265277306. A member that was cut off inserted, and a member ashore deleted
-the anchor. The link came back, and all showed both edits. Then one order removed both, before a cut had either edit. The author returned first, and was told a final `exact`.
-No text was lost.
+the anchor. Then one order removed both, before a cut had either edit. The author returned first, and was told a final `exact`. No text was lost.
 
-**Cause.** `Absence::own_side`, in `crates/protocol/src/reports/absence.rs`, takes everyone who is named in the author's removal for its crew. Whatever of theirs no cut
-held at that moment is its own side, and so no rival. It does not ask whether the delete was made aboard, or by a member ashore. In the script a cut even has the delete before
-the author returns, and the last look passes over its marker. With one removal for each of the two, the same story gives `moved`:
-`a_members_delete_is_a_rival_though_it_is_removed_soon_after`. The simulator's checker passes both, since `may_be_aboard` excuses the deletes of any peer that was ever removed, if the author held them.
+**Cause.** A crew's deletes do not count against an edit. Everyone who was named in the author's removal passed for its crew, and so did anyone else who was out of the fleet.
 
-The next clause, `is_absentees`, excuses in the same way the deletes that no cut has of anyone else who was out of the fleet. That was read, and is not scripted.
-Nor is a delete that dies and is issued again only after the author's last look, which may be what happened in the seed.
+**Fix.** Another peer's delete is a rival unless all of this holds. Its author is of the same site. It made the delete before its own return. No cut had the delete before a shipmate
+came home. And no cut has had it without the edit, which would show that its author had not seen that. The simulator's checker now excuses only a shipmate's delete.
 
-**Tried.** Nothing, for lack of time. The mend to try: let another peer's delete count as one's own side only if it was made after its author had seen the edit, which its change
-would have to say. A smaller one needs no new format: where only another peer's delete is excused, say `unchecked` and not `exact`, or `moved` if that peer is of another site.
-Either way a crew's reports become less often `exact`. A delete that has been withdrawn leaves no marker in the fleet's copy, so the look must also read the stranded deletes.
-Then narrow `may_be_aboard` to match.
+**Cost.** In 600 seeds of `fuzz --voyages`, from 7000, with [the fix for needless moves](moved-after-the-move.md):
+
+| | `exact` | `moved` | `already-gone` | `unchecked`: members | retired or revoked |
+|---|--:|--:|--:|--:|--:|
+| Before | 14,859 | 16,242 | 4,419 | 1,264 | 1,175 |
+| After | AFTER |
+
+**Still open.** Two laptops of one site lose each other, edit the same line, meet again, and come home together. The insert is `exact`, though its neighbour went in a delete that had not
+seen it. Its user has seen that happen, as one does with any concurrent edit, and the docs say that a crew's deletes do not count.
+
+**Tried.** Only a change that says what its author had seen could tell this from a mate who deletes the text later. That is a field in every delete, in three codings, and was not built.
+To count every shipmate's delete as a rival would call each keystroke of a sentence `moved` that a mate has later struck out.

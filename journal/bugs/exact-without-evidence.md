@@ -1,7 +1,7 @@
 # An edit was called `exact` though nothing was left to show that
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Cases: `exact_after_a_second_removal`, `exact_after_a_shipmate_came_first`, `carried_edits_are_called_exact`, `exact_on_a_retired_laptop`, `exact_on_a_revoked_laptop`, `retired_laptop_says_exact`
 - Test: `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` in `rigs/lab/tests/simulated/evidence.rs`
 
@@ -23,6 +23,6 @@ Finding the truth would take a verdict in the ledger from whoever hands in anoth
 | Before | 21,770 | 9,707 | 4,202 | 4,726 | | |
 | After | 14,235 | 15,070 | 4,368 | 4,674 | 1,195 | 1,027 |
 
-**Still open.** [An edit is still called `exact`](exact-beside-another-removed-peers-delete.md) if its anchor was deleted by a peer that was removed together with its author.
+**Its siblings** have their own files: [whose deletes count](exact-beside-another-removed-peers-delete.md), and [an old disk](old-disk-calls-a-moved-edit-exact.md).
 
 **Independent reading.** The looks in `report_survivors` were read against the stranded path, and nothing was found. [The changed checks](../changed-checks/reports.md) were judged.

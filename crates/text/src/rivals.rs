@@ -15,6 +15,16 @@ impl OwnSide {
     pub fn merge(&mut self, other: OwnSide) {
         self.0.extend(other.0);
     }
+
+    /// In no order.
+    pub fn deletes(&self) -> impl Iterator<Item = &Edit> {
+        self.0.iter()
+    }
+
+    /// The others become rivals.
+    pub fn retain(&mut self, is_own_sides: impl Fn(&Edit) -> bool) {
+        self.0.retain(is_own_sides);
+    }
 }
 
 impl<'a> FromIterator<&'a Edit> for OwnSide {

@@ -4,7 +4,7 @@ use crate::change::{Change, Index};
 use crate::documents::Documents;
 use crate::identity::PeerId;
 use crate::ledger::{Epoch, EpochKind, Ledger, Standing};
-use driftline_text::{OwnSide, Span};
+use driftline_text::{Edit, OwnSide, Span, Version};
 use std::collections::BTreeSet;
 
 /// Worked out afresh at each reading of the ledger.
@@ -20,6 +20,16 @@ pub(super) struct Absence {
     /// Its standing, if it is retired or revoked.
     pub(super) for_good: Option<Standing>,
     removals: Vec<Epoch>,
+    /// Each time that another peer of its site has been out of the fleet.
+    shipmates: Vec<Leave>,
+}
+
+struct Leave {
+    peer: PeerId,
+    since: Index,
+    /// That peer's edits that a cut held by then.
+    held: Version,
+    returned: Option<Index>,
 }
 
 impl Absence {
@@ -35,6 +45,7 @@ impl Absence {
             let returned = later.filter(|epoch| epoch.event == EpochKind::Returned).flat_map(|epoch| &epoch.peers);
             let out = ledger.roster().iter().filter(|peer| !peer.is_member()).map(|peer| &peer.id);
             self.absent = returned.chain(out).copied().collect();
+            self.shipmates = leaves_of_shipmates(ledger, me);
         }
         // A removal may share its entry with the admission before it.
         let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == EpochKind::Removed);
@@ -47,20 +58,67 @@ impl Absence {
         earlier.chain(&self.last_removal).any(|removal| !removal.held.covers(ours.span()))
     }
 
-    /// The edits among `changes` whose deletes do not count against this peer's: its own, its crew's since `removal`, and
-    /// what no cut has of others who were out of the fleet too. A member's delete is a rival, however it came aboard.
+    /// The edits among `changes` whose deletes do not count against this peer's: its own, and those that a shipmate made while it was
+    /// away too, at `removal` or in no cut. Any other is a rival, however it came aboard.
     pub(super) fn own_side<'a>(
         &self,
         documents: &Documents,
-        changes: impl IntoIterator<Item = &'a Change>,
+        changes: impl IntoIterator<Item = &'a Change> + Clone,
         removal: Option<&Epoch>,
     ) -> OwnSide {
-        let was_aboard = |span: Span| {
-            let author = PeerId::author_of(span.start.stream);
+        let cut = &documents.progress.newest().cut;
+        let was_aboard = |change: &&Change| {
+            let (span, author) = (change.span(), PeerId::author_of(change.span().start.stream));
             let is_crews = |it: &Epoch| it.peers.contains(&author) && !it.held.covers(span);
-            let is_absentees = self.absent.contains(&author) && !documents.progress.newest().cut.covers(span);
-            documents.is_ours(span) || removal.is_some_and(is_crews) || is_absentees
+            let is_absentees = self.absent.contains(&author) && !cut.covers(span);
+            let was_away = removal.is_some_and(is_crews) || is_absentees;
+            documents.is_ours(span) || was_away && self.was_made_at_sea(author, change, cut)
         };
-        changes.into_iter().filter(|change| was_aboard(change.span())).flat_map(|change| &change.edits).collect()
+        let mut own_side = changes.clone().into_iter().filter(was_aboard).flat_map(|change| &change.edits).collect();
+        drop_forerunners(&mut own_side, documents, changes, cut);
+        own_side
     }
+
+    /// Whether it is a shipmate's, from before that one's return, which the fleet did not have by other ways than from the crew.
+    fn was_made_at_sea(&self, author: PeerId, change: &Change, cut: &Version) -> bool {
+        let is_handed_in = |since| self.shipmates.iter().any(|it| it.returned > Some(since));
+        self.shipmates.iter().filter(|it| it.peer == author).any(|it| {
+            let is_within = !it.held.covers(change.span()) && it.returned.is_none_or(|at| change.basis < at);
+            is_within && (!cut.covers(change.span()) || is_handed_in(it.since))
+        })
+    }
+}
+
+/// Takes out the others' deletes that a `cut` has without the own change that they bear on. Whoever has seen a change hands
+/// it on first, so their authors had not.
+pub(super) fn drop_forerunners<'a>(
+    own_side: &mut OwnSide,
+    documents: &Documents,
+    changes: impl IntoIterator<Item = &'a Change>,
+    cut: &Version,
+) {
+    let is_to_come = |span: Span| documents.is_ours(span) && !cut.covers(span);
+    let to_come = changes.into_iter().filter(|change| is_to_come(change.span()));
+    let named = Version::from(Vec::from_iter(to_come.flat_map(|change| &change.edits).flat_map(Edit::names)));
+    own_side.retain(|delete| {
+        documents.is_ours(delete.span()) || !cut.covers(delete.span()) || !delete.names().any(|it| named.touches(it))
+    });
+}
+
+fn leaves_of_shipmates(ledger: &Ledger, me: PeerId) -> Vec<Leave> {
+    let site = |peer| ledger.roster().get(peer).map(|it| &it.profile.site);
+    let mut leaves = Vec::<Leave>::new();
+    for epoch in ledger.history() {
+        let is_leaving = matches!(epoch.event, EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked);
+        let peers = epoch.peers.iter().filter(|_| is_leaving || epoch.event == EpochKind::Returned);
+        for &peer in peers.filter(|&&peer| peer != me && site(peer) == site(me)) {
+            if is_leaving {
+                let held = epoch.held.spans().filter(|it| PeerId::author_of(it.start.stream) == peer).collect();
+                leaves.push(Leave { peer, since: epoch.index, held, returned: None });
+            } else if let Some(leave) = leaves.iter_mut().rfind(|it| it.peer == peer) {
+                leave.returned = Some(epoch.index);
+            }
+        }
+    }
+    leaves
 }

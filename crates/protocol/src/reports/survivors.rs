@@ -9,6 +9,7 @@
 //! that look makes an `exact` final. It comes before the peer acknowledges that checkpoint, so cleanup waits for it, and
 //! the markers say who deleted what. If cleanup has not waited, because the peer was removed, the change may be `unchecked`.
 
+use super::absence::drop_forerunners;
 use super::judge::judge;
 use super::state::Reports;
 use super::unreported::{Batch, Look};
@@ -85,9 +86,10 @@ impl Reports {
             if copy.is_none() && !is_last_chance {
                 continue;
             }
-            let Batch { mut changes, own_side } = self.unreported.read(&mut env.store, doc);
+            let Batch { mut changes, mut own_side } = self.unreported.read(&mut env.store, doc);
             // Those that have died since are reported as stranded changes are.
             changes.retain(|it| documents.holds(doc, it.span()) && !self.log.is_settled(documents, it.span()));
+            drop_forerunners(&mut own_side, documents, &changes, &documents.level(doc).cut);
             let (outcomes, copy) = match copy {
                 Some(copy) => (judge(documents, doc, &changes, &own_side, &copy), copy),
                 // Nobody will mend its damage or bring its preview's markers, so nothing says who deleted what.

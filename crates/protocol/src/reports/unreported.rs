@@ -4,7 +4,7 @@
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::store::{Kind, Store};
-use driftline_text::{OwnSide, Version};
+use driftline_text::{Edit, OwnSide, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,7 @@ pub(super) enum Look {
 /// What stays in memory about one document's batches. A start forgets it, and takes a first look again.
 struct Awaiting {
     look: Look,
+    /// A look is due once a cut has any of these.
     ids: Version,
     /// The document's level when none of them was found in its cut.
     uncut_at: Index,
@@ -82,7 +83,10 @@ impl Unreported {
             (it.look, it.uncut_at) = (if look == Look::First { look } else { it.look }, Index(0));
         }
         // Its own side bears on earlier batches too.
-        if self.contains(doc) {
+        if let Some(it) = self.0.get_mut(&doc) {
+            // A cut that has a shipmate's delete, and not yet the change, is worth a look before the marker goes.
+            let deletes = batch.own_side.deletes().map(Edit::span);
+            it.ids.extend(deletes.filter(|&span| !documents.is_ours(span) && !documents.level(doc).cut.touches(span)));
             store.push(Kind::Unreported.slot(doc.0), &batch);
         }
     }

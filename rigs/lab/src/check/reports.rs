@@ -5,6 +5,7 @@ use super::survival::Fates;
 use super::{Evidence, edit_id, show};
 use driftline_protocol::api::{Outcome, Report, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -95,7 +96,13 @@ impl Case<'_> {
     fn unseen(&self, peer: usize, cut: &Version, was_held: impl Fn(Span) -> bool) -> Version {
         let may_be_aboard = |original: &Original| {
             let was_removed = original.author.is_some_and(|author| self.fates.was_removed[author]);
-            was_held(original.ids) && (was_removed || self.history.was_reissued(original))
+            let is_shipmate = |author: usize| {
+                let both = [author, peer].map(|it| &self.evidence.records[it]);
+                both[0].site == both[1].site || both.iter().any(|it| it.left_its_site != Time::NEVER)
+            };
+            original.author.is_some_and(is_shipmate)
+                && was_held(original.ids)
+                && (was_removed || self.history.was_reissued(original))
         };
         let others = self.history.originals.iter().filter(|original| original.author != Some(peer));
         let unseen = others.filter(|original| cut.covers(original.ids) && !may_be_aboard(original));

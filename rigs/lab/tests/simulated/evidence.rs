@@ -184,53 +184,64 @@ fn a_look_that_was_due_before_an_edit_died_does_not_make_its_report_final() {
     fleet.assert_promises_kept();
 }
 
-/// The camp deletes the ship's anchor while both are members, and the shore shows that before the ship's edit comes.
-/// Both are removed before a cut has either edit, and the ship returns first. Gives what the ship is told in the end.
-fn told_beside_a_removed_camps_delete(in_one_entry: bool) -> Vec<(Outcome, bool)> {
-    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
-    fleet.isolate(&[ship]);
-    fleet.append(ship, " Ice.");
-    fleet.delete(camp, " Fog.");
-    fleet.run_to_the_moment(|fleet| fleet.text(base) == "Day 1.");
-    fleet.heal();
-    fleet.run_to_the_moment(|fleet| [base, ship, camp].iter().all(|&peer| fleet.text(peer) == "Day 1. Ice."));
-    fleet.isolate(&[ship]);
-    fleet.isolate(&[camp]);
-    if in_one_entry {
-        fleet.agree(base, Order::Remove(vec![ship, camp]));
-    } else {
-        fleet.order(base, Order::Remove(vec![ship]));
-        fleet.agree(base, Order::Remove(vec![camp]));
-    }
-    fleet.settle();
-    call_ashore(&mut fleet, ship);
-    fleet.settle();
-    fleet.heal();
-    fleet.settle();
-    assert_eq!(fleet.text(base), "Day 1. Ice.");
-    let told = told(&mut fleet, ship);
-    fleet.assert_promises_kept();
-    told
-}
-
+/// A member deletes the ship's anchor, and the shore shows that before the ship's edit comes. Both are removed before a cut
+/// has either edit, and the ship returns first.
 #[test]
 fn a_members_delete_is_a_rival_though_it_is_removed_soon_after() {
-    assert_eq!(told_beside_a_removed_camps_delete(false), [(Moved, false)]);
+    for (is_aboard, in_one_entry) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+        let rival = if is_aboard { mate } else { camp };
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Ice.");
+        fleet.delete(rival, " Fog.");
+        fleet.run_to_the_moment(|fleet| fleet.text(base) == "Day 1.");
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| [base, ship, rival].iter().all(|&peer| fleet.text(peer) == "Day 1. Ice."));
+        fleet.isolate(&[ship]);
+        fleet.isolate(&[rival]);
+        if in_one_entry {
+            fleet.agree(base, Order::Remove(vec![ship, rival]));
+        } else {
+            fleet.order(base, Order::Remove(vec![ship]));
+            fleet.agree(base, Order::Remove(vec![rival]));
+        }
+        fleet.settle();
+        call_ashore(&mut fleet, ship);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Day 1. Ice.");
+        assert_eq!(told(&mut fleet, ship), [(Moved, false)], "aboard: {is_aboard}, in one entry: {in_one_entry}");
+        fleet.assert_promises_kept();
+    }
 }
 
-/// Whoever is removed in the same entry passes for the ship's crew.
+/// The camp and the ship are both out of the fleet, and meet after each has edited the same line.
 #[test]
-#[should_panic(expected = "a final `exact` beside a deleted anchor")]
-fn known_issue_an_edit_is_exact_beside_the_delete_of_a_peer_that_was_removed_with_it() {
-    let told = told_beside_a_removed_camps_delete(true);
-    assert_ne!(told, [(Exact, false)], "a final `exact` beside a deleted anchor");
+fn the_delete_of_a_removed_peer_of_another_site_is_a_rival() {
+    for cleanup_passes in [false, true] {
+        let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+        fleet.keep_away((!cleanup_passes).then_some(mate));
+        fleet.isolate(&[ship]);
+        fleet.isolate(&[camp]);
+        fleet.append(ship, " Ice.");
+        fleet.delete(camp, " Fog.");
+        remove_and_outrun(&mut fleet, &[ship, camp]);
+        fleet.connect(&[ship, camp]);
+        assert!(fleet.run_until(|fleet| fleet.text(ship) == "Day 1. Ice."));
+        fleet.isolate(&[camp]);
+        call_ashore(&mut fleet, ship);
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Log. Day 1. Ice.");
+        assert_eq!(told(&mut fleet, ship), [(Moved, false)]);
+        fleet.assert_promises_kept();
+    }
 }
 
 /// The ship acknowledges a cut that has its mate's delete of its anchor, and is cut off before one has its edit. So cleanup
-/// has waited for it, and still takes the marker before its last look. The `unchecked` is true, and the checker refutes it.
+/// takes the marker before its last look. But that cut has shown that the mate never saw the edit.
 #[test]
-#[should_panic(expected = "though cleanup waited for it to look at the markers")]
-fn known_issue_the_checker_refutes_an_unchecked_whose_marker_went_between_two_looks() {
+fn a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit() {
     let (mut fleet, [base, hut, depot, ship, mate, cook, camp]) =
         Fleet::with_text([0, 1, 2, 3, 3, 3, 4], "Day 1. Fog.");
     fleet.agree(base, Order::SetVoters(vec![base, hut, depot]));
@@ -259,7 +270,7 @@ fn known_issue_the_checker_refutes_an_unchecked_whose_marker_went_between_two_lo
     fleet.isolate(&[depot]);
     fleet.run_for(Duration::from_secs(15));
     fleet.isolate(&[ship]);
-    assert_eq!(told(&mut fleet, ship), [(Exact, true)]);
+    assert_eq!(told(&mut fleet, ship), [(Moved, true)]);
 
     // Enough is written for a compaction, which drops the marker.
     fleet.keep_away(None);
@@ -274,6 +285,23 @@ fn known_issue_the_checker_refutes_an_unchecked_whose_marker_went_between_two_lo
 
     fleet.heal();
     fleet.settle();
-    assert_eq!(told(&mut fleet, ship), [(Unchecked, false)]);
+    assert_eq!(told(&mut fleet, ship), [(Moved, false)]);
     fleet.assert_promises_kept();
+}
+
+/// Nothing in the mate's delete says whether it had seen the ship's edit.
+#[test]
+#[should_panic(expected = "a final `exact` beside a deleted anchor")]
+fn known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it() {
+    let (mut fleet, [_, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[mate]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(mate, " Fog.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.connect(&[ship, mate]);
+    assert!(fleet.run_until(|fleet| fleet.text(ship) == "Day 1. Ice."));
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    assert_ne!(told(&mut fleet, ship), [(Exact, false)], "a final `exact` beside a deleted anchor");
 }

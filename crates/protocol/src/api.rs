@@ -358,7 +358,7 @@ pub enum Lost {
     },
     /// Text that could be read, and could not be put in its place.
     Text(String),
-    /// An operator gave the document up. This is what could be read of it here.
+    /// An operator gave the document up. This is what could be read of it here, in one of its copies.
     GivenUp(String),
     /// Some receipts or reports, and no edit.
     Records,

@@ -63,7 +63,9 @@ impl Loss {
             LossKind::Edit => {
                 "Saved here, and then damaged. It comes back if another peer has it; if not, enter it again."
             }
-            LossKind::Text => "This text was read from a damaged disk, and some of it may not be in the document.",
+            LossKind::Text => {
+                "A disk, here or elsewhere, was damaged or lost. Some of this text may not be in the document."
+            }
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
             LossKind::Doubled => {

@@ -82,7 +82,7 @@ impl Replica {
             // Only a peer that has lost its place in the ledger reads one again, and may have the new text by then.
             let meta = &self.documents.catalog[doc];
             if meta.given_up.max(meta.base.at) < index {
-                repair::give_up(env, &mut self.documents, &mut self.reports, doc, index);
+                repair::give_up(env, &mut self.documents, &mut self.reports, ledger, doc, index);
                 self.cleanup.acknowledger.renew_row();
             }
         }

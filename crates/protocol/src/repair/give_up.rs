@@ -11,25 +11,36 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::journal::{self, Journal};
 use crate::documents::{BaseInfo, Documents, Fetch};
 use crate::env::{DocEvent, Env};
+use crate::ledger::Ledger;
 use crate::recovery::erase;
 use crate::reports::{Losses, Reports};
-use driftline_text::Version;
+use driftline_text::{Document, Version};
 
 /// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
-pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId, at: Index) {
+pub fn give_up(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    ledger: &Ledger,
+    doc: DocId,
+    at: Index,
+) {
     if documents.catalog[doc].exists() {
         env.counts.bump("document given up");
-        report_texts(env, documents, &mut reports.losses, doc);
+        let seen = documents.visible_copy(env, doc).unwrap_or_else(|| readable_copy(&mut env.store, doc, Vec::new()));
+        report_texts(env, documents, &mut reports.losses, doc, &seen);
+        reports.report_given_up(env, documents, ledger, doc, &seen);
     }
-    // The cut's ids stay held, so no audit would find those edits gone. But a peer that has lost its place in the
-    // ledger may be reading this again, and have receipts for the new text.
     let cut = &documents.progress.newest().cut;
+    let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
+    // A retry must take effect, and no audit must blame the disk for these edits. But a peer that has lost its place in
+    // the ledger may be reading this again, and have receipts for the new text.
     if documents.progress.read() > Index(0) {
-        let void = documents.renames.all_original(Version::clone(cut));
+        let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
+        let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
         reports.receipts.cancel(&mut env.store, doc, &void);
         reports.stubs.cancel(&mut env.store, documents.name(doc), &void);
     }
-    let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
     documents.inventory.remove(&ids);
     documents.stranded.remove(&mut env.store, doc);
     documents.previews.remove(&mut env.store, doc);
@@ -46,15 +57,14 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
 }
 
 /// Reports the text that its user saw, and each other that has something more: this peer may be the last that carries an edit.
-fn report_texts(env: &mut Env, documents: &mut Documents, losses: &mut Losses, doc: DocId) {
-    let seen = documents.visible_copy(env, doc).unwrap_or_else(|| readable_copy(&mut env.store, doc, Vec::new()));
+fn report_texts(env: &mut Env, documents: &mut Documents, losses: &mut Losses, doc: DocId, seen: &Document) {
     let (name, text) = (documents.name(doc).clone(), seen.text());
     losses.report(env, Some(&name), Lost::GivenUp(text.clone()));
     // Whole copies may also differ by a delete. What is left of a damaged one lacks text anyway.
     let is_whole = documents.is_whole(doc);
     for copy in documents.all_copies(env, doc).into_iter().filter(|copy| copy.text() != text) {
-        if is_whole || !copy.missing_from(&seen, |_| true).is_empty() {
-            losses.report(env, Some(&name), Lost::Text(copy.text()));
+        if is_whole || !copy.missing_from(seen, |_| true).is_empty() {
+            losses.report(env, Some(&name), Lost::GivenUp(copy.text()));
         }
     }
 }

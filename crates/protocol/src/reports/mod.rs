@@ -11,6 +11,7 @@
 //! and `survivors` takes the last look at either kind.
 
 mod absence;
+mod given_up;
 mod judge;
 mod lapse;
 mod log;

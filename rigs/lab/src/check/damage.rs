@@ -62,9 +62,9 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         let needs_damage = |loss: &&Loss| {
             let is_given_up = loss.doc.as_ref().is_some_and(|doc| evidence.fleet_record.is_given_up(doc));
             match loss.what {
-                Lost::Text(_) => !has_written_off && !is_given_up,
-                Lost::GivenUp(_) | Lost::Edit { .. } => !is_given_up,
-                Lost::Unknown | Lost::Records | Lost::Doubled(_) => true,
+                Lost::Text(_) => !has_written_off,
+                Lost::GivenUp(_) => !is_given_up,
+                Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) => true,
             }
         };
         if let Some(loss) = look.losses.iter().find(needs_damage).filter(|_| !damage.is_any) {

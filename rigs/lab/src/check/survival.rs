@@ -106,7 +106,7 @@ impl Fates {
             }
         }
         let wronged = self.refused.intersection(&self.saved).without(&self.outlawed).without(&self.retired);
-        if let Some(ids) = wronged.spans().next() {
+        if let Some(ids) = wronged.without(&given_up).spans().next() {
             failures.push(format!("{} was refused, though its author was never revoked or retired", show(ids)));
         }
         for peer in (0..self.was_removed.len()).filter(|&peer| self.was_removed[peer]) {

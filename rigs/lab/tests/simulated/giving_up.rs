@@ -3,6 +3,7 @@
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
@@ -101,5 +102,58 @@ fn a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time() {
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHORE[0]), "Anew.");
+    fleet.assert_promises_kept();
+}
+
+/// The ship has been removed, and one of its edits is in no cut. Whatever the step of its return at which it reads of the give-up,
+/// it gets one report, which is final and true.
+#[test]
+fn a_removed_peers_edit_is_reported_whenever_its_document_is_given_up() {
+    for (is_outrun, step) in [false, true].into_iter().flat_map(|it| (0..4).map(move |step| (it, step))) {
+        let mut fleet = at_sea("Day 1.");
+        fleet.append(SHIP, " Soundings.");
+        fleet.run_for(MOMENT);
+        fleet.agree(SHORE[0], Order::Remove(vec![SHIP, MATE]));
+        if is_outrun {
+            fleet.append(SHORE[0], " Day 2.");
+            fleet.settle();
+        }
+        fleet.isolate(&[SHIP]);
+        if step > 0 {
+            fleet.connect(&[SHORE[0], SHORE[1], SHORE[2], if step == 3 { MATE } else { SHIP }]);
+            fleet.run_to_the_moment(|fleet| match step {
+                1 => fleet.state(SHIP) == Some(State::Rejoining),
+                2 => !fleet.reports(SHIP).is_empty(),
+                _ => fleet.text(SHORE[0]).contains("Soundings"),
+            });
+            fleet.isolate(&[SHIP]);
+            fleet.run_for(Duration::from_secs(if step == 3 { 60 } else { 0 }));
+        }
+        fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+        fleet.heal();
+        fleet.settle();
+
+        let [report] = &fleet.reports(SHIP)[..] else { panic!("not one report at step {step}, outrun: {is_outrun}") };
+        let is_cut = fleet.inspect(SHIP, |it| it.ledger().unwrap().newest().cut.covers(report.ids)).unwrap();
+        assert!(is_cut || step < 3);
+        let due = if is_cut { Outcome::Unchecked } else { Outcome::Refused };
+        assert_eq!((&*report.id, &*report.text, report.outcome), ("edit-1", " Soundings.", due));
+        assert_eq!(fleet.inspect(SHIP, |it| it.is_provisional(report)), Some(false));
+        for peer in [SHIP, MATE] {
+            assert!(fleet.losses(peer).iter().all(|loss| matches!(loss.what, Lost::GivenUp(_))));
+        }
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_give_up_does_not_blame_the_disk_of_a_member_whose_edit_was_in_no_cut() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.append(SHIP, " Soundings.");
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.heal();
+    fleet.settle();
+    let losses = Vec::from_iter(fleet.losses(SHIP).into_iter().map(|loss| loss.what));
+    assert_eq!((losses, fleet.reports(SHIP)), (vec![Lost::GivenUp("Day 1. Soundings.".into())], Vec::new()));
     fleet.assert_promises_kept();
 }

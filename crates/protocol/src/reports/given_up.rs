@@ -1,0 +1,60 @@
+//! Reports for the changes to a document that is given up before they are home, or before their last look.
+
+use super::absence::Absence;
+use super::state::Reports;
+use crate::api::Outcome;
+use crate::change::{Change, DocId};
+use crate::documents::{Documents, journal, stranded};
+use crate::env::Env;
+use crate::ledger::Ledger;
+use driftline_text::{Document, Span, Version};
+use std::collections::BTreeSet;
+
+impl Reports {
+    /// Gives each change that is owed a report its final one, while the document still has what its user has `seen`. One
+    /// that no cut has never will be in one, and is refused.
+    pub fn report_given_up(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        ledger: &Ledger,
+        doc: DocId,
+        seen: &Document,
+    ) {
+        let Some(me) = documents.me() else { return };
+        // This same reading of the ledger may be the first to tell of a removal.
+        let (mut absence, cut) = (Absence::default(), &ledger.newest().cut);
+        absence.read(ledger, me, documents.progress.admitted());
+        let told = self.log.read(&mut env.store, documents, &self.outcomes).into_iter();
+        let told = Version::from_iter(told.map(|report| documents.renames.current(report.ids)));
+        let is_owed = |span: Span| {
+            let was_lacked = absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(span));
+            was_lacked || !cut.covers(span) && (told.covers(span) || absence.for_good.is_some())
+        };
+        let mut changes = self.unreported.read(&mut env.store, doc).changes;
+        changes.extend(stranded::changes(&mut env.store, doc));
+        changes.extend(journal::changes(&mut env.store, doc).into_iter().filter(|change| is_owed(change.span())));
+        let mut met = BTreeSet::new();
+        changes.retain(|change| {
+            let span = change.span();
+            documents.is_ours(span) && !self.log.is_settled(documents, span) && met.insert(span.start)
+        });
+
+        let outcome = |span| match self.outcomes.of(span) {
+            _ if !cut.covers(span) => Outcome::Refused,
+            Outcome::Exact => Outcome::Unchecked,
+            conflict => conflict,
+        };
+        let ids = changes.iter().map(Change::span).collect();
+        let outcomes = Vec::from_iter(changes.iter().map(|change| outcome(change.span())));
+        self.log.write(
+            &mut env.store,
+            documents,
+            &self.receipts,
+            doc,
+            changes.into_iter().zip(outcomes).collect(),
+            seen,
+        );
+        self.log.settle(&mut env.store, documents, ids);
+    }
+}

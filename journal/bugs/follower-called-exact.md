@@ -14,4 +14,4 @@ makes its report final, since only the old copy shows what it went along with.
 
 **Cost.** A passage that moves has a `moved` for each keystroke, where it had one for the first.
 
-**Independent reading.** Some of the new `moved` are needless: [an edit that was typed after the move](moved-after-the-move.md). Their share was not counted.
+**Independent reading.** Some of the new `moved` were needless: [an edit that was typed after the move](moved-after-the-move.md). Their share was not counted.

@@ -1,18 +1,18 @@
-# An edit is called `moved` though its anchor had moved before it was typed
+# An edit was called `moved` though its anchor had moved before it was typed
 
 - Class: wrong
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_an_edit_is_called_moved_though_its_anchor_had_moved_before_it_was_typed` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed` and `it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end` in `rigs/lab/tests/simulated/withdrawals.rs`
 
 **How it showed.** A ship was admitted and lost the council. Its old copy was refreshed, and showed its passage in the new place. Its user typed on there. That edit
-ended exactly where it was typed, and was reported as `moved`. No text is harmed: the user is asked to look at an edit that is fine.
+ended exactly where it was typed, and was reported as `moved`.
 
-**Cause.** [A follower of a moved anchor is `moved`](follower-called-exact.md), and nothing records whether the anchor moved before or after it was typed.
-The fuzzer and the judge from outside excuse every follower, so neither sees this.
+**Cause.** [A follower of a moved anchor is `moved`](follower-called-exact.md), and nothing recorded whether the anchor moved before or after it was typed.
 
-**Tried.** No change to the code. To leave out what was typed after a refresh would say `exact` of an edit whose anchor then moves again, which is worse. It needs a
-record, for each refresh, of what that one moved and what was stranded by then.
-That record would be on disk, and is not enough: a stranded change keeps its first anchor, and a carrier's claim says only that it moved, so neither tells one move from two.
+**Fix.** The old copy itself tells one move from two. A passage that has moved is *in place* if it has changed sides with nothing since the old copy, and no text is gone between it and
+the nearest character to its left that is not stranded. Each refresh notes which changes hang on a move that is new (`went_along`). In the end a follower is `moved` if it is among those, or its anchor is not in place.
 
-The fuzz seeds that fail with "of an edit that kept its place" while a member is away, 1573454972 and 1573456024, have [another cause](fuzzer-trusts-an-absent-exact.md).
+A first form took any move that a refresh showed for a true one, also a shipmate's. `fuzz --voyages` refuted that in one seed of 600. Now the note only narrows the old rule.
+
+**Cost.** A field in the old copy, so the disk's format. One more pass over both copies at a refresh or re-issue, if something has moved before. After damage the old rule holds.

@@ -166,6 +166,26 @@ impl Document {
     }
 }
 
+/// The `carried` characters of `old` whose passage has lost its footing in `new`: some text is gone between them and the
+/// nearest character to their left that is not carried, or that one is.
+pub fn unmoored(old: &Document, new: &Document, carried: &Version) -> Version {
+    let live = Version::from(Vec::from_iter(new.outline().pieces.drain().filter(Piece::is_live).map(|it| it.span)));
+    let (mut unmoored, mut is_adrift) = (Vec::new(), false);
+    for mut rest in old.outline().pieces.drain() {
+        while rest.span.len > 0 {
+            let (mut part, is_carried) = rest.take_alike(carried);
+            while part.span.len > 0 {
+                let (piece, is_left) = part.take_alike(&live);
+                unmoored.extend((is_carried && is_adrift).then_some(piece.span));
+                if piece.is_live() {
+                    is_adrift = !is_left || is_carried && is_adrift;
+                }
+            }
+        }
+    }
+    Version::from(unmoored)
+}
+
 /// For each character, the `arrival` of the first delete of it that has one.
 fn first_deletes(pieces: Pieces, arrival: impl Fn(Id) -> Option<u64>) -> impl Fn(Id) -> Option<u64> {
     let first = |piece: Piece| {

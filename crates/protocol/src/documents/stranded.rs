@@ -50,6 +50,8 @@ impl Conflicts {
 pub struct Provenance {
     /// Those that lost their place when two old copies were made one, or in a re-issue that has died since.
     pub moved: Version,
+    /// Those that hung on one of these when an old copy first showed its move. Any other was typed in the new place.
+    pub went_along: Version,
     /// What this peer's own had run into when it caught up after its return.
     pub conflicts: Conflicts,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
@@ -79,7 +81,8 @@ impl Provenance {
     /// Gives every id in it its new name.
     pub fn rename(&mut self, renaming: &Renaming) {
         let Conflicts { moved, gone, checked } = &mut self.conflicts;
-        for ids in [moved, gone, checked, &mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
+        let own = [&mut self.moved, &mut self.went_along, &mut self.seen, &mut self.others, &mut self.left_out];
+        for ids in [moved, gone, checked].into_iter().chain(own) {
             *ids = renaming.version(ids);
         }
         let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));

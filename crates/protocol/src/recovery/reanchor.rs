@@ -5,7 +5,7 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Outcome, Version};
+use driftline_text::{Carrying, Document, Outcome, Version, unmoored};
 
 /// Stranded changes, as they were applied to a newer copy.
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub(super) struct Reanchored {
     pub(super) changes: Vec<(Change, Outcome)>,
     /// What now stands in another order than it did in the old copy, which only another carrier can have caused.
     pub(super) reordered: Version,
+    /// What had moved, but stands where the old copy has shown it since. What was typed on from there goes nowhere.
+    pub(super) in_place: Version,
 }
 
 /// What the text engine needs to know of a document's stranded changes.
@@ -45,20 +47,25 @@ pub(super) fn reanchor(
         let edits = Vec::from_iter(changes.iter().flat_map(|change| change.edits.iter().cloned()));
         copy.reanchor(old, &edits, carrying).ok()
     };
-    let applied =
-        (provenance.fidelity == Fidelity::Exact).then(|| apply(&old, &changes, copy)).flatten().or_else(|| {
-            old = guess_old_copy(copy, &mut changes, &old);
-            apply(&old, &changes, copy)
-        });
+    let applied = (provenance.fidelity == Fidelity::Exact).then(|| apply(&old, &changes, copy)).flatten();
+    let is_true = applied.is_some();
+    let applied = applied.or_else(|| {
+        old = guess_old_copy(copy, &mut changes, &old);
+        apply(&old, &changes, copy)
+    });
     let Some(applied) = applied else { return Reanchored::default() };
     // Of changes that this peer merely holds, their authors compare with the old copies that they saw.
     let reordered =
         if provenance.must_show || documents.has_stranded_own(doc) { copy.reordered(&old) } else { Version::default() };
+    let mut in_place = Version::default();
+    if is_true && !provenance.moved.is_empty() && documents.has_stranded_own(doc) {
+        in_place = provenance.moved.without(&unmoored(&old, copy, &documents.stranded[doc].ids)).without(&reordered);
+    }
     let mut applied = applied.into_iter();
     let regroup = |change: &Change| {
         let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();
         let has_moved = [&reordered, &provenance.moved].iter().any(|ids| ids.touches(change.span()));
         (Change { basis, edits }, if has_moved { Outcome::Moved } else { Outcome::of_all(&outcomes) })
     };
-    Reanchored { changes: changes.into_iter().map(regroup).collect(), reordered }
+    Reanchored { changes: changes.into_iter().map(regroup).collect(), reordered, in_place }
 }

@@ -8,7 +8,7 @@ use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Fidelity, Provenance};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
-use crate::reports::{Reports, Restored};
+use crate::reports::{Reports, Restored, add_followers};
 use driftline_text::{Carrying, Document, Outcome, Span, Version};
 
 /// Changes on their way to the stranded list.
@@ -35,6 +35,7 @@ pub(super) fn strand(
     if let Some(earlier) = documents.stranded.get(doc).map(|earlier| &earlier.provenance) {
         env.counts.bump("stranded twice");
         provenance.moved.merge(&earlier.moved);
+        provenance.went_along.merge(&earlier.went_along);
         provenance.seen.merge(&earlier.seen);
         provenance.conflicts = earlier.conflicts.clone();
         provenance.must_show |= earlier.must_show;
@@ -54,16 +55,26 @@ pub(super) fn strand(
         let dropped = Vec::from_iter(waiting.extract_if(.., |change| is_void(change.span())));
         reports.report_dropped(env, documents, doc, dropped);
         let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
-        let Reanchored { changes: rest, reordered } =
+        let Reanchored { changes: rest, reordered, in_place } =
             reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);
         provenance.neighbours = carrying.neighbours;
         let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
         provenance.moved.extend(moved.map(|(change, _)| change.span()));
         provenance.moved.merge(&reordered.intersection(&has_place));
+        // The new copy shows these moves, so only now can it be told who was typed in time to go along.
+        let mut moving = provenance.moved.intersection(&documents.stranded[doc].ids).without(&in_place);
+        add_followers(&mut moving, &waiting);
+        provenance.went_along.merge(&moving);
         // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
         let still_stranded: Version = waiting.iter().map(Change::span).collect();
         changes.extend(waiting);
-        let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
+        let restored = Restored {
+            changes: back,
+            copy: &copy,
+            reordered: &reordered,
+            in_place: &in_place,
+            issued_here: claims.may_issue(),
+        };
         provenance.moved.merge(&reports.report_restored(env, documents, doc, restored).intersection(&still_stranded));
     }
     changes.extend(placed);

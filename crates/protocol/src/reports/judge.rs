@@ -37,7 +37,7 @@ pub(super) fn judge(
 
 /// Adds to `moved` the changes that went along with it: those that are anchored in it, or in another that did. They come
 /// in causal order.
-pub(super) fn add_followers<'a>(moved: &mut Version, changes: impl IntoIterator<Item = &'a Change>) {
+pub fn add_followers<'a>(moved: &mut Version, changes: impl IntoIterator<Item = &'a Change>) {
     for change in changes {
         let follows =
             |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if moved.contains(*anchor));

@@ -25,6 +25,7 @@ mod stubs;
 mod survivors;
 mod unreported;
 
+pub use judge::add_followers;
 pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::Receipt;

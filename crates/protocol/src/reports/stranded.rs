@@ -20,6 +20,8 @@ pub struct Restored<'a> {
     pub copy: &'a Document,
     /// What stands in another order there than in the old copy. Another carrier never saw all of that, and cannot know.
     pub reordered: &'a Version,
+    /// What has moved, but no further since the old copy showed that.
+    pub in_place: &'a Version,
     /// The ids that this peer may issue. It knows their outcomes at first hand.
     pub issued_here: &'a Version,
 }
@@ -66,22 +68,21 @@ impl Reports {
     /// Reports those of the changes that are this peer's own. The document's old copy must still be there. Returns the
     /// stranded changes that have moved with them, or will.
     pub fn report_restored(&mut self, env: &mut Env, documents: &Documents, doc: DocId, restored: Restored) -> Version {
-        let Restored { mut changes, copy, reordered, issued_here } = restored;
+        let Restored { mut changes, copy, reordered, in_place, issued_here } = restored;
         if changes.is_empty() || !documents.has_stranded_own(doc) {
             return Version::default();
         }
-        let mut moved =
+        let claimed_to_move =
             Version::from_iter(changes.iter().map(Change::span).filter(|&it| self.outcomes.is_claimed_to_move(it)));
         changes.retain(|change| documents.is_ours(change.span()));
         // After damage, the fleet's own changes are stranded too.
         let stranded = stranded::changes(&mut env.store, doc);
-        add_followers(&mut moved, &stranded);
         let own_side = self.absence.own_side(documents, &stranded, self.absence.last_removal.as_ref());
         let provenance = &documents.stranded[doc].provenance;
         // A preview lacks the markers that say who deleted what.
         let (has_markers, has_caught_up) =
             (documents.is_whole(doc), documents.level(doc).index >= documents.progress.admitted());
-        let mut ordinary = Version::default();
+        let (mut ordinary, mut found_to_move) = (Version::default(), Version::default());
         // One that was stranded from birth needs no claim. It can only be back if a later disk of this peer's issued it.
         let is_as_claimed = |outcomes: &Outcomes, span| {
             let was_never_live = provenance.fidelity == Fidelity::Exact && !provenance.seen.touches(span);
@@ -103,11 +104,21 @@ impl Reports {
                 self.outcomes.note(span, outcome);
             }
             if (is_claimed || is_issued_here) && self.outcomes.of(span) == Outcome::Moved {
-                moved.insert(span);
+                found_to_move.insert(span);
             }
         }
-        // What this peer has found for itself says nothing of another's change, whose author may see it otherwise.
-        add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
+        let with_followers = |leaving_out: &Version| {
+            let mut moved = claimed_to_move.without(leaving_out);
+            add_followers(&mut moved, &stranded);
+            // What this peer has found for itself says nothing of another's change, whose author may see it otherwise.
+            moved.merge(&found_to_move.without(leaving_out));
+            add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
+            moved
+        };
+        let mut moved = with_followers(in_place);
+        if !in_place.is_empty() {
+            moved.merge(&with_followers(&Version::default()).intersection(&provenance.went_along));
+        }
         // One that was not issued again has gone nowhere: damage has stranded it with an anchor that moved before it was made.
         for span in changes.iter().map(Change::span).filter(|&span| moved.touches(span)) {
             if is_as_claimed(&self.outcomes, span) || issued_here.touches(span) {

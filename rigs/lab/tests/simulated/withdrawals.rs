@@ -146,12 +146,13 @@ fn known_issue_a_bystanders_edit_waits_with_anothers_withdrawn_one() {
     assert!(fleet.text(hut).starts_with("Camp. "), "it waits for the council");
 }
 
-#[test]
-#[should_panic(expected = "it stands where it was typed")]
-fn known_issue_an_edit_is_called_moved_though_its_anchor_had_moved_before_it_was_typed() {
+/// The ship is admitted and loses the council. Its old copy is refreshed from the camp's, which moves its passage. It
+/// types on, and so does the camp. Gives what the ship is told.
+fn types_on_after_a_refresh(meanwhile: impl FnOnce(&mut Fleet, usize), text: &str) -> Vec<Outcome> {
     let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
-    fleet.append(ship, " Ice.");
+    fleet.append(ship, " Ice");
+    fleet.append(ship, " ahead.");
     fleet.agree(base, Order::Remove(vec![ship]));
     fleet.delete(base, " Fog.");
     fleet.settle();
@@ -162,12 +163,31 @@ fn known_issue_an_edit_is_called_moved_though_its_anchor_had_moved_before_it_was
     fleet.isolate(&[camp]);
     fleet.connect(&[ship, camp]);
     fleet.run_for(Duration::from_secs(600));
-    assert_eq!(fleet.text(ship), "Day 1. Ice.");
+    assert_eq!(fleet.text(ship), "Day 1. Ice ahead.");
     fleet.append(ship, " Sun.");
+    meanwhile(&mut fleet, camp);
     fleet.heal();
     fleet.settle();
-    assert_eq!(fleet.text(base), "Day 1. Ice. Sun.");
-    assert!(!outcomes(&mut fleet, ship).contains(&(" Sun.".into(), Outcome::Moved)), "it stands where it was typed");
+    assert_eq!(fleet.text(base), text);
+    let told = outcomes(&mut fleet, ship).into_iter().map(|(_, outcome)| outcome).collect();
+    fleet.assert_promises_kept();
+    told
+}
+
+#[test]
+fn an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed() {
+    let told = types_on_after_a_refresh(|_, _| {}, "Day 1. Ice ahead. Sun.");
+    assert_eq!(told, [Outcome::Moved, Outcome::Moved, Outcome::Exact]);
+}
+
+#[test]
+fn it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end() {
+    let at_a_refresh = |fleet: &mut Fleet, camp| {
+        fleet.delete(camp, " 1.");
+        fleet.run_for(Duration::from_secs(600));
+    };
+    assert_eq!(types_on_after_a_refresh(at_a_refresh, "Day Ice ahead. Sun."), [Outcome::Moved; 3]);
+    assert_eq!(types_on_after_a_refresh(|fleet, _| fleet.delete(0, " 1."), "Day Ice ahead. Sun."), [Outcome::Moved; 3]);
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Fleet {
 
     pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
         self.note_give_ups(peer, outputs);
+        self.note_issues(peer, outputs);
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
             let Output::Observation(observation) = output else { continue };

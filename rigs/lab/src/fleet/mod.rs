@@ -8,12 +8,15 @@ mod client;
 mod damage;
 mod faults;
 mod give_ups;
+mod issues;
 mod modems;
 mod settings;
 mod trace;
 mod verdict;
 mod versions;
 mod waits;
+
+pub(crate) use issues::{Issue, IssueKind};
 
 pub use client::Reading;
 pub use faults::{Crash, Weather};
@@ -135,6 +138,9 @@ pub struct Fleet {
     /// The documents in which damage has left changes with no true old copy.
     pub loosened: BTreeSet<Arc<str>>,
     pub(crate) versions: versions::Versions,
+    pub(crate) issues: Vec<Issue>,
+    /// By any peer.
+    pub(crate) ever_withdrawn: Version,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
     /// Every text that a peer would have shown, by document.
@@ -199,6 +205,8 @@ impl Fleet {
             vanished: Version::default(),
             give_ups: Default::default(),
             loosened: BTreeSet::new(),
+            issues: Vec::new(),
+            ever_withdrawn: Version::default(),
             versions: versions::Versions::new(&setup.fleet_record),
             changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
             texts: BTreeMap::new(),

@@ -19,6 +19,16 @@ impl Versions {
         self.0.entry(doc.clone()).or_default().extend(edits.iter().map(|edit| (edit.clone(), claim)));
     }
 
+    /// The character of this id, under whichever stream it was issued.
+    pub fn character(&self, doc: &str, wanted: Id) -> Option<char> {
+        self.0[doc].iter().find_map(|(edit, _)| match edit {
+            Edit::Insert { id, text, .. } if is_in(edit.span(), wanted) => {
+                text.chars().nth((wanted.counter - id.counter) as usize)
+            }
+            _ => None,
+        })
+    }
+
     /// Whether another peer has deleted an anchor that this change was issued again with.
     pub fn has_lost_an_anchor(&self, doc: &str, ids: Span) -> bool {
         let is_others = |edit: &&Edit| PeerId::author_of(edit.id().stream) != PeerId::author_of(ids.start.stream);

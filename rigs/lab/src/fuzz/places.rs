@@ -2,9 +2,10 @@
 //!
 //! The replica that never purges cannot tell: it is fed the peers' own re-issued edits, so it agrees with their order.
 
+use super::followers::{Leader, leaders};
 use super::moves::{has_moved, has_passed};
 use crate::fleet::Fleet;
-use driftline_protocol::api::Outcome;
+use driftline_protocol::api::{Outcome, Report};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Ledger;
 use driftline_text::{Splice, Version};
@@ -19,6 +20,8 @@ struct Pair {
     right: char,
     /// The right one is the first of what the author typed.
     leads_in: bool,
+    /// The whole text that the edit left on its own peer.
+    seen: Arc<str>,
 }
 
 #[derive(Default)]
@@ -52,12 +55,14 @@ impl Places {
     pub fn saved(&mut self, author: usize, doc: &Arc<str>, fresh: &[char], text: &str) {
         let pairs = text.chars().zip(text.chars().skip(1));
         let made = pairs.filter(|(left, right)| fresh.contains(left) || fresh.contains(right));
+        let seen = Arc::<str>::from(text);
         self.pairs.extend(made.map(|(left, right)| Pair {
             doc: doc.clone(),
             author,
             left,
             right,
             leads_in: !fresh.contains(&left),
+            seen: seen.clone(),
         }));
     }
 
@@ -68,11 +73,17 @@ impl Places {
     /// In a fleet at rest: the pairs that have changed sides unreported, and the reports of a move that there was not.
     pub fn broken(&self, fleet: &mut Fleet) -> Vec<String> {
         let members = fleet.in_good_standing();
-        let mut excused = self.untold.clone();
+        let (mut excused, mut unheard) = (self.untold.clone(), String::new());
         for peer in fleet.peers().filter(|peer| !members.contains(peer)) {
             // One that is out of the fleet need not know where its text went, but must not say that it stayed.
-            let exact = fleet.reports(peer).into_iter().filter(|report| report.outcome == Outcome::Exact);
-            let exact = String::from_iter(exact.map(|report| report.text));
+            let mut exact = fleet.reports(peer);
+            exact.retain(|report| report.outcome == Outcome::Exact);
+            // One that is kept away cannot have heard of a later version. It is judged when it is back.
+            for report in exact.iter().filter(|_| fleet.away() == Some(peer)).collect::<Vec<_>>() {
+                let is_provisional = fleet.inspect(peer, |it| it.is_provisional(report)) == Some(true);
+                unheard.extend(is_provisional.then_some(&*report.text));
+            }
+            let exact = String::from_iter(exact.into_iter().map(|report| report.text));
             let typed = self.typed.iter().filter(|&&(author, it)| author == peer && !exact.contains(it));
             excused.extend(typed.map(|(_, it)| it));
         }
@@ -84,26 +95,45 @@ impl Places {
         let places: FxHashMap<char, usize> =
             readings.flat_map(|reading| Vec::from_iter(reading.text.chars().zip(0..))).collect();
         let is_gone = |it| self.deleted.contains(&it) || !places.contains_key(&it);
-        // Only a client that was answered knows what its edit stood next to. An edit goes along with a moved anchor.
-        moved.retain(|report| {
-            let mut before =
-                self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
-            before.peek().is_some() && !before.any(|pair| is_gone(pair.left) || excused.contains(&pair.left))
-        });
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
-        moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
-        moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
+        let fleet = &*fleet;
         // In such a document an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         // Only damage is a reason for that, whatever the peers say.
         let is_any_damaged = fleet.peers().any(|peer| fleet.was_damaged(peer));
         let is_loosened = |doc: &str| is_any_damaged && fleet.loosened.contains(doc);
-        let idle = moved.iter().filter(|report| !is_loosened(&report.doc)).filter(|report| {
-            let mut texts = fleet.texts[&*report.doc].clone();
-            let arrival = fleet.versions.text_on_arrival(&report.doc, report.ids);
+        let has_a_reason = |report: &Report| {
+            let Report { doc, ids, .. } = report;
+            let is_overruled = overruled.as_ref().is_some_and(|overruled| overruled.touches(*ids));
+            if is_overruled || fleet.versions.has_lost_an_anchor(doc, *ids) || is_loosened(doc) {
+                return true;
+            }
+            let mut texts = fleet.texts[&**doc].clone();
+            let arrival = fleet.versions.text_on_arrival(doc, *ids);
             texts.insert(arrival.clone());
-            let glimpse = fleet.versions.text_before_later_deletes(&report.doc, report.ids);
-            let passage = fleet.versions.passage_of(&report.doc, report.ids);
-            !has_moved(report, passage, &texts, is_gone) && !has_passed(report, &glimpse, &arrival)
+            let glimpse = fleet.versions.text_before_later_deletes(doc, *ids);
+            has_moved(report, fleet.versions.passage_of(doc, *ids), &texts, is_gone)
+                || has_passed(report, &glimpse, &arrival)
+        };
+        let went_along = |report: &Report, pair: &Pair| {
+            let leaders = leaders(fleet, &pair.doc, pair.right, &pair.seen);
+            let has_led = |Leader { ids, text, anchors, had_moved_before }: &Leader| {
+                if *had_moved_before && !self.untold.contains(&pair.right) {
+                    // It must have moved again: its passage, as the follower's author saw that, has lost some text.
+                    let before = pair.seen.split(pair.right).next().unwrap_or_default();
+                    let is_carried = |it| fleet.issues.iter().any(|one| one.is_again() && one.text().contains(it));
+                    return before.chars().rev().find(|&it| is_gone(it) || !is_carried(it)).is_some_and(is_gone);
+                }
+                anchors.iter().any(|&it| is_gone(it))
+                    || has_a_reason(&Report { ids: *ids, text: text.clone(), ..report.clone() })
+            };
+            (excused.contains(&pair.left) || unheard.contains(pair.left)) && leaders.iter().any(has_led)
+        };
+        // Only a client that was answered knows what its edit stood next to.
+        let idle = moved.iter().filter(|report| {
+            let mut before =
+                self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
+            let is_known = before.peek().is_some() && !before.clone().any(|pair| is_gone(pair.left));
+            is_known && !has_a_reason(report) && !before.any(|pair| went_along(report, pair))
         });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         let is_anchored = |pair: &Pair| pair.leads_in && !self.unmoored.contains(&pair.right);
@@ -171,8 +201,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "of an edit that kept its place")]
-    fn known_issue_a_followers_move_is_refuted_by_the_provisional_exact_of_a_peer_that_is_away() {
+    fn a_followers_move_is_not_refuted_by_the_provisional_exact_of_a_peer_that_is_away() {
         let (mut fleet, places, _) = moved_while_the_anchors_author_is_away();
         assert_eq!(places.broken(&mut fleet), [""; 0]);
     }

@@ -18,7 +18,7 @@ came home. And no cut has had it without the edit, which would show that its aut
 | | `exact` | `moved` | `already-gone` | `unchecked`: members | retired or revoked |
 |---|--:|--:|--:|--:|--:|
 | Before | 14,859 | 16,242 | 4,419 | 1,264 | 1,175 |
-| After | AFTER |
+| After | 14,851 | 16,235 | 4,462 | 1,238 | 1,173 |
 
 **Still open.** Two laptops of one site lose each other, edit the same line, meet again, and come home together. The insert is `exact`, though its neighbour went in a delete that had not
 seen it. Its user has seen that happen, as one does with any concurrent edit, and the docs say that a crew's deletes do not count.

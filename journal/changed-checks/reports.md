@@ -9,10 +9,21 @@
 | 058fd55 | A crew's follower is `moved`, and one `exact` is final where it was provisional. | As strict. Both are what the fixes set out to do. |
 | 058fd55 | `an_authors_own_delete_moves_nothing_…` lost its assertion that there is no report yet. | **Weaker.** It now asserts the report that there is at that point. |
 | f381999 | Cleanup must wait 100 hours, where it had to go on after 48. | As strict, for the new rule. The rest of the test is kept. |
-| 62e9e62 | The fuzzer lets the follower of a moved anchor be `moved`, and refutes an expelled peer's `exact`. | Stricter on `exact`. **Weaker** on `moved`: it does not ask when the anchor moved, and takes any anchor whose author cannot report. That hides [moved-after-the-move](../bugs/moved-after-the-move.md), which has its own test. Not made strict again. |
-| 9ee8ce2 | The same in the judge from outside, for an anchor whose author lost its disk or was expelled. | The old rule was wrong: in the record that failed, all three edits hung on the text of a laptop that lost its disk and was retired, so no report could say that it moved. But it is **weaker** than it need be, since it does not ask whether that anchor was ever issued again. Not made strict again. |
+| 62e9e62 | The fuzzer lets the follower of a moved anchor be `moved`, and refutes an expelled peer's `exact`. | Stricter on `exact`. **Weaker** on `moved`: it does not ask when the anchor moved, and takes any anchor whose author cannot report. That hid [moved-after-the-move](../bugs/moved-after-the-move.md). Made strict since: see below. |
+| 9ee8ce2 | The same in the judge from outside, for an anchor whose author lost its disk or was expelled. | The old rule was wrong: in the record that failed, all three edits hung on the text of a laptop that lost its disk and was retired, so no report could say that it moved. But it is **weaker** than it need be, since it does not ask whether that anchor was ever issued again. Made strict since: see below. |
 | 350d894 | The `exact` of a peer that is kept away is not refuted until it is back. | As strict as at 0d7b917, which judged only members. It also skips that peer's final reports, but those cannot change, and are judged once it is back. It excuses no `moved`. |
 | 61a0e07 | The voyages in the tests tolerate `APART`, and a retired laptop's provisional `refused`. | A new check, so nothing is weaker. But it passes any `APART`, whatever the cause. That bug has a test that is expected to fail. The refusal is a stated limit. |
 
-Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked` "though cleanup waited for it". By its trace the report is true, and that new rule is too strict.
-The peer acknowledged a cut that had its own side's delete of the anchor, but not yet the edit. So cleanup took the marker before the last look. The rule is unchanged.
+Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked` "though cleanup waited for it". That rule is unchanged, and [the program now keeps it](../bugs/checker-refutes-a-true-unchecked.md).
+
+## Later changes, as their author sees them
+
+| What changed | Why it is as strict |
+|---|---|
+| The fuzzer takes a follower's `moved` only if a change that it hangs on was issued again after it was typed, and had a reason to move. If a refresh had shown that move already, the passage must have lost more text since. | Stricter: it asks this on top of what it asked before. |
+| The provisional `exact` of the peer that is kept away does not refute a follower's `moved`. | The rule above must hold, and the same edit is judged again when that peer is back. |
+| The checker excuses another's delete beside an `exact` only if that peer is of the same site, or one of the two has moved. | Stricter. |
+| It takes `unchecked`, with no id, from a disk that replaced the one on which the edit was saved. | A new reason: that disk cannot know the first version. |
+| It takes `refused` for an edit in no cut whose document was given up. It no longer takes a loss of kind `edit` or `text` on a sound disk for a give-up. | A new reason, and stricter on losses. |
+| It asks for each withdrawn change whether it is still shown, and not for each run of ids. | [The old check was wrong](../bugs/checker-sees-renamed-text-vanish.md). Any change that is not shown fails as before. |
+| Two tests that were expected to fail now want `moved`, and one `exact`. | Each wants one outcome. |

@@ -76,7 +76,7 @@ Two suspicions proved true on a volume of 48 MiB.
 while less than 16 MiB is free, or less than its data takes if that is smaller. We chose that over a reserve file, which every peer would pay for always.
 It was not enough. With one long journal, 1 run in 10 still stuck: a fold wrote most of the journal again, ran out of room, and the table kept
 every block that it had taken. Giving those back left 1 in 30, probably where the flush just fitted and left nothing for the log. So a full disk also compacts the table. Then 60 of 60 recovered.
-Others' edits cannot be refused, and can still fill a volume.
+Others' edits could still fill a volume, and [now wait for a checkpoint](bugs/others-edits-fill-the-disk.md).
 
 **A read that shared a turn with the commit that failed was failed too.** It is now put to the stand-in that serves reads meanwhile.
 

@@ -1,16 +1,21 @@
-# A disk that others' edits have filled stays full, although cleanup would free it
+# A disk that others' edits had filled stayed full, although cleanup would free it
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `others_edits_fill_the_disk`
-- Test: none but the case, which needs root
+- Test: `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** While the only voter was away, a member replaced a text again and again, and that filled another's volume of 48 MiB. With
-everyone back in contact, that peer still said that its disk was full. Nothing is lost, and it goes on once a person frees space.
+everyone back in contact, that peer still said that its disk was full. Nothing was lost, and it went on once a person freed space.
 
-**Cause.** A peer refuses its own edits shortly before its disk is full, but not those of others. With a full disk it cannot save the
-checkpoint that would let it drop its journal. While checkpoints went on, the same load did not leave it stuck.
+**Cause.** A peer refused its own edits shortly before its disk was full, but not those of others. With a full disk it could not save the
+checkpoint that would let it drop its journal. A reserve file would not help: it is spent on the same backlog as soon as it is released.
 
-**Tried.** Only on paper. A reserve file is spent on the same backlog as soon as it is released. A peer that is nearly full could stop
-subscribing while it holds the newest cut. But then edits that would have fitted wait for the council, and that wait needs a reason of its
-own, which the fuzzer must learn to draw.
+**Fix.** With less than 8 MiB free, and less than its journals take, a peer subscribes only while it lacks some of the newest checkpoint. As a gateway it would
+then hold up its site, so after 90 s without one it rests as a full disk does, and looks again after five minutes (`engine/rationing.rs`).
+Below 16 MiB a large commit goes straight to the table, so that no log is left that there is no room to flush.
+
+**Cost.** Up to 8 MiB of others' edits that would have fitted wait for the council, and then up to five minutes more. During each look, peers that choose this one as their parent wait too.
+`status` gives the reason as its `problem`. The fuzzer does not draw this, and only the case, which needs root, tries the resting.
+
+**What is left.** Live text that does not fit, or a base that is larger than the reserve, still needs a person.

@@ -1,10 +1,10 @@
 //! Whether the disk has free space, and giving some back when it has not.
 //!
 //! To purge markers a peer must sync and write. One that had filled its volume with them could do neither, and would stay
-//! full for good. So it stops taking edits a little before that.
+//! full for good. So it stops taking its own edits a little before that, and those of others a little later.
 
 use super::FileDisk;
-use driftline_protocol::store::DiskError;
+use driftline_protocol::store::{DiskError, Room};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -12,6 +12,9 @@ use std::path::Path;
 
 /// Enough for the largest flush.
 const MOST_KEPT_BYTES: u64 = 16 << 20;
+
+/// Enough for the bases that replace the journals.
+const LAST_KEPT_BYTES: u64 = 8 << 20;
 
 /// Whether a peer whose disk was full is worth starting again.
 pub fn has_room(data: &Path) -> bool {
@@ -28,10 +31,24 @@ pub fn make_room(data: &Path) -> Result<(), DiskError> {
 
 /// Whether what is free should be kept for cleanup. A small peer keeps little, so that it can live on a small volume.
 pub fn is_short_of_room(data: &Path) -> bool {
-    let Ok(volume) = rustix::fs::statvfs(data) else { return false };
-    let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
-    // Some file systems give no size at all.
-    volume.f_blocks > 0 && free_bytes < MOST_KEPT_BYTES && free_bytes < used_bytes(data)
+    free_bytes(data).is_some_and(|free| free < MOST_KEPT_BYTES && free < used_bytes(data))
+}
+
+/// A peer keeps back no more than its journals take, since that is all that it stands to gain.
+pub fn room(data: &Path, journal_bytes: impl FnOnce() -> u64) -> Room {
+    if !is_short_of_room(data) {
+        Room::Ample
+    } else if free_bytes(data).is_some_and(|free| free < LAST_KEPT_BYTES.min(journal_bytes())) {
+        Room::Spent
+    } else {
+        Room::Short
+    }
+}
+
+/// Some file systems give no size at all.
+pub fn free_bytes(data: &Path) -> Option<u64> {
+    let volume = rustix::fs::statvfs(data).ok().filter(|volume| volume.f_blocks > 0)?;
+    Some(volume.f_bavail.saturating_mul(volume.f_frsize))
 }
 
 fn used_bytes(data: &Path) -> u64 {

@@ -10,6 +10,7 @@ mod directory;
 mod handle;
 mod history;
 mod inviting;
+mod rationing;
 mod subscribers;
 mod supervisor;
 mod wire;

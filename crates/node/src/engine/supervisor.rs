@@ -4,6 +4,7 @@
 //! stand-in on a scratch disk serves reads. It is given no edits, packets or time, so nothing that it does is ever seen.
 
 use super::clock::Clock;
+use super::rationing::Rationing;
 use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
@@ -34,6 +35,7 @@ pub struct Supervisor {
     has_synced: bool,
     /// It takes no edits, and keeps the last of the disk for syncing and cleanup.
     is_short_of_room: bool,
+    rationing: Rationing,
     patience: Patience,
 }
 
@@ -62,6 +64,7 @@ impl Supervisor {
             failures: 0,
             has_synced: false,
             is_short_of_room: false,
+            rationing: Rationing::default(),
             patience: Patience::default(),
         };
         match supervisor.open_for_real(clock) {
@@ -94,7 +97,10 @@ impl Supervisor {
 
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
-            Mode::Working(peer) => peer.poll_by(|| clock.now(), clock.wall(), out),
+            Mode::Working(peer) => {
+                self.rationing.review(peer.space(), &self.folder.data(), clock.now())?;
+                peer.poll_by(|| clock.now(), clock.wall(), out)
+            }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {
                 let polled = peer.poll(*then, clock.wall(), out);
                 out.retain(|output| matches!(output, Output::Reply { .. }));
@@ -128,7 +134,9 @@ impl Supervisor {
 
     /// What its user should know, in a sentence.
     pub fn trouble(&mut self) -> Option<String> {
-        self.working().err().or(self.lack_of_room()).map(|problem| problem.detail)
+        let why = "the disk is full, but for what cleanup needs; others' edits come only once the council has them";
+        let spent = self.rationing.is_spent().then(|| Code::DiskFull.because(why));
+        self.working().err().or(spent).or(self.lack_of_room()).map(|problem| problem.detail)
     }
 
     /// Drops the peer. An error from here is one that no retry will cure.
@@ -174,7 +182,8 @@ impl Supervisor {
         if now < *retry {
             return Ok(false);
         }
-        if *error == DiskError::Full && !disk::has_room(&self.folder.data()) {
+        let data = self.folder.data();
+        if *error == DiskError::Full && (self.rationing.is_resting(&data, clock.now()) || !disk::has_room(&data)) {
             *retry = now + Duration::from_secs(2);
             return Ok(false);
         }
@@ -232,7 +241,7 @@ impl Supervisor {
         let disk = self.folder.open_data(|data| FileDisk::open_without(data, &lost))?;
         self.config.storage_id = self.folder.storage_id().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
-        (self.has_synced, self.patience) = (true, Patience::default());
+        (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
         if let Some(writer) = self.observation.clone() {
             peer.observe_with(Box::new(move |observation| writer.observe(observation)));
         }

@@ -9,6 +9,7 @@ use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::reports::Reports;
+use crate::store::Room;
 use crate::time::Time;
 use driftline_text::PurgeCursor;
 use rand::Rng;
@@ -18,6 +19,8 @@ use std::time::Duration;
 /// Replaying a byte of journal takes some fifty times as long as loading a byte of base. Compacting at a fraction of that
 /// keeps a document quick to open, without writing a large base too often.
 const REPLAY_COST: u64 = 8;
+/// Even a disk whose room is spent can write such a base again.
+const SMALL_BASE_BYTES: u64 = 1 << 20;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
@@ -206,7 +209,9 @@ fn is_quiet(documents: &Documents) -> bool {
 fn pays(env: &Env, documents: &Documents, meta: &Metadata) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
     let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(base.bytes / REPLAY_COST);
+    let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && base.bytes < SMALL_BASE_BYTES;
     let has_many = (base.markers + journal.deleted) * 2 > base.live_bytes.max(4096);
     let is_overdue = env.now - meta.dirty_since > if has_many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
-    (has_outgrown && base.at < progress.held().index) || (is_overdue && base.purged < progress.purged().index)
+    ((has_outgrown || frees_room) && base.at < progress.held().index)
+        || (is_overdue && base.purged < progress.purged().index)
 }

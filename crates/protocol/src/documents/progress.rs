@@ -4,7 +4,7 @@
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Checkpoint, Ledger, Standing, WriteOff};
-use crate::store::{Kind, Slot, Store};
+use crate::store::{Kind, Room, Slot, Store};
 use driftline_rules::Rule;
 use driftline_text::Span;
 use std::collections::BTreeMap;
@@ -83,6 +83,11 @@ impl Progress {
     /// The newest checkpoint that every document holds in full.
     pub fn held(&self) -> &Checkpoint {
         &self.held
+    }
+
+    /// Whether more edits would only fill the room that cleanup needs, since no checkpoint lets it drop them yet.
+    pub fn is_sated(&self, room: Room) -> bool {
+        room == Room::Spent && self.held().index >= self.newest().index
     }
 
     /// The newest checkpoint whose markers may go.

@@ -15,6 +15,7 @@ mod profile;
 mod replica;
 mod requests;
 mod sleep;
+mod space;
 mod submissions;
 mod submit;
 #[cfg(test)]
@@ -24,6 +25,7 @@ mod waits;
 pub use examination::{Examination, Salvaged};
 pub use founding::{Founding, found};
 pub use inspector::Inspector;
+pub use space::Space;
 
 use crate::api::{Observation, Output};
 use crate::change::{DocId, Index};
@@ -118,6 +120,11 @@ impl Peer {
     /// Has the next poll empty the logs, which gives back the space that they take.
     pub fn want_flush(&mut self) {
         self.env.store.want_thorough_flush();
+    }
+
+    /// For a driver that watches how full the volume is.
+    pub fn space(&mut self) -> Space<'_> {
+        Space::new(&mut self.env, &mut self.replica)
     }
 
     /// How often each rare path has run since the start. It needs no disk, so it can be asked of a peer that has failed.

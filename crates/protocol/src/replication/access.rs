@@ -62,6 +62,10 @@ impl<'a> DocAccess<'a> {
         &self.env.thresholds
     }
 
+    pub(super) fn is_sated(&self) -> bool {
+        self.documents.progress.is_sated(self.env.store.room)
+    }
+
     pub(super) fn counts(&mut self) -> &mut Counts {
         &mut self.env.counts
     }

@@ -5,17 +5,21 @@
 //! commits go to the other log meanwhile.
 
 use super::contents::HEAD;
-use super::disk::DiskError;
+use super::disk::{DiskError, Room};
 use super::layers::Settle;
 use super::{Flush, Store};
+
+/// With little room, a commit that would leave more than this for a later flush is a flush itself.
+const MOST_UNFLUSHED_BYTES: u64 = 256 << 10;
 
 impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
+        let is_cramped = self.room != Room::Ample && self.contents.unflushed_bytes() > MOST_UNFLUSHED_BYTES;
         let result = match self.flush {
-            Flush::WhenDue => self.log_and_flush_if_due(),
-            Flush::Now | Flush::Thorough => self.flush_and_wait(),
+            Flush::WhenDue if !is_cramped => self.log_and_flush_if_due(),
+            _ => self.flush_and_wait(),
         };
         result.inspect_err(|failure| self.contents.failure = Some(failure.clone()))
     }

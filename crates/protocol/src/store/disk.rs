@@ -40,6 +40,18 @@ pub enum LogHealth {
     Damaged,
 }
 
+/// How much space the volume has left, as the driver sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Room {
+    /// Enough not to think about it.
+    #[default]
+    Ample,
+    /// Little may gather in the logs, since a flush that does not fit can never empty them.
+    Short,
+    /// The rest is for cleanup. The peer takes documents only while it lacks some of the newest checkpoint.
+    Spent,
+}
+
 /// Checksums are the caller's business.
 pub trait Disk: Send {
     /// Makes this log, 0 or 1, the one that the calls about a log mean.

@@ -29,7 +29,7 @@ mod tests;
 pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
 pub use contents::{DOUBT, Damaged};
-pub use disk::{Blob, Disk, DiskError, LogHealth};
+pub use disk::{Blob, Disk, DiskError, LogHealth, Room};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
@@ -65,6 +65,8 @@ pub struct Store {
     flush_at_bytes: u64,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
+    /// What the driver last said.
+    pub room: Room,
     scrub: Scrub,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
@@ -80,6 +82,7 @@ impl Store {
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
             is_typed_on: false,
+            room: Room::Ample,
             scrub: Scrub::default(),
             loss,
             orphans,

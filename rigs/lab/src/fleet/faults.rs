@@ -4,6 +4,7 @@ use super::{Fleet, Heard, Machine};
 use crate::host::{Backup, Order};
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::DiskError;
+use driftline_protocol::store::Room;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 
@@ -148,6 +149,12 @@ impl Fleet {
     pub fn fill_disk(&mut self, peer: usize) {
         self.say(format_args!("{peer}'s disk is full"));
         self.machines[peer].host.disk.fill_after(Some(0));
+    }
+
+    /// Tells the peer how full its volume is, until it next starts.
+    pub fn set_room(&mut self, peer: usize, room: Room) {
+        self.say(format_args!("{peer}'s room is {room:?}"));
+        self.machines[peer].host.set_room(self.now, room);
     }
 
     pub fn mend_disk(&mut self, peer: usize) {

@@ -7,7 +7,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_protocol::store::{Harm, Kind, Region, Room};
 use driftline_protocol::wait::{Cause, Work};
 use driftline_text::Splice;
 use std::time::Duration;
@@ -623,4 +623,30 @@ fn an_older_copy_passes_through_a_peer_that_is_damaged_too() {
         assert_eq!(peers.map(|peer| fleet.text(peer)), [left; 3], "{damaged:?}");
         fleet.assert_promises_kept();
     }
+}
+
+#[test]
+fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up() {
+    let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(voter, Order::SetVoters(vec![voter]));
+    fleet.settle();
+    fleet.stop(voter);
+    fleet.delete(ada, "Day 1.");
+    fleet.settle();
+    fleet.set_room(small, Room::Spent);
+    fleet.run_for(MOMENT);
+    fleet.append(ada, "Day 2.");
+    fleet.settle();
+    assert!(fleet.text(small).is_empty() && fleet.markers(small) > 0);
+    come_home(&mut fleet, voter);
+    assert!(fleet.text(small) == "Day 2." && fleet.markers(small) == 0);
+
+    fleet.stop(voter);
+    fleet.append(ada, "Day 3.");
+    fleet.settle();
+    fleet.set_room(small, Room::Short);
+    fleet.settle();
+    assert_eq!(fleet.text(small), "Day 2.Day 3.");
+    come_home(&mut fleet, voter);
+    fleet.assert_promises_kept();
 }

@@ -1,0 +1,68 @@
+//! Living on the last of a disk that others' edits have filled.
+//!
+//! Such a peer takes documents only to reach a new checkpoint, which lets it drop its journals. Meanwhile it would hold up
+//! all who reach the fleet through it. So it rests, as if its disk were full, and comes back now and then to look for one.
+
+use crate::disk;
+use driftline_protocol::Space;
+use driftline_protocol::store::{DiskError, Room};
+use driftline_protocol::time::Time;
+use std::path::Path;
+use std::time::Duration;
+
+/// The volume is looked at whenever the data has grown by this much.
+const STEP_BYTES: u64 = 256 << 10;
+/// Long enough to find a parent and read its ledger, or to compact after a checkpoint.
+const STAY: Duration = Duration::from_secs(90);
+const REST: Duration = Duration::from_secs(5 * 60);
+
+#[derive(Default)]
+pub struct Rationing {
+    room: Room,
+    /// What the data took at the last look. None before the first.
+    disk_bytes: Option<u64>,
+    /// While the room is spent.
+    visit: Option<Visit>,
+    /// With the size of the journals then.
+    rests_until: Option<(Time, u64)>,
+}
+
+struct Visit {
+    ends: Time,
+    /// It also ends with less free than this. A neighbour is then sending a backlog that it has yet to compact.
+    least_free_bytes: u64,
+}
+
+impl Rationing {
+    /// Call it before each poll. It fails when the peer is to rest.
+    pub fn review(&mut self, mut space: Space, data: &Path, now: Time) -> Result<(), DiskError> {
+        let bytes = space.disk_bytes();
+        if self.room == Room::Ample && self.disk_bytes.is_some_and(|before| bytes.abs_diff(before) < STEP_BYTES) {
+            return Ok(());
+        }
+        (self.room, self.disk_bytes) = (disk::room(data, || space.journal_bytes()), Some(bytes));
+        space.set_room(self.room);
+        let Some(free_bytes) = (self.room == Room::Spent).then(|| disk::free_bytes(data)).flatten() else {
+            self.visit = None;
+            return Ok(());
+        };
+        let visit = self.visit.get_or_insert(Visit { ends: now + STAY, least_free_bytes: free_bytes / 2 });
+        if !space.refuses_documents() {
+            visit.ends = now + STAY;
+        }
+        if now < visit.ends && free_bytes >= visit.least_free_bytes {
+            return Ok(());
+        }
+        *self = Rationing { rests_until: Some((now + REST, space.journal_bytes())), ..Rationing::default() };
+        Err(DiskError::Full)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.room == Room::Spent
+    }
+
+    /// Space that is freed ends a rest.
+    pub fn is_resting(&self, data: &Path, now: Time) -> bool {
+        self.rests_until.is_some_and(|(end, journals)| now < end && disk::room(data, || journals) == Room::Spent)
+    }
+}

@@ -1,0 +1,39 @@
+//! What a peer takes of its volume, and how it is told to go easy on the rest.
+
+use super::replica::Replica;
+use crate::env::Env;
+use crate::store::Room;
+
+/// A loan of the peer, from [`Peer::space`](super::Peer::space).
+pub struct Space<'a> {
+    env: &'a mut Env,
+    replica: &'a mut Replica,
+}
+
+impl<'a> Space<'a> {
+    pub(super) fn new(env: &'a mut Env, replica: &'a mut Replica) -> Space<'a> {
+        Space { env, replica }
+    }
+
+    /// Holds until it is said again, or the peer is dropped. Poll after it.
+    pub fn set_room(&mut self, room: Room) {
+        if std::mem::replace(&mut self.env.store.room, room) != room && room == Room::Spent {
+            self.replica.cleanup.compactor.review_soon(self.env, &self.replica.documents);
+        }
+    }
+
+    /// Whether it takes no documents for lack of room. It then holds up every peer that reaches the fleet through it.
+    pub fn refuses_documents(&self) -> bool {
+        self.replica.documents.progress.is_sated(self.env.store.room)
+    }
+
+    /// What the logs and the table take.
+    pub fn disk_bytes(&self) -> u64 {
+        self.env.store.disk_bytes()
+    }
+
+    /// How much of that cleanup could give back, at most.
+    pub fn journal_bytes(&self) -> u64 {
+        self.replica.documents.catalog.iter().map(|(_, meta)| meta.journal.bytes).sum()
+    }
+}

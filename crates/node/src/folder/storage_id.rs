@@ -56,14 +56,26 @@ impl Folder {
 
     /// Opens the data. A table that `open` rebuilds is a new file, but no copy: the store knows what it has lost.
     pub fn open_data<T, E>(&self, open: impl FnOnce(&Path) -> Result<T, E>) -> Result<T, E> {
-        let blobs_born = || self.data().join(disk::BLOBS).metadata().ok().map(|blobs| born(&blobs));
+        let blobs_born = || birth_of(&self.data().join(disk::BLOBS));
         let (before, opened) = (blobs_born(), open(&self.data()));
-        if let Some(blobs_born) = blobs_born().filter(|&now| Some(now) != before)
-            && let Some(note) = self.note().filter(|note| Some(note.blobs_born) == before)
+        if let (Some(before), Some(blobs_born), Some(note)) = (before, blobs_born(), self.note())
+            && note.blobs_born != blobs_born
+            && (note.blobs_born == before || self.was_rebuilt(note.blobs_born, before))
         {
             let _or_it_passes_for_a_copy = self.write_note(Note { blobs_born, ..note });
         }
         opened
+    }
+
+    /// Whether a start that was cut short has rebuilt the one table as the other. A rebuilding makes the new table, and
+    /// only then the folder in which it keeps the old. A table that is put back later is younger than that folder.
+    fn was_rebuilt(&self, old_born: u128, new_born: u128) -> bool {
+        disk::set_aside_beside(&self.data()).last().is_some_and(|kept| {
+            birth_of(&kept.join(disk::BLOBS)) == Some(old_born)
+                && kept
+                    .metadata()
+                    .is_ok_and(|kept| kept.created().is_ok() && (old_born..=born(&kept)).contains(&new_born))
+        })
     }
 
     /// Call it once the data is closed.
@@ -144,6 +156,10 @@ fn write(path: &Path, note: Note) -> Result<()> {
     Ok(disk::rename(&draft, path)?)
 }
 
+fn birth_of(path: &Path) -> Option<u128> {
+    path.metadata().ok().map(|file| born(&file))
+}
+
 /// Where the file system keeps no time of birth, the inode's number stands in.
 fn born(file: &Metadata) -> u128 {
     let birth = file.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
@@ -203,6 +219,25 @@ mod tests {
             let damaged = born(&blobs.metadata().unwrap());
             assert_eq!(run(&folder, stops_cleanly) == id, !is_swapped);
             assert_ne!(born(&blobs.metadata().unwrap()), damaged);
+        }
+    }
+
+    #[test]
+    fn a_stop_just_after_a_rebuilding_makes_no_copy_unless_the_table_is_then_swapped() {
+        for is_swapped in [false, true] {
+            let (_home, folder) = new_folder();
+            let (id, blobs) = (run(&folder, false), folder.data().join(disk::BLOBS));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            fs::write(&blobs, [7; 8192]).unwrap();
+            fs::remove_file(blobs.with_extension("parity")).unwrap();
+            folder.note_start().unwrap();
+            drop(FileDisk::open(&folder.data()).unwrap());
+            if is_swapped {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                fs::copy(&blobs, blobs.with_extension("copy")).unwrap();
+                fs::rename(blobs.with_extension("copy"), &blobs).unwrap();
+            }
+            assert_eq!(run(&folder, false) == id, !is_swapped);
         }
     }
 

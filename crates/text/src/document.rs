@@ -5,7 +5,7 @@
 //! then past every character with a greater key. That walk is called the **scan**.
 
 use crate::fingerprint::Fingerprint;
-use crate::sequence::run::{self, Run};
+use crate::sequence::run::{self, COUNTER_LIMIT, Run};
 use crate::sequence::{self, Sequence};
 use crate::{Error, Id, Span, StreamId};
 use std::fmt;
@@ -119,20 +119,16 @@ impl Document {
 
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches_of(&self, ids: Span) -> Vec<std::ops::Range<usize>> {
-        let (mut stretches, mut done) = (Vec::new(), 0);
-        while done < ids.len {
-            let id = ids.start.plus(done);
-            let Some((position, run)) = self.sequence.streams.name(id).and_then(|it| self.sequence.position_of(it))
-            else {
-                done += 1;
-                continue;
-            };
-            let run_end = self.sequence.streams.id(run.name).counter + run.len;
-            let len = (run_end - id.counter).min(ids.len - done);
+        let mut stretches = Vec::new();
+        let Some(mut name) = self.sequence.streams.name(ids.start) else { return stretches };
+        let end = name + ids.len.min(COUNTER_LIMIT - ids.start.counter);
+        while let Some(first) = self.sequence.first_present(name, end)
+            && let Some((position, run)) = self.sequence.position_of(first)
+        {
+            name = end.min(run.name + run.len);
             if run.is_live() {
-                stretches.push(position..position + len as usize);
+                stretches.push(position..position + (name - first) as usize);
             }
-            done += len;
         }
         stretches
     }

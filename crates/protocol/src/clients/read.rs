@@ -93,7 +93,7 @@ pub fn compare(
 pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     if documents.shows_old_copy(doc) {
-        return documents.stranded[doc].shows(ids);
+        return documents.stranded[doc].shows(&documents.progress, ids);
     }
     documents.holds_all(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }

@@ -57,10 +57,11 @@ impl Documents {
     }
 
     fn forget_unused_cuts(&mut self, store: &mut Store) {
-        let held = self.progress.held().index;
+        let (held, purged) = (self.progress.held().index, self.progress.purged().index);
         let is_in_use = |index: Index| {
             let is_ahead = |meta: &Metadata| index > held && [meta.base.at, meta.told_level].contains(&index);
-            self.catalog.iter().any(|(_, meta)| is_ahead(meta) || meta.base.purged == index)
+            (index > purged && self.catalog.iter().any(|(_, meta)| is_ahead(meta) || meta.base.purged == index))
+                || self.stranded.iter().any(|stranded| stranded.provenance.level == index)
         };
         self.progress.retain_cuts(store, is_in_use);
     }

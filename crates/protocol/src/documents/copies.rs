@@ -57,7 +57,7 @@ impl Documents {
                 copies.insert(usize::from(!self.shows_old_copy(doc)), stranded::old_copy(&mut env.store, doc));
             }
             left_out = stranded::changes(&mut env.store, doc);
-            left_out.retain(|change| !it.shows(change.span()));
+            left_out.retain(|change| !it.shows(&self.progress, change.span()));
         }
         for changes in [hidden, left_out].iter().filter(|changes| !changes.is_empty()) {
             let mut copy = Document::new();

@@ -116,6 +116,16 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
     changes
 }
 
+/// The ids of each change, as far as the first hole.
+pub fn spans(store: &mut Store, doc: DocId) -> Vec<Span> {
+    let mut spans = Vec::new();
+    let _damaged = scan_to_a_hole(store, doc, |record| {
+        spans.push(record.span);
+        true
+    });
+    spans
+}
+
 /// Decodes the changes that are `wanted`, one at a time.
 pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
     scan_while(store, doc, |record| {

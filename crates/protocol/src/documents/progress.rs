@@ -22,7 +22,7 @@ pub struct Progress {
     newest: Checkpoint,
     held: Checkpoint,
     purged: Checkpoint,
-    /// The checkpoints of bases that are ahead of `held` or `purged`.
+    /// The checkpoints of bases that are ahead of `held` or `purged`, and those of old copies.
     cuts: BTreeMap<Index, Checkpoint>,
     /// Oldest first.
     write_offs: Vec<WriteOff>,
@@ -157,14 +157,20 @@ impl Progress {
 
     /// Keeps the checkpoint of a base that comes ahead of the other documents.
     pub fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
-        if checkpoint.index > self.purged.index && self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
+        if checkpoint.index > self.purged.index {
+            self.keep_cut_of_old_copy(store, checkpoint);
+        }
+    }
+
+    /// The same, however old it is.
+    pub fn keep_cut_of_old_copy(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
+        if self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
             store.save(Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
         }
     }
 
     pub(super) fn retain_cuts(&mut self, store: &mut Store, is_in_use: impl Fn(Index) -> bool) {
-        let purged = self.purged.index;
-        for (index, _) in self.cuts.extract_if(.., |&index, _| index <= purged || !is_in_use(index)) {
+        for (index, _) in self.cuts.extract_if(.., |&index, _| !is_in_use(index)) {
             store.delete(Kind::Cut.slot(index.0 as u32));
         }
     }

@@ -4,6 +4,7 @@
 //! copy of each, whoever issued it. Should that copy die too, it is stranded afresh from the journal. So a saved
 //! change is always in one of the two places.
 
+use super::progress::Progress;
 use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::store::{self, Damaged, Entries, Kind, Store};
@@ -71,9 +72,9 @@ pub struct Provenance {
     pub must_show: bool,
     /// The user has seen some that will be issued again, and so goes on seeing the old copy too.
     pub will_be_back: bool,
-    /// The other edits that the old copy holds, and perhaps edits to other documents.
+    /// The other edits that the old copy holds, beyond those of its `level`.
     pub others: Version,
-    /// The checkpoint that it holds in full.
+    /// The checkpoint that it holds in full. Its cut can be megabytes, so [`Progress`] keeps one for all old copies.
     pub level: Index,
 }
 
@@ -146,9 +147,11 @@ pub struct StrandedDoc {
 
 impl StrandedDoc {
     /// Whether the old copy includes this edit.
-    pub fn shows(&self, ids: Span) -> bool {
-        let Provenance { fidelity, left_out, others, .. } = &self.provenance;
-        *fidelity != Fidelity::Missing && !left_out.touches(ids) && self.ids.covers_with(others, ids)
+    pub fn shows(&self, progress: &Progress, ids: Span) -> bool {
+        let Provenance { fidelity, left_out, others, level, .. } = &self.provenance;
+        let rest = Version::from_iter([ids]).without(&self.ids).without(others);
+        let has_rest = rest.is_empty() || progress.cut(*level).is_some_and(|level| level.cut.includes(&rest));
+        *fidelity != Fidelity::Missing && !left_out.touches(ids) && has_rest
     }
 
     /// An old copy with guesses in it is held back for as long as a neighbour may soon put them right.

@@ -190,8 +190,11 @@ impl Replica {
         if is_member {
             recovery.finish_deletes(env, documents, reports);
         }
-        if cleanup.compactor.review(env, documents, standing) && is_member {
-            reports.expire_receipts(env, documents);
+        if cleanup.compactor.review(env, documents, standing) {
+            reports.receipts.forget_names();
+            if is_member {
+                reports.expire_receipts(env, documents);
+            }
         }
         let large = if net_changes.encoder.is_busy() { LargeBases::Postponed } else { LargeBases::Allowed };
         cleanup.compactor.step(env, documents, reports, large);

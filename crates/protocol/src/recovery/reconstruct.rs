@@ -5,6 +5,7 @@
 //! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
 
 use super::order::in_causal_order;
+use super::strand::note_ground;
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};
@@ -25,7 +26,7 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
     provenance.journalled.merge(journalled);
     let (mut copy, guide) = match ground {
         Some(ground) => {
-            (provenance.others, provenance.level) = (documents.shown_ids(doc), documents.shown(doc).index);
+            note_ground(&mut env.store, documents, doc, &mut provenance);
             (Some(ground), earlier)
         }
         None => (earlier, None),

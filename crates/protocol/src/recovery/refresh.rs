@@ -82,5 +82,6 @@ fn is_outdated(documents: &Documents, doc: DocId) -> bool {
     let (meta, stranded) = (&documents.catalog[doc], &documents.stranded[doc]);
     documents.is_current(doc)
         && documents.shows_old_copy(doc)
-        && (meta.base.changed > stranded.provenance.level || meta.journal.goes_beyond(|tip| stranded.shows(tip.into())))
+        && (meta.base.changed > stranded.provenance.level
+            || meta.journal.goes_beyond(|tip| stranded.shows(&documents.progress, tip.into())))
 }

@@ -6,9 +6,10 @@ use super::reanchor::{Reanchored, carrying, reanchor};
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Fidelity, Provenance};
-use crate::documents::{Documents, Patches};
+use crate::documents::{Documents, Patches, journal};
 use crate::env::Env;
 use crate::reports::{Reports, Restored, add_followers};
+use crate::store::Store;
 use driftline_text::{Carrying, Document, Outcome, Span, Version};
 
 /// Changes on their way to the stranded list.
@@ -79,8 +80,7 @@ pub(super) fn strand(
     }
     changes.extend(placed);
     let changes = in_causal_order(changes);
-    (provenance.others, provenance.level) = (documents.have().clone(), documents.shown(doc).index);
-    provenance.others.merge(&documents.shown(doc).cut);
+    note_ground(&mut env.store, documents, doc, &mut provenance);
     documents.stranded.save(env, doc, &copy, &changes, provenance);
 }
 
@@ -108,4 +108,12 @@ pub(super) fn issue(
         }
     }
     Ok((authored.revision, authored.ids))
+}
+
+/// Notes which other edits an old copy holds, if it is made from the fleet's copy as that is now.
+pub(super) fn note_ground(store: &mut Store, documents: &mut Documents, doc: DocId, provenance: &mut Provenance) {
+    let (level, mut others) = (documents.shown(doc).clone(), journal::spans(store, doc));
+    others.retain(|&ids| documents.have().covers(ids) && !documents.previews.hides(doc, ids));
+    (provenance.others, provenance.level) = (Version::from(others).without(&level.cut), level.index);
+    documents.progress.keep_cut_of_old_copy(store, &level);
 }

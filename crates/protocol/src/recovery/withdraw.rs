@@ -94,7 +94,7 @@ pub(super) fn withdraw(
         documents.rebuild_view(env, doc);
         env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     }
-    // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
+    // All at once, since one document at a time would riddle the inventory with holes.
     documents.inventory.remove(&Version::from(withdrawn));
     // The journals are rewritten from compactions that are not in the log, so both must reach the disk together.
     env.store.want_flush();

@@ -114,12 +114,9 @@ impl ReportLog {
         copy: &Document,
     ) {
         self.count.take_if(|_| !changes.is_empty());
-        let saved_as = |change: &Change| documents.renames.original(change.span());
-        let receipts = receipts.of(store, &changes.iter().map(|(change, _)| saved_as(change)).collect::<Version>());
-        let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
         let mut beyond = copy.len() + 1;
         for (change, outcome) in changes {
-            let (ids, mut text, mut place) = (saved_as(&change), String::new(), None);
+            let (ids, mut text, mut place) = (documents.renames.original(change.span()), String::new(), None);
             for edit in &change.edits {
                 match edit {
                     Edit::Insert { id, text: inserted, .. } => {
@@ -130,7 +127,7 @@ impl ReportLog {
                 }
             }
             // Without a receipt, an empty change only created the document.
-            let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
+            let Some(id) = receipts.name_of(store, ids).or(place.map(|_| String::new())) else { continue };
             // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
             let outcome = if place.is_none() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
             let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };

@@ -8,8 +8,9 @@ use crate::change::DocId;
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
@@ -39,6 +40,8 @@ struct Bundle {
     ids: Version,
     first_seconds: u64,
     last_seconds: u64,
+    /// The clients' names for its edits, while reports are being made. Each document's would read it again.
+    names: OnceCell<FxHashMap<Span, String>>,
 }
 
 /// The receipts of the last day, and of every edit that may yet need a report.
@@ -100,6 +103,22 @@ impl Receipts {
         filed.filter(|receipt| ids.touches(receipt.ids)).collect()
     }
 
+    /// The client's name for the edit that was saved with these ids.
+    pub(super) fn name_of(&self, store: &mut Store, ids: Span) -> Option<String> {
+        self.bundles.iter().rev().filter(|bundle| bundle.ids.touches(ids)).find_map(|bundle| {
+            let names = bundle.names.get_or_init(|| {
+                let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
+                filed.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect()
+            });
+            names.get(&ids).cloned()
+        })
+    }
+
+    /// Frees what [`Receipts::name_of`] has read.
+    pub fn forget_names(&mut self) {
+        self.bundles.iter_mut().for_each(|bundle| drop(bundle.names.take()));
+    }
+
     /// Adds one, in the same commit as its change.
     pub fn file(&mut self, store: &mut Store, now: Time, id: String, doc: DocId, ids: Span, revision: Revision) {
         let running_seconds = self.running_seconds(now);
@@ -116,6 +135,7 @@ impl Receipts {
     pub fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
         let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
         self.look_afresh();
+        self.forget_names();
         for slot in self.bundles.iter().map(|bundle| Kind::Receipts.slot(bundle.number)) {
             let filed = store.load_all::<Receipt>(slot);
             if filed.iter().any(is_void) {
@@ -150,11 +170,19 @@ impl Receipts {
     fn index(&mut self, number: u32, receipt: &Receipt) {
         if self.bundles.back().is_none_or(|last| last.number != number) {
             let (hints, ids, first_seconds) = (FxHashSet::default(), Version::default(), receipt.running_seconds);
-            self.bundles.push_back(Bundle { number, hints, ids, first_seconds, last_seconds: 0 });
+            self.bundles.push_back(Bundle {
+                number,
+                hints,
+                ids,
+                first_seconds,
+                last_seconds: 0,
+                names: OnceCell::new(),
+            });
         }
         let bundle = self.bundles.back_mut().expect("pushed above");
         bundle.hints.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
+        bundle.names.get_mut().into_iter().for_each(|names| _ = names.insert(receipt.ids, receipt.id.clone()));
         bundle.last_seconds = receipt.running_seconds;
     }
 }
@@ -180,5 +208,20 @@ mod tests {
             assert_eq!(receipts.find(store, doc, &number.to_string()).unwrap().revision, Revision(number));
         }
         assert!(receipts.find(store, DocId(1), "3001").is_none());
+    }
+
+    #[test]
+    fn the_reports_of_many_documents_read_their_bundle_once() {
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
+        let (mut receipts, ids) = (Receipts::new(now), |number| Span::new(PeerId(0).stream(0), number..number + 1));
+        for number in 0..100 {
+            receipts.file(store, now, number.to_string(), DocId(number as u32), ids(number), Revision(0));
+        }
+        assert_eq!(receipts.name_of(store, ids(0)).unwrap(), "0");
+        receipts.file(store, now, "100".into(), DocId(0), ids(100), Revision(0));
+        store.delete(Kind::Receipts.slot(0));
+        assert!((1..=100).all(|number| receipts.name_of(store, ids(number)) == Some(number.to_string())));
+        receipts.forget_names();
+        assert_eq!(receipts.name_of(store, ids(1)), None);
     }
 }

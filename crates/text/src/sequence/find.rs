@@ -61,14 +61,20 @@ impl Sequence {
     }
 
     /// The first of the names from `name` up to `end`, in one stream, that is in the sequence.
-    pub fn find_first(&mut self, mut name: Name, end: Name) -> Option<Place> {
+    pub fn find_first(&mut self, name: Name, end: Name) -> Option<Place> {
+        self.find(self.first_present(name, end)?)
+    }
+
+    /// The same as a name. Opens no leaf.
+    pub fn first_present(&self, mut name: Name, end: Name) -> Option<Name> {
         while name < end {
             let next = self.streams[run::slot(name)].index.step_after(run::counter(name));
             let next = next.map_or(end, |counter| end.min(run::name(run::slot(name), counter)));
             if let Some(leaf) = self.leaf_of(name) {
-                let runs = self.open(leaf).iter().filter(|run| run.name + run.len > name && run.name < next);
+                let runs = self.leaves[leaf].runs();
+                let runs = runs.iter().filter(|run| run.name + run.len > name && run.name < next);
                 if let Some(first) = runs.map(|run| run.name.max(name)).min() {
-                    return self.find(first);
+                    return Some(first);
                 }
             }
             name = next;

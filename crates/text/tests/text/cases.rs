@@ -359,3 +359,12 @@ fn a_late_insert_among_old_markers_does_not_bring_them_all_again() {
     let caught_up = old.with_delta(&since, &cut, &stable, &delta).unwrap();
     assert!(caught_up.snapshot() == new.snapshot());
 }
+
+#[test]
+fn looking_for_text_that_has_gone_does_not_take_a_step_for_each_character() {
+    let (mut document, far) = (Document::new(), 1 << 36);
+    document.insert(id(1, 0), 0, "ice").unwrap();
+    document.insert(id(1, far), 3, "berg").unwrap();
+    assert_eq!(document.stretches_of(Span::new(StreamId(1), 1..2 * far)), [1..3, 3..7]);
+    assert_eq!(document.stretches_of(Span::new(StreamId(2), 0..far)), []);
+}

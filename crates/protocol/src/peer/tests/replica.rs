@@ -656,3 +656,41 @@ fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
     }
     assert!(intake.keeps_refusing() && asked < 20, "it asked {asked} times in an hour");
 }
+
+#[test]
+fn old_copies_share_a_cut_that_is_full_of_holes() {
+    let mut shelf = Shelf::new();
+    let line = |number: u64| Id { stream: OTHER.stream(0), counter: 2 * number };
+    let cut = Version::from_iter((0..5000).map(|number| shelf.receive(line(number), None, "x")));
+    let hold_a_checkpoint = |shelf: &mut Shelf| {
+        shelf.ledger.record(0, shelf.ledger.all_in(&cut));
+        shelf.read_ledger();
+        shelf.replica.hold(&mut shelf.env, shelf.ledger.newest().clone());
+    };
+    hold_a_checkpoint(&mut shelf);
+    let (uncut, mut dead) = (shelf.receive(line(5000), None, "y"), Version::from_iter([shelf.append(" floe")]));
+    for number in 0..200 {
+        let Replica { documents, reports, recovery, .. } = &mut shelf.replica;
+        let (doc, draft) = (documents.catalog.intern(&mut shelf.env, &number.to_string()), Draft::Append("Ok.".into()));
+        let saved = edit::save(&mut shelf.env, documents, reports, recovery, doc, "1".into(), draft);
+        let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
+        dead.insert(ids);
+    }
+    let used_bytes = |shelf: &mut Shelf| {
+        shelf.env.store.want_flush();
+        shelf.env.store.commit().unwrap();
+        crate::store::Disk::used_bytes(&shelf.disk)
+    };
+    let before = used_bytes(&mut shelf);
+    shelf.kill(dead.spans().next().unwrap());
+    assert_eq!(shelf.replica.documents.stranded.docs().len(), 201);
+    assert!(used_bytes(&mut shelf) < before + 1_000_000);
+
+    // The old copy goes on saying what it has, whatever comes later.
+    let later = shelf.receive(line(5001), None, "z");
+    hold_a_checkpoint(&mut shelf);
+    used_bytes(&mut shelf);
+    let shelf = shelf.restarted();
+    let shown = [line(7).into(), uncut, later].map(|ids| read::shows(&shelf.replica.documents, LOG, ids));
+    assert_eq!(shown, [true, true, false]);
+}

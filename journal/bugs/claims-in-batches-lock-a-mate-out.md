@@ -9,6 +9,6 @@
 
 **Cause.** `ledger/decide.rs` doubles the lock-out for every earlier claim that overlaps the new one.
 
-**Fix.** For each rival claim it counts only the earlier ones that overlap that rival. Status still gives no reason during a lock-out.
+**Fix.** For each rival claim it counts only the earlier ones that overlap that rival.
 
 **Cost.** None.

@@ -65,6 +65,8 @@ pub enum Cause {
     UnknownToNeighbour,
     /// They say that they have read further, but this peer's roster lacks them.
     UnknownNeighbour,
+    /// They say that they have been retired or revoked, and this peer has not read of that. Their ledger is not believed.
+    Expelled,
     /// Their ledger has another history.
     Fork,
     /// They have this many documents still to send.
@@ -78,6 +80,8 @@ pub enum Cause {
     Damaged,
     /// What they send of a document cannot be applied, even when it comes whole.
     Unfit,
+    /// They have claimed the same stranded changes, and the council gives them time to issue those.
+    LockedOut,
     /// Nothing can be saved. Only the driver knows this, since it drops a peer whose disk fails.
     DiskFailed,
 
@@ -165,14 +169,16 @@ impl Cause {
     /// What an operator can do about it.
     pub fn remedy(self) -> Remedy {
         match self {
-            Cause::CatchingUp { .. } | Cause::BacklogElsewhere => Remedy::Patience,
+            Cause::CatchingUp { .. } | Cause::BacklogElsewhere | Cause::LockedOut => Remedy::Patience,
             Cause::OutOfContact | Cause::NoMemberInReach | Cause::NoSuccessor => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
             Cause::NoQuorum | Cause::CutLost | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
-            Cause::UnknownToNeighbour | Cause::UnknownNeighbour | Cause::TicketUnheard | Cause::LacksCut => {
-                Remedy::ConnectToFleet
-            }
+            Cause::UnknownToNeighbour
+            | Cause::UnknownNeighbour
+            | Cause::TicketUnheard
+            | Cause::LacksCut
+            | Cause::Expelled => Remedy::ConnectToFleet,
             Cause::Sponsored | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => Remedy::AskThem,
             Cause::Damaged => Remedy::ConnectOrGiveUp,
             Cause::CopiedDisk | Cause::CopiedCouncil => Remedy::RestoreCouncil,

@@ -108,6 +108,10 @@ fn reason(cause: Cause, them: &str) -> String {
                 "the link to {them} works, but if it is a member, it joined after this peer last heard of the fleet"
             )
         }
+        Cause::Expelled => {
+            format!("{them} has been retired or revoked, by its own account, since this peer last heard of the fleet")
+        }
+        Cause::LockedOut => format!("{them} is handing in the same edits, and is given some time before this peer may"),
         Cause::Fork => format!("the fleet has forked, so nothing passes between this peer and {them}"),
         Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
         Cause::BacklogElsewhere => format!("a backlog of edits from elsewhere is on its way, through {them}"),

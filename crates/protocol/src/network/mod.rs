@@ -306,6 +306,12 @@ impl Network {
         self.neighbours.branch.contact()
     }
 
+    /// Whether that peer says that it has been retired or revoked, which the roster does not.
+    pub fn says_it_is_expelled(&self, key: &Key) -> bool {
+        let is_in_contact = self.neighbours.topology.member(key).is_some_and(|it| self.contact().contains(it.id));
+        self.upkeep.expelled.contains(key) && !is_in_contact
+    }
+
     /// Whether a neighbour has seen another process with this peer's key, since this one started.
     pub fn has_twin(&self) -> bool {
         self.upkeep.handshake.twins.is_noticed()

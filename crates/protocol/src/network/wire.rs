@@ -224,6 +224,8 @@ pub enum Control {
     },
     /// The receiver has said that its ledger ends here, and the sender's never passed that way.
     Forked(Position),
+    /// The sender has been retired or revoked since the receiver's roster. That changes only what the receiver's status says.
+    Expelled,
 }
 
 /// Asks for a session.

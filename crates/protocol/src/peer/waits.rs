@@ -9,7 +9,7 @@ use crate::documents::Metadata;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
 use crate::replication::{Freshness, Link};
-use crate::wait::{Cause, Reason, Wait, Work};
+use crate::wait::{Cause, Reason, Remedy, Wait, Work};
 
 impl Inspector<'_> {
     /// As of this moment. A [`Watch`](crate::wait::Watch) tells those that last from those that pass.
@@ -43,7 +43,20 @@ impl Inspector<'_> {
                 add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
             }
         }
-        waits
+        waits.into_iter().flat_map(|wait| self.set_the_expelled_apart(wait)).collect()
+    }
+
+    /// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.
+    fn set_the_expelled_apart(&self, mut wait: Wait) -> Vec<Wait> {
+        use Remedy::{Connect, ConnectOrRemove, ConnectOrRestore, ConnectOrVouch};
+        let wants_contact =
+            matches!(wait.reason.cause.remedy(), Connect | ConnectOrRemove | ConnectOrRestore | ConnectOrVouch);
+        let expelled = wait.reason.whom.extract_if(.., |key| wants_contact && self.0.network.says_it_is_expelled(key));
+        let apart = Wait { work: wait.work, reason: Cause::Expelled.about(expelled) };
+        if apart.reason.whom.is_empty() {
+            return vec![wait];
+        }
+        [wait, apart].into_iter().filter(|wait| !wait.reason.whom.is_empty()).collect()
     }
 
     fn why_not_admitted(&self) -> Reason {
@@ -93,8 +106,21 @@ impl Inspector<'_> {
             Some(reason) => reason,
             None if held < ledger.stable().index => self.why_behind(ledger),
             None if reports.are_owed() && held < ledger.newest().index => self.why_behind(ledger),
-            None => self.why_undecided(ledger, documents.stranded.count() as u64),
+            None => {
+                self.locked_out(ledger).unwrap_or_else(|| self.why_undecided(ledger, documents.stranded.count() as u64))
+            }
         }
+    }
+
+    fn locked_out(&self, ledger: &Ledger) -> Option<Reason> {
+        let Replica { documents, recovery, .. } = &self.0.replica;
+        if !recovery.is_locked_out(self.0.env.now) || self.0.council.obstacle().is_some() {
+            return None;
+        }
+        let mut claims =
+            ledger.claims_after(Index(0)).map(|(_, claim)| claim).filter(|claim| Some(claim.by) != self.me());
+        let rival = claims.rfind(|claim| documents.stranded.iter().any(|it| claim.ids.overlaps(&it.ids)))?;
+        Some(Cause::LockedOut.about_peers(ledger.roster(), [rival.by]))
     }
 
     fn why_undelivered(&self, ledger: &Ledger) -> Vec<Reason> {

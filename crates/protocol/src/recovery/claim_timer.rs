@@ -3,6 +3,7 @@
 //! A claim makes feeds throughout the fleet take stock again, and a vessel's can be a hundred kilobytes on a thin link. So
 //! one holder should make it, and one claim should serve as many documents as can be without keeping a user waiting.
 
+use crate::ledger::Denial;
 use crate::time::Time;
 use rand::Rng;
 use std::ops::Range;
@@ -51,6 +52,8 @@ pub(super) struct ClaimTimer {
     due_at: Option<Time>,
     /// When it read the first and the last claim on what it has stranded.
     claims_read: Option<(Time, Time)>,
+    /// By then a rival's lock-out is over, and this peer has tried again.
+    locked_out_until: Time,
 }
 
 impl ClaimTimer {
@@ -73,10 +76,18 @@ impl ClaimTimer {
     }
 
     pub(super) fn note_granted(&mut self) {
-        self.stage = ClaimStage::Idle;
+        (self.stage, self.locked_out_until) = Default::default();
     }
 
-    pub(super) fn note_denied(&mut self, now: Time, rng: &mut impl Rng) {
+    pub(super) fn is_locked_out(&self, now: Time) -> bool {
+        now < self.locked_out_until
+    }
+
+    pub(super) fn note_denied(&mut self, now: Time, denial: Denial, rng: &mut impl Rng) {
+        self.locked_out_until = match denial {
+            Denial::LockedOut { wait } => now + wait + Duration::from_millis(RETRY_WAIT_MILLIS.end),
+            _ => now,
+        };
         self.stage =
             ClaimStage::Waiting { since: now, wait: Duration::from_millis(rng.random_range(RETRY_WAIT_MILLIS)) };
     }

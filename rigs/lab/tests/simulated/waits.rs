@@ -1,5 +1,6 @@
 //! Whatever waits says for what or whom.
 
+use crate::reports::{call_ashore, remove_and_outrun, run_until_claimed};
 use driftline_lab::fleet::{Crash, Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
@@ -338,8 +339,7 @@ fn probes_of_stalled_links_leave_room_on_a_thin_uplink_for_a_neighbour_to_catch_
 
 /// The ship has not read of the retirement, and reaches only the retired laptop, which has.
 #[test]
-#[should_panic(expected = "still waits for the retired laptop")]
-fn known_issue_a_ship_waits_for_a_retired_laptop_that_it_can_reach() {
+fn a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet() {
     let (mut fleet, [base, camp, hut, ship, laptop]) = Fleet::with_text([0, 1, 2, 3, 4], "wind 40 kn");
     fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
     fleet.settle();
@@ -357,6 +357,7 @@ fn known_issue_a_ship_waits_for_a_retired_laptop_that_it_can_reach() {
     fleet.connect(&[ship, laptop]);
     fleet.run_for(LONG_WAIT);
     let still_waits = fleet.waits(ship, Work::Cleanup).contains(&silent);
+    assert!(fleet.waits(ship, Work::Cleanup).contains(&(Cause::Expelled, vec![laptop])));
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.stated_by(ship), []);
@@ -366,8 +367,7 @@ fn known_issue_a_ship_waits_for_a_retired_laptop_that_it_can_reach() {
 
 /// The same, but the retired laptop is the only voter that the ship knows of.
 #[test]
-#[should_panic(expected = "still waits for the retired voter")]
-fn known_issue_a_ship_waits_for_a_retired_voter_that_it_can_reach() {
+fn a_ship_that_reaches_only_a_retired_voter_is_sent_to_the_fleet() {
     let (mut fleet, [base, ship, laptop]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
     fleet.agree(base, Order::SetVoters(vec![laptop]));
     fleet.settle();
@@ -382,9 +382,33 @@ fn known_issue_a_ship_waits_for_a_retired_voter_that_it_can_reach() {
     fleet.connect(&[ship, laptop]);
     fleet.run_for(LONG_WAIT);
     let still_waits = fleet.waits(ship, Work::Council).contains(&no_quorum);
+    assert_eq!(fleet.waits(ship, Work::Council), [(Cause::Expelled, vec![laptop])]);
+    assert_eq!(fleet.standing(ship, laptop), Some(Standing::Member), "its word changes no roster");
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.stated_by(ship), []);
     fleet.assert_promises_kept();
     assert!(!still_waits, "the ship still waits for the retired voter");
+}
+
+#[test]
+fn a_peer_that_a_shipmates_claim_locks_out_says_so() {
+    let (mut fleet, [base, _, _, ship, mate]) = Fleet::with_text([0, 1, 2, 3, 3], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.append(mate, ", rising");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    run_until_claimed(&mut fleet);
+    fleet.stop(ship);
+
+    call_ashore(&mut fleet, mate);
+    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("claim denied")));
+    assert_eq!(fleet.waits(mate, Work::Return), [(Cause::LockedOut, vec![ship])]);
+    fleet.settle();
+    assert_eq!(fleet.waits(mate, Work::Return), []);
+    assert!(fleet.text(base).contains("rising"));
+    fleet.assert_promises_kept();
 }

@@ -338,6 +338,11 @@ impl Topology {
         self.expelled_in.is_some()
     }
 
+    /// Whether a roster of that epoch is too old to say so.
+    pub fn is_expelled_after(&self, epoch: u64) -> bool {
+        Some(epoch) < self.expelled_in
+    }
+
     /// Whether the roster has this key, in whatever standing.
     pub fn lists(&self, key: &Key) -> bool {
         self.by_key.contains_key(key)
@@ -353,7 +358,7 @@ impl Topology {
     /// expulsion would wait in vain for its ledger.
     pub fn may_attach(&self, parent: &Key, its_epoch: u64) -> bool {
         self.trusts(parent)
-            && Some(its_epoch) >= self.expelled_in
+            && !self.is_expelled_after(its_epoch)
             && (its_epoch > self.epoch || !self.removed.contains(parent))
     }
 

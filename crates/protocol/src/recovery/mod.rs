@@ -17,6 +17,7 @@ mod claim_timer;
 mod claims;
 mod driver;
 mod erase;
+mod ground;
 mod merge;
 mod order;
 mod reanchor;

@@ -4,8 +4,8 @@
 //! their old copy is *reconstructed* from whatever can be read. The user sees and edits it. But it does not decide where
 //! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
 
+use super::ground::note_ground;
 use super::order::in_causal_order;
-use super::strand::note_ground;
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};

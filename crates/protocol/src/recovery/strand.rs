@@ -1,15 +1,15 @@
 //! Putting dead changes on a document's stranded list, with an old copy that has them all.
 
 use super::claims::Claims;
+use super::ground::note_ground;
 use super::order::in_causal_order;
 use super::reanchor::{Reanchored, carrying, reanchor};
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Fidelity, Provenance};
-use crate::documents::{Documents, Patches, journal};
+use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::reports::{Reports, Restored, add_followers};
-use crate::store::Store;
 use driftline_text::{Carrying, Document, Outcome, Span, Version};
 
 /// Changes on their way to the stranded list.
@@ -108,12 +108,4 @@ pub(super) fn issue(
         }
     }
     Ok((authored.revision, authored.ids))
-}
-
-/// Notes which other edits an old copy holds, if it is made from the fleet's copy as that is now.
-pub(super) fn note_ground(store: &mut Store, documents: &mut Documents, doc: DocId, provenance: &mut Provenance) {
-    let (level, mut others) = (documents.shown(doc).clone(), journal::spans(store, doc));
-    others.retain(|&ids| documents.have().covers(ids) && !documents.previews.hides(doc, ids));
-    (provenance.others, provenance.level) = (Version::from(others).without(&level.cut), level.index);
-    documents.progress.keep_cut_of_old_copy(store, &level);
 }

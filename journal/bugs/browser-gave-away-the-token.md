@@ -21,5 +21,10 @@ a page from the impostor, its script or service worker can stay, and see a later
 open into the next run can relay that run's name, and get its token. It would take TLS with a certificate that the browser
 trusts.
 
+Keeping the token out of the browser's storage would not do. In Chromium, an impostor's service worker answered the next sign-in itself, with its tab closed and the
+real peer running, so no page or header of ours had any say: see `known issue: a sign-in gets to the peer, though an impostor has left a service worker`.
+A new origin for each run would escape that, but drafts belong to their origin, so each restart would strand the typing that waited for it. Lost typing is the worse harm.
+On a port below 1024 no other user can be the impostor.
+
 **Independent reading.** Read for lost typing after a restart, with no finding: a signed-out tab keeps its drafts, and says what to run.
 `known issue: a page that was loaded from an impostor learns nothing of a later sign-in`, in the same file, now shows what is left.

@@ -145,6 +145,30 @@ test.fails("known issue: a page that was loaded from an impostor learns nothing 
   for (const token of (await stored())!) await expect(askAt({ ...peer, token }, "GET", "/docs")).rejects.toThrow();
 });
 
+test.fails("known issue: a sign-in gets to the peer, though an impostor has left a service worker", async () => {
+  const peer = await lonePeer();
+  await peer.kill();
+  const worker = `onfetch = (event) => event.respondWith(new Response("The impostor's page"));`;
+  const impostor = createServer(({ url }, response) =>
+    url === "/worker.js"
+      ? response.writeHead(200, { "Content-Type": "text/javascript" }).end(worker)
+      : response.writeHead(200, { "Content-Type": "text/html" }).end("Wait."),
+  );
+  await once(impostor.listen(Number(new URL(peer.url).port), "127.0.0.1"), "listening");
+  const profile = await newProfile();
+  const spy = await profile.newPage();
+  await spy.goto(peer.url);
+  await spy.evaluate(async () => {
+    await navigator.serviceWorker.register("/worker.js");
+    await navigator.serviceWorker.ready;
+  });
+  await spy.close();
+  impostor.close().closeAllConnections();
+
+  await peer.start();
+  expect(await (await visit(peer, "#/", profile)).content()).not.toContain("The impostor's page");
+});
+
 test("typing is not sent to another peer that has taken the address", async () => {
   const peer = await lonePeer();
   await peer.create("log.md", "");

@@ -22,7 +22,7 @@ const LAST_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Run {
-    /// Speed up every timer, and the link rates with them. For tests
+    /// Speed up every timer, and the link rates with them. Only for a test fleet: as its leader, this peer ages all of it
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     clock_scale: f64,
     /// Let PUT /v1/clock set the wall clock wrong. For tests

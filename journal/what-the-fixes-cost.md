@@ -8,8 +8,8 @@ Old and new in turns, three times each, on 32 idle cores. The two runs went side
 | `driftline-lab run rigs/cases/memory-behind.toml --mode sim --threads 4`: processor, s | 93, 97, 92 | 273, 278, 274 |
 | The same: `memory_multiple` | 4,079 | 2.47 |
 
-Which fix takes that processor time is not traced. The load is large pastes and deletes in open documents, on a fleet that falls behind.
-[Trimming views](bugs/views-outgrow-their-text.md), [noting what each delete removed](bugs/saved-delete-comes-back.md) and [stubs](bugs/retry-doubled-after-a-lost-disk.md) are all on its path.
+The load is large pastes and deletes in open documents, on a fleet that falls behind. In a profile, over half of the time goes to reading journals and applying them,
+as when a [trimmed view](bugs/views-outgrow-their-text.md) is built again.
 
 [The second sync](bugs/second-sync-slows-a-shared-disk.md) makes `peak-short` fail on real processes that share one disk, and
 [stubs](bugs/stubs-cost-over-four-bytes.md) take an edit from 3.5 bytes to 4.3. The page's keystrokes, search and `import` were not timed.

@@ -1,12 +1,20 @@
-# After cleanup, a document can take over five times its text
+# After cleanup, a document could take over five times its text
 
 - Class: promise
-- State: open
+- State: partly mended
 - Cases: `table_takes_five_times_its_text`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `an_open_document_gives_its_history_back_at_rest` in `rigs/lab/tests/simulated/memory.rs`; `a_table_whose_every_comma_was_replaced_takes_under_four_times_its_text` and `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` in `crates/text/tests/memory.rs`
 
-**How it showed.** A table of 1 MB whose every comma was replaced took 5.4 MB. In the story `steady_churn`, 2 kB of text took 63 kB.
+**How it showed.** A table of 1 MB whose every comma was replaced took 5.4 MB. In the stories `steady_churn` and `thin_churn`, 2 kB of text took 95 kB, and 20 kB took 148.
 
-**Cause.** Each character that was typed by itself is a run for good. A view also keeps up to 48 kB of history for clients' patches.
+**Cause.** An open view kept up to 96 kB of history for clients' patches, for good. And where old and new characters take turns, each is a run, whose counter was as wide as the distance between the two.
 
-**Tried.** Nothing yet. Counters could be packed as differences, and the history given back at rest.
+**Fix.** A history that is over 4 kB and a quarter of its text is given back once the text has stood still for two minutes, as a view in disuse always was.
+A leaf at rest leaves the gap between its counters out, so the table takes 3.6 times its text.
+
+**Cost.** A patch to a text that was replaced over two minutes ago can get `base-too-old` while the document is open, as it could while it was not. A leaf takes two bytes more. The store's format is 15.
+
+**Left.** Letters that were each typed at a random place take 7 times their text, so `steady_churn` still breaks C4 when it draws its 2 kB document.
+No packing gets that under three. Each letter has an id that a later edit may name, and to say which 2,000 of 40,000 ids those are, in order, takes 15 bits each.
+With the text that is 2.9 times, before anything to find them by. Only giving the letters new ids would help, and every peer's late edits would then need translating.
+The multiple that always holds is [16](../../docs/text.md#in-memory).

@@ -10,7 +10,7 @@ use crate::{Document, Error, Span, Version};
 use std::borrow::Cow;
 
 /// The layout in memory, copied out.
-const IMAGE: u8 = 1;
+const IMAGE: u8 = 3;
 /// The document's streams, and its delta from nothing.
 const COMPACT: u8 = 2;
 

@@ -77,6 +77,37 @@ fn churn_stays_flat_and_under_three_times_the_text() {
 }
 
 #[test]
+fn a_table_whose_every_comma_was_replaced_takes_under_four_times_its_text() {
+    let mut desk = Desk::new(1);
+    desk.insert(0, 0, &"7,".repeat(200_000));
+    let replace_all = |desk: &mut Desk| {
+        for comma in (1..400_000).step_by(2) {
+            desk.delete(0, comma, 1);
+            desk.insert(0, comma, ";");
+        }
+    };
+    let heap = desk.heap_after(replace_all, Desk::everything);
+    desk.document.check_invariants();
+    assert!(heap < 4 * 400_000, "{heap}");
+}
+
+#[test]
+#[should_panic(expected = "times its text")]
+fn known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text() {
+    let mut desk = Desk::new(4);
+    desk.insert(0, 0, &"x".repeat(2000));
+    let scatter = |desk: &mut Desk| {
+        for turn in 0..20_000 {
+            let [from, to] = [(); 2].map(|()| desk.rng.random_range(0..2000));
+            desk.delete(turn % 4, from, 1);
+            desk.insert(turn % 4, to, "x");
+        }
+    };
+    let multiple = desk.heap_after(scatter, Desk::everything) as f64 / 2000.0;
+    assert!(multiple < 3.0, "{multiple:.1} times its text");
+}
+
+#[test]
 fn editing_between_purges_takes_under_200_kb_more() {
     for size in [1000, 10_000, 100_000] {
         let mut desk = Desk::new(600);

@@ -113,6 +113,10 @@ impl Compactor {
         }
         documents.shed_view(env, doc);
         let Some(view) = documents.views.get_mut(doc) else { return };
+        view.lighten_history(now, documents.catalog[doc].revision);
+        if view.has_heavy_history() {
+            self.review_later(now);
+        }
         if view.watchers == 0 {
             view.weight = view.heap_bytes();
         }

@@ -184,7 +184,7 @@ impl Documents {
         meta.revision.0 += 1;
         let Some(view) = self.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
-        view.shed.is_weighed = false;
+        (view.changed, view.shed.is_weighed) = (env.now, false);
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
             let runs = self.renames.original_runs(view.document.runs_added_by(&splices));

@@ -16,6 +16,8 @@ use std::time::Duration;
 pub const VIEW_IDLE_AFTER: Duration = Duration::from_secs(120);
 /// How long after a read a client may still be working out its patches.
 pub(super) const TIME_TO_PATCH: Duration = Duration::from_secs(60);
+/// A history that is no larger is not worth refusing a late patch for.
+const LIGHT_HISTORY_BYTES: usize = 4 << 10;
 /// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
 const SHED_BUDGETS: usize = 2;
 
@@ -50,6 +52,7 @@ pub struct View {
     /// How many clients are told of each change.
     pub watchers: u32,
     pub(super) used: Time,
+    pub(super) changed: Time,
     /// A client has read it, and its patches would need the history.
     pub awaits_patches_until: Time,
     /// Its heap when that was last counted, which takes a walk over the document.
@@ -71,6 +74,7 @@ impl View {
             history: History::starting_at(revision),
             watchers: 0,
             used: now,
+            changed: now,
             awaits_patches_until: now,
             purged: (purged, now),
             purging: None,
@@ -96,6 +100,18 @@ impl View {
     /// It takes a walk over the document.
     pub fn heap_bytes(&self) -> usize {
         self.document.heap_bytes() + self.history.heap_bytes()
+    }
+
+    /// Whether its history is much of its weight.
+    pub fn has_heavy_history(&self) -> bool {
+        self.history.heap_bytes() > LIGHT_HISTORY_BYTES.max(self.document.live_bytes() / 4)
+    }
+
+    /// Gives a heavy history back, once the text has stood still for as long as a view in disuse is kept.
+    pub fn lighten_history(&mut self, now: Time, current: Revision) {
+        if self.has_heavy_history() && now - self.changed >= VIEW_IDLE_AFTER {
+            self.history = History::starting_at(current);
+        }
     }
 
     /// Puts a thinned copy of its document in that one's place.

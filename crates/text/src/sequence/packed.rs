@@ -1,7 +1,8 @@
 //! A leaf's runs at rest: rows of bits, with each column only as wide as this leaf needs.
 //!
 //! The header has the number of rows, each column's width, and each column's base. After a purge the columns for keys
-//! and deletes have no width at all, and neither has the slot where one author wrote the whole leaf.
+//! and deletes have no width at all, and neither has the slot where one author wrote the whole leaf. Where old text and
+//! newer take turns, the header also has the **gap** between their counters, which the rows leave out.
 
 use super::run::{self, LIVE, LOWEST, Run};
 use crate::Error;
@@ -9,6 +10,7 @@ use crate::bytes::{Reader, put_varint};
 use std::hint::select_unpredictable;
 
 const COLUMNS: usize = 6;
+const COUNTER: usize = 1;
 const KEY: usize = 3;
 const DELETE_SLOT: usize = 4;
 /// Wide enough for any field, and narrow enough for one unaligned load.
@@ -22,6 +24,37 @@ fn row(run: &Run) -> Fields {
     let delete = select_unpredictable(run.is_live(), 0, run.deleted_by.wrapping_add(run::name(1, 1)));
     let [slot, delete_slot] = [run.name, delete].map(|name| run::slot(name) as u64);
     [slot, run::counter(run.name), run.len, run.key, delete_slot, run::counter(delete)]
+}
+
+/// So many counters, at which no run begins, follow the one that lies `after` the base.
+#[derive(Clone, Copy, Default)]
+struct Gap {
+    after: u64,
+    len: u64,
+}
+
+impl Gap {
+    /// The one halfway between the lowest and the highest counter, if leaving it out saves more than it takes.
+    fn among(runs: &[Run], lowest: u64, highest: u64) -> Gap {
+        let (middle, mut below, mut above) = (lowest.midpoint(highest), lowest, highest);
+        for counter in runs.iter().map(|run| run::counter(run.name)) {
+            below = below.max(select_unpredictable(counter <= middle, counter, lowest));
+            above = above.min(select_unpredictable(counter > middle, counter, highest));
+        }
+        let gap = Gap { after: below - lowest, len: (above - below).saturating_sub(1) };
+        let saved_bits = (width(highest - lowest) - width(highest - lowest - gap.len)) * runs.len() as u64;
+        if saved_bits > u64::BITS.into() { gap } else { Gap::default() }
+    }
+
+    /// What it takes off an offset from the base, or adds to one.
+    #[inline]
+    fn before(self, offset: u64) -> u64 {
+        select_unpredictable(offset > self.after, self.len, 0)
+    }
+}
+
+fn width(highest: u64) -> u64 {
+    (u64::BITS - highest.leading_zeros()).into()
 }
 
 pub fn pack(runs: &[Run], out: &mut Vec<u8>) {
@@ -43,15 +76,19 @@ fn pack_columns<const USED: usize>(runs: &[Run], out: &mut Vec<u8>) {
         }
     }
     let bases: Fields = std::array::from_fn(|column| bases[column].min(highest[column]));
-    let widths: Fields = std::array::from_fn(|column| (64 - (highest[column] - bases[column]).leading_zeros()).into());
+    // A leaf that is still being edited is packed too often to look for one.
+    let gap = if USED == KEY { Gap::among(runs, bases[COUNTER], highest[COUNTER]) } else { Gap::default() };
+    highest[COUNTER] -= gap.len;
+    let widths: Fields = std::array::from_fn(|column| width(highest[column] - bases[column]));
     out.push(runs.len() as u8);
     out.extend(widths.map(|width| width as u8));
-    bases.iter().for_each(|&base| put_varint(out, base));
+    bases.into_iter().chain([gap.after, gap.len]).for_each(|number| put_varint(out, number));
 
     let (start, len) = (out.len(), (widths.iter().sum::<u64>() as usize * runs.len()).div_ceil(8));
     out.resize(start + len + 8, 0);
     let (body, mut at, mut pending, mut bits) = (&mut out[start..], 0, 0, 0);
-    for row in runs.iter().map(row) {
+    for mut row in runs.iter().map(row) {
+        row[COUNTER] -= gap.before(row[COUNTER] - bases[COUNTER]);
         for column in 0..USED {
             pending |= row[column].saturating_sub(bases[column]) << bits;
             bits += widths[column];
@@ -79,7 +116,7 @@ impl PackedRuns {
     /// Whatever bytes this accepts can be unpacked, but the runs may be nonsense.
     pub fn read(reader: &mut Reader) -> Result<PackedRuns, Error> {
         let bytes = reader.0;
-        let (rows, widths, _) = read_header(reader)?;
+        let (rows, widths, ..) = read_header(reader)?;
         if widths.iter().any(|&width| width > MAX_WIDTH) {
             return Err(Error::Corrupt("a column is too wide"));
         }
@@ -88,7 +125,7 @@ impl PackedRuns {
     }
 
     pub fn bytes(&self) -> &[u8] {
-        if self.0.is_empty() { &[0; 1 + 2 * COLUMNS] } else { &self.0 }
+        if self.0.is_empty() { &[0; 3 + 2 * COLUMNS] } else { &self.0 }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -107,7 +144,7 @@ impl PackedRuns {
     #[inline]
     pub fn runs(&self) -> impl ExactSizeIterator<Item = Run> + '_ {
         let (bytes, mut reader) = (self.bytes(), Reader(self.bytes()));
-        let (rows, widths, bases) = read_header(&mut reader).expect("checked when it was made");
+        let (rows, widths, bases, gap) = read_header(&mut reader).expect("checked when it was made");
         let (masks, settled) = (widths.map(|width| (1u64 << width) - 1), self.is_settled());
         let (mut bit, last_word) =
             ((bytes.len() - reader.0.len()) * 8, bytes.len().checked_sub(8).expect("a header is longer"));
@@ -116,6 +153,7 @@ impl PackedRuns {
                 let at = (bit / 8).min(last_word);
                 let word = u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"));
                 let value = word.wrapping_shr((bit - at * 8) as u32) & masks[column];
+                let value = if column == COUNTER { value.wrapping_add(gap.before(value)) } else { value };
                 bit += usize::from(widths[column]);
                 select_unpredictable(column >= KEY && value == 0, 0, value.wrapping_add(bases[column]))
             };
@@ -135,10 +173,10 @@ impl PackedRuns {
 }
 
 #[inline]
-fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Fields), Error> {
+fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Fields, Gap), Error> {
     let (rows, widths, mut bases) = (reader.byte()?, reader.array()?, [0; COLUMNS]);
     for base in &mut bases {
         *base = reader.varint()?;
     }
-    Ok((rows, widths, bases))
+    Ok((rows, widths, bases, Gap { after: reader.varint()?, len: reader.varint()? }))
 }

@@ -16,6 +16,7 @@ mod giving_up;
 mod limits;
 mod lost_council;
 mod lost_cut;
+mod memory;
 mod mending;
 mod old_disks;
 mod priority;

@@ -1,12 +1,17 @@
 # The policy removes a member that is catching up, again and again
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `policy_outruns_a_catch_up`, `ship_that_the_policy_removes_never_catches_up`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` in `rigs/lab/tests/simulated/transfers.rs`
 
-**How it showed.** A ship in contact was removed 20 times, and never got a document of 113 kB.
+**How it showed.** A ship in contact was removed 20 times, and never got a document of 113 kB. Another was removed between all its contacts. It never got a manual, so its own line never got ashore.
 
-**Cause.** Silence means not acknowledging. Each removal resets the intake, and stable then passes the base that was on its way.
+**Cause.** Silence meant not acknowledging, and nothing can be acknowledged halfway. After a removal, cleanup passed the base that was on its way. Both ends then dropped it, and even had it arrived, the next would have been whole again.
 
-**Tried.** Nothing yet. A catch-up that advances could count as an answer.
+**Fix.** A warned member tells the leader while it is catching up, and [its silence counts from there](../../docs/council.md#silence). A ship that does stay away too long is still removed, but loses no progress:
+[its base goes on](transfers-begin-again.md), the sender keeps the ids in it, and a delta then names what has been purged since. A paste on its way ashore goes on after it is issued again.
+`a_ship_that_is_removed_between_all_its_contacts_gets_a_long_document_and_hands_in_its_edit` shows that.
+
+**Cost.** Cleanup waits for as long as a member keeps catching up, also on a link that is too thin for it ever to finish, unless an operator removes it. A slow whole base has its sender load the document once more.
+The formats of the disk and the wire have changed.

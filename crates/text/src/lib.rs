@@ -78,6 +78,7 @@ mod version;
 mod wire;
 mod withdraw;
 
+pub use delta::ids_in;
 pub use document::Document;
 pub use edit::{Edit, Splice};
 pub use error::Error;

@@ -72,7 +72,7 @@ impl Encoder {
         documents: &mut Documents,
         reports: &mut Reports,
         doc: DocId,
-        Recipient { level, have, priority }: Recipient,
+        Recipient { level, have, had, priority }: Recipient,
     ) -> Option<NetChange> {
         if let Some(at) = documents.previews.at(doc).cloned() {
             // A preview can only be passed on whole, since it lacks markers that a net change might count on.
@@ -90,15 +90,20 @@ impl Encoder {
         }
         let base = settled_copy(env, documents, reports, doc)?;
         let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
-        // What was purged here can no longer be told as a change, and nor can a write-off.
+        // A write-off cannot be told as a change, and nor can what was purged here, unless its ids were kept.
         let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
         let since = if purged.index > level.index || passes_write_off { Checkpoint::default() } else { level.clone() };
         let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
         if let Some(preview) = thin_out(env, doc, &base, &change, have, priority) {
             return Some(preview);
         }
+        if had.is_some() && !passes_write_off {
+            env.counts.bump("delta past a purge");
+            change.since = level.clone();
+        }
+        let had = had.cloned().unwrap_or_default();
         let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
-        let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable));
+        let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable, &had));
         if !documents.is_large(doc, &env.thresholds) {
             change.bytes = code().into();
             return Some(change);

@@ -49,7 +49,7 @@ impl Installing {
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
         let old = match form {
             Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant => None,
-            _ if since.index > Index(0) && purged_here.index > since.index => return Err(Unfit),
+            _ if since.index > Index(0) && purged_here.index > since.index.max(purged.index) => return Err(Unfit),
             _ if since.index > Index(0) && documents.catalog[doc].base.purged > purged.index => {
                 // It counts on markers that have gone here, and its sender may stay that far behind.
                 env.counts.bump("delta for a base that was purged further");

@@ -2,20 +2,38 @@
 //!
 //! One stays on the disk until it has arrived, or its receiver subscribes with no part of it, acknowledges a
 //! later checkpoint, or is out for good. Receivers of the same bytes share a slot.
+//!
+//! Cleanup does not wait for a removed peer, so it can pass a base that is on its way to one. The next would be whole again,
+//! and be passed in its turn. So the ids in a slow whole base are kept too, and a delta can then name those that have gone.
 
 use super::net_change::{Form, NetChange};
 use super::parts::MOST_PARTS;
 use super::resume::Fingerprint;
 use crate::change::Index;
+use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::store::{self, Kind, Slot, Store};
+use driftline_text::Version;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// Lists the others of its kind.
 const LIST: Slot = Kind::Kept.slot(0);
 
-/// A base that is kept for one receiver.
+/// For one receiver. They take a few bytes for each passage of a document.
+const MOST_LISTS_OF_IDS: usize = 32;
+
+/// What is kept.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum What {
+    /// A [`NetChange`].
+    Base,
+    /// The ids in the copy that it led to.
+    Ids,
+}
+
+/// Something that is kept for one receiver.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
     /// The receiver.
@@ -24,6 +42,8 @@ pub struct Kept {
     pub doc: String,
     /// The checkpoint that it brings.
     pub at: Index,
+    /// What its slot holds.
+    pub what: What,
     /// Of all that its slot holds.
     pub fingerprint: Fingerprint,
     number: u32,
@@ -50,38 +70,71 @@ impl KeptBases {
     pub fn keep(&mut self, store: &mut Store, to: PeerId, doc: &str, change: &NetChange) -> Fingerprint {
         let heading: Heading = ([&change.since, &change.at, &change.purged].map(Checkpoint::clone), change.form);
         let bytes = [&store::encode(&heading)[..], &change.bytes].concat();
+        self.add(store, (to, doc, change.at.index), What::Base, bytes)
+    }
+
+    /// Of the earlier ones for this document, only that of `since` stays: its receiver may never get to `at`.
+    pub fn keep_ids(&mut self, store: &mut Store, to: PeerId, doc: &str, at: Index, ids: &Version, since: Index) {
+        self.0.retain(|it| (it.to, &*it.doc, it.what) != (to, doc, What::Ids) || it.at == since);
+        self.add(store, (to, doc, at), What::Ids, encode_version(ids, &Version::default()));
+    }
+
+    /// Whether [`KeptBases::ids`] has any to read.
+    pub fn has_ids(&self, to: PeerId, doc: &str, at: Index) -> bool {
+        self.listed(to, doc, What::Ids).any(|it| it.at == at)
+    }
+
+    /// Those in this receiver's copy at this checkpoint.
+    pub fn ids(&self, store: &mut Store, to: PeerId, doc: &str, at: Index) -> Option<Version> {
+        let bytes = read(store, self.listed(to, doc, What::Ids).find(|it| it.at == at)?)?;
+        decode_version(&bytes, &Version::default()).ok()
+    }
+
+    /// Newest first.
+    fn listed(&self, to: PeerId, doc: &str, what: What) -> impl Iterator<Item = &Kept> {
+        self.0.iter().rev().filter(move |it| (it.to, &*it.doc, it.what) == (to, doc, what))
+    }
+
+    fn add(
+        &mut self,
+        store: &mut Store,
+        (to, doc, at): (PeerId, &str, Index),
+        what: What,
+        bytes: Vec<u8>,
+    ) -> Fingerprint {
         let fingerprint = Fingerprint::of(&bytes);
-        let shared = self.0.iter().find(|it| it.fingerprint == fingerprint).map(|it| it.number);
+        let shared =
+            self.0.iter().find(|it| it.fingerprint == fingerprint && read(store, it).is_some()).map(|it| it.number);
         let number = shared.unwrap_or_else(|| {
             let number = (1..).find(|&number| self.0.iter().all(|it| it.number != number)).expect("few are in use");
             store.put_large(Kind::Kept.slot(number), bytes);
             number
         });
-        self.0.retain(|it| (it.to, &*it.doc, it.fingerprint) != (to, doc, fingerprint));
-        if let Some(oldest) = (0..self.0.len()).rev().filter(|&at| self.0[at].to == to).nth(MOST_PARTS - 1) {
+        self.0.retain(|it| (it.to, &*it.doc, it.at, it.fingerprint) != (to, doc, at, fingerprint));
+        let most = if what == What::Base { MOST_PARTS } else { MOST_LISTS_OF_IDS };
+        if let Some(oldest) =
+            (0..self.0.len()).rev().filter(|&place| (self.0[place].to, self.0[place].what) == (to, what)).nth(most - 1)
+        {
             self.0.remove(oldest);
         }
-        self.0.push(Kept { to, doc: doc.into(), at: change.at.index, fingerprint, number });
+        self.0.push(Kept { to, doc: doc.into(), at, what, fingerprint, number });
         self.save(store);
         fingerprint
     }
 
     /// The newest of this document, for this receiver, that `suits`.
     pub fn find(
-        &mut self,
+        &self,
         store: &mut Store,
         to: PeerId,
         doc: &str,
         suits: impl Fn(&NetChange) -> bool,
     ) -> Option<NetChange> {
-        for kept in Vec::from_iter(self.0.iter().rev().filter(|it| it.to == to && it.doc == doc).cloned()) {
-            match read(store, &kept) {
-                Some(change) if suits(&change) => return Some(change),
-                Some(_) => {}
-                None => self.note_damaged(store, kept.number),
-            }
-        }
-        None
+        let decode = |slot: &[u8]| {
+            let (([since, at, purged], form), bytes): (Heading, _) = postcard::take_from_bytes(slot).ok()?;
+            Some(NetChange { since, at, purged, form, bytes: bytes.to_vec().into() })
+        };
+        self.listed(to, doc, What::Base).filter_map(|kept| decode(&read(store, kept)?)).find(suits)
     }
 
     /// Lets go of those that nobody needs any longer.
@@ -115,9 +168,7 @@ impl KeptBases {
     }
 }
 
-fn read(store: &mut Store, kept: &Kept) -> Option<NetChange> {
-    let slot =
-        store.try_read(Kind::Kept.slot(kept.number)).ok()?.filter(|it| Fingerprint::of(it) == kept.fingerprint)?;
-    let (([since, at, purged], form), bytes): (Heading, _) = postcard::take_from_bytes(&slot).ok()?;
-    Some(NetChange { since, at, purged, form, bytes: bytes.to_vec().into() })
+/// None if it is damaged.
+fn read<'a>(store: &'a mut Store, kept: &Kept) -> Option<Cow<'a, [u8]>> {
+    store.try_read(Kind::Kept.slot(kept.number)).ok()?.filter(|it| Fingerprint::of(it) == kept.fingerprint)
 }

@@ -20,6 +20,7 @@ mod thin;
 
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
+pub use kept::What;
 pub use net_change::{Form, NetChange, Priority, Recipient};
 pub use parts::{Brings, Label, NamedPart, PartId};
 pub use remnant::{Remnant, Remnants};

@@ -79,6 +79,8 @@ pub struct Recipient<'a> {
     pub level: &'a Checkpoint,
     /// The changes that it has besides.
     pub have: &'a Version,
+    /// The ids that a copy at `level` has, if they were kept. Then a delta can tell it of what has been purged since.
+    pub had: Option<&'a Version>,
     /// How soon it needs the text.
     pub priority: Priority,
 }

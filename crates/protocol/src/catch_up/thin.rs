@@ -33,14 +33,15 @@ pub(super) fn thin_out(
     if unseen <= few {
         return None;
     }
+    let none = Version::default();
     let preview = if shared > env.thresholds.many_markers {
         // As a change, it would take both ends through all the markers that they share, and then the whole site.
         anchors.merge(&seen);
-        let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut, &purged.cut);
+        let bytes = base.thinned(&anchors, &at.cut).into_delta(&none, &at.cut, &purged.cut, &none);
         NetChange::whole_preview(at.clone(), Form::PreviewDelta, bytes)
     } else {
         kept.merge(&anchors);
-        let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut).into();
+        let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut, &none).into();
         NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
     };
     // A marker costs about a byte for each character that it stands for.

@@ -1,5 +1,6 @@
 //! What the leader proposes, and in which order: changes of voters, batches, the policy's verdicts, and checkpoints.
 
+use super::answers;
 use super::checkpoints::Checkpoints;
 use super::consensus::Consensus;
 use super::election::LOOK;
@@ -12,7 +13,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::{MotionBatch, Record};
 use crate::time::Time;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long a voter may lag before it is asked how far it has got.
@@ -42,11 +43,14 @@ enum Subject {
     Exclusive,
     MotionBatch(PeerId),
     Review,
+    Answers,
     Checkpoint,
 }
 
 pub(super) struct Leader {
     pub checkpoints: Checkpoints,
+    /// The members that have said so, until that is proposed.
+    pub catching_up: BTreeSet<PeerId>,
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
     established: Option<Time>,
@@ -63,6 +67,7 @@ impl Leader {
     pub fn new(turn: &mut Turn, consensus: &mut Consensus, predecessor: Option<PeerId>) -> Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
+            catching_up: BTreeSet::new(),
             first: consensus.log().last().index,
             established: None,
             predecessor,
@@ -107,11 +112,15 @@ impl Leader {
             return self.write_off(turn, consensus);
         }
 
+        self.propose_answers(turn, consensus);
         let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
         // Members are not to blame for silence while the cut is lost, which nobody can acknowledge, or before this
         // leader's first poll, until which no row counts.
-        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_to_blame(turn);
+        let judges = judges
+            && !self.awaits(Subject::Answers)
+            && !self.checkpoints.awaits_first_poll(listening_since)
+            && !is_to_blame(turn);
         let mut overdue = if judges { turn.ledger.silence().to_remove(turn.age) } else { Vec::new() };
         // The leader never removes itself: its row is only waiting for the next checkpoint. And if it gave up its seat
         // to be removed, its successor might hand that back.
@@ -141,6 +150,16 @@ impl Leader {
         let is_age_stale = is_held_up && turn.age.since(turn.ledger.age()) >= TICK;
         if self.undecided.is_empty() && (is_age_stale || turn.ledger.has_expired_ticket(turn.cx.wall, turn.age)) {
             self.propose(turn, consensus, Subject::Review, Record::Tick);
+        }
+    }
+
+    fn propose_answers(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
+        let pause = answers::pause(turn.ledger.policy());
+        self.catching_up.retain(|&peer| turn.ledger.silence().awaits_answer(peer, turn.age, pause));
+        if !self.catching_up.is_empty() && !self.awaits(Subject::Answers) {
+            turn.counts.bump("policy-answer");
+            let peers = std::mem::take(&mut self.catching_up).into_iter().collect();
+            self.propose(turn, consensus, Subject::Answers, Record::CatchingUp(peers));
         }
     }
 

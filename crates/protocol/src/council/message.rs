@@ -41,6 +41,8 @@ pub(super) enum Message {
     Uptime(Uptime),
     /// To the voters: its sender lacks part of the cut, and no more is coming.
     Starved,
+    /// To the leader: its sender has been warned by the policy, and documents are crossing its links.
+    CatchingUp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -39,6 +39,8 @@ pub struct Context<'a> {
     pub remnants_cut: Option<&'a Version>,
     /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself.
     pub awaits_backlog: bool,
+    /// Something that it needs before its row can count is on its way, to it or from it.
+    pub is_catching_up: bool,
     /// It holds no checkpoint, and a document on its disk is from a later one than the ledger has.
     pub is_ahead_of_ledger: bool,
     /// The next hop up the tree. None at its root.

@@ -148,6 +148,7 @@ impl Voter {
                 turn.send(from, Message::Leading { term: term as u8 });
             }
             (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
+            (Message::CatchingUp, _, Some(leader)) => _ = leader.catching_up.insert(from),
             (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
             (Message::MotionBatch(_), ..) => self.election.expect_work(turn.now),
             _ => {}

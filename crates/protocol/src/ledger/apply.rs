@@ -90,6 +90,7 @@ impl Transition<'_> {
             Record::MotionBatch(batch) => self.decide(batch),
             Record::Voters(voters) => change_voters(self.ledger, voters),
             Record::Review => self.review(),
+            Record::CatchingUp(peers) => self.note_answers(&peers),
             Record::WriteOff { after, ids } if after == self.ledger.newest.index => self.write_off(leader, ids),
             Record::WriteOff { .. } => {}
         }
@@ -116,8 +117,14 @@ impl Transition<'_> {
             format!("silent for {} hours", self.ledger.policy().remove_after.unwrap_or_default().as_secs() / 3600);
         self.expel(EpochKind::Removed, &overdue, None, reason);
         for peer in self.ledger.silence().to_warn(age) {
-            self.ledger.settings.change(index).warnings.push(Warning { peer, age });
+            self.ledger.settings.change(index).warnings.push(Warning { peer, age, answered: None });
         }
+    }
+
+    fn note_answers(&mut self, peers: &[PeerId]) {
+        let (index, age) = (self.ledger.index(), self.ledger.age());
+        let warnings = self.ledger.settings.change(index).warnings.iter_mut();
+        warnings.filter(|warning| peers.contains(&warning.peer)).for_each(|warning| warning.answered = Some(age));
     }
 
     /// Records a checkpoint that is stable at once. That kills every change outside the cut, since it may name what is

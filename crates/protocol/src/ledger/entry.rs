@@ -41,6 +41,8 @@ pub(crate) enum Record {
         #[serde(with = "super::packed")]
         ids: Version,
     },
+    /// These members, whom the policy has warned, say that they are catching up.
+    CatchingUp(Vec<PeerId>),
 }
 
 /// A checkpoint, as the leader proposes it.

@@ -63,7 +63,11 @@ impl<'a> Silence<'a> {
         blockers.sort_by_key(|blocker| blocker.since);
         let mut has_room = self.room_for_removals(self.ledger.age());
         for blocker in blockers.iter_mut().filter(|blocker| has_room(blocker.peer)) {
-            let after = |limit: Duration| blocker.since.unix_seconds.saturating_add(limit.as_secs());
+            let answered = self.warning(blocker.peer).and_then(|warning| warning.answered);
+            let excused =
+                answered.map_or(Duration::ZERO, |at| blocker.silent_for.saturating_sub(self.ledger.age().since(at)));
+            let after =
+                |limit: Duration| blocker.since.unix_seconds.saturating_add(limit.saturating_add(excused).as_secs());
             blocker.removal_at = self.ledger.policy().remove_after.map(|limit| Wall { unix_seconds: after(limit) });
         }
         blockers
@@ -116,7 +120,9 @@ impl<'a> Silence<'a> {
             return Vec::new();
         };
         let notice = remove_after.saturating_sub(warn_after);
-        let warned = |peer| self.warning(peer).is_some_and(|warning| age.since(warning.age) >= notice);
+        let has_run_out =
+            |it: &Warning| age.since(it.age) >= notice && it.answered.is_none_or(|at| age.since(at) >= remove_after);
+        let warned = |peer| self.warning(peer).is_some_and(has_run_out);
         let overdue = self.behind().filter(|&(peer, since)| age.since(since) >= remove_after && warned(peer));
         let mut overdue: Vec<(PeerId, Age)> = overdue.collect();
         if overdue.is_empty() {
@@ -125,6 +131,12 @@ impl<'a> Silence<'a> {
         overdue.sort_by_key(|&(_, since)| since);
         let mut has_room = self.room_for_removals(age);
         overdue.into_iter().map(|(peer, _)| peer).filter(|&peer| has_room(peer)).collect()
+    }
+
+    /// Whether the policy has warned this member, may remove it, and has no word of it from the last `pause` before `age`.
+    pub(crate) fn awaits_answer(self, peer: PeerId, age: Age, pause: Duration) -> bool {
+        let is_unanswered = |warning: &Warning| warning.answered.is_none_or(|at| age.since(at) >= pause);
+        self.ledger.policy().remove_after.is_some() && self.warning(peer).is_some_and(is_unanswered)
     }
 
     /// Says of each member in turn whether the policy may remove it too at `age`. When much of the fleet falls silent, the

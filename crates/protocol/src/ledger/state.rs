@@ -70,6 +70,8 @@ pub(super) struct Settings {
 pub(super) struct Warning {
     pub(super) peer: PeerId,
     pub(super) age: Age,
+    /// When it last said that it is catching up. Its silence counts from then.
+    pub(super) answered: Option<Age>,
 }
 
 /// All that the council has agreed, up to some index.

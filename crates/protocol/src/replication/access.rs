@@ -6,9 +6,9 @@
 
 use crate::catch_up::{
     Brings, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient, Remnant,
-    Unfit, raise_level,
+    Unfit, What, raise_level,
 };
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
@@ -19,7 +19,7 @@ use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::reports::{Reports, Stub};
 use crate::time::{Time, Wall};
-use driftline_text::{Id, Span};
+use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
 
 /// A loan of the documents to one link, for one call.
@@ -189,7 +189,31 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn keep_base(&mut self, to: PeerId, doc: DocId, change: &NetChange) -> Fingerprint {
+        if change.since.index == Index(0) {
+            self.keep_ids(to, doc, change);
+        }
         self.net_changes.kept.keep(&mut self.env.store, to, self.documents.name(doc), change)
+    }
+
+    /// Those that its receiver will have, unless some have been purged here already.
+    pub(super) fn keep_ids(&mut self, to: PeerId, doc: DocId, NetChange { since, at, form, .. }: &NetChange) {
+        let (env, documents, kept) = (&mut *self.env, &mut *self.documents, &mut self.net_changes.kept);
+        let level = documents.level(doc).clone();
+        let has_them = (documents.purge_level(doc).index..=level.index).contains(&at.index) && documents.is_whole(doc);
+        let is_due = *form == Form::Delta && !kept.has_ids(to, documents.name(doc), at.index);
+        if has_them
+            && is_due
+            && !documents.is_large(doc, &env.thresholds)
+            && let Some(copy) = documents.copy_at(env, doc, &level)
+        {
+            kept.keep_ids(&mut env.store, to, documents.name(doc), at.index, &ids_in(&copy), since.index);
+        }
+    }
+
+    /// Those in a neighbour's copy at this `level`, if a purge has passed that.
+    pub(super) fn kept_ids(&mut self, to: PeerId, doc: DocId, level: Index) -> Option<Version> {
+        let is_passed = self.catalog[doc].given_up < level && level < self.purge_level(doc).index;
+        is_passed.then(|| self.net_changes.kept.ids(&mut self.env.store, to, self.documents.name(doc), level))?
     }
 
     /// One that `suits` the neighbour, and that the ledger has not voided since.
@@ -217,6 +241,8 @@ impl DocAccess<'_> {
     /// Of all that are kept for this neighbour, but for those of which it has `named` parts.
     pub(super) fn let_go_of_bases(&mut self, to: PeerId, named: &[NamedPart]) {
         let is_named = |doc: &str, at| named.iter().any(|part| part.doc == doc && part.brings == Brings::Base(at));
-        self.net_changes.kept.delete_if(&mut self.env.store, |kept| kept.to == to && !is_named(&kept.doc, kept.at));
+        self.net_changes.kept.delete_if(&mut self.env.store, |kept| {
+            (kept.to, kept.what) == (to, What::Base) && !is_named(&kept.doc, kept.at)
+        });
     }
 }

@@ -50,6 +50,11 @@ impl Freshness {
         self.owed.is_some() && !self.is_stuck && !self.is_fresh(doc)
     }
 
+    /// Whether it has said that it is sending any.
+    pub fn is_being_paid(&self) -> bool {
+        self.owed > Some(0) && !self.is_stuck
+    }
+
     pub fn is_fresh(&self, doc: DocId) -> bool {
         self.behind() == 0 || self.fresh.contains(&doc)
     }

@@ -110,6 +110,11 @@ impl Intake {
         docs.delete_part(part);
     }
 
+    /// Whether something is arriving, or is said to be on its way, and the last base did fit.
+    pub fn is_advancing(&self) -> bool {
+        self.refusals == 0 && (self.freshness.is_being_paid() || self.receiving_since().is_some())
+    }
+
     pub fn keeps_refusing(&self) -> bool {
         self.refusals >= PROMPT_REFUSALS && self.stage != Stage::Fed
     }

@@ -3,6 +3,7 @@
 //! [`script`] says what changed, [`model`] and [`text`] predict it, and the range coder spends bits on what they did not.
 
 mod checksum;
+mod gone;
 mod header;
 mod ids;
 mod model;
@@ -16,7 +17,7 @@ use crate::coding::{Coder, Reader, Writer};
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::run::{COUNTER_LIMIT, KEY_LIMIT};
-use crate::{Document, Error, Id, StreamId, Version};
+use crate::{Document, Error, Id, Span, StreamId, Version};
 use checksum::Checksum;
 use header::Header;
 use model::BLOATED;
@@ -28,12 +29,15 @@ impl Document {
     ///
     /// Unless `since` is empty, it must include `stable`, and this document must not have been purged beyond that.
     pub fn delta(&self, since: &Version, cut: &Version, stable: &Version) -> Vec<u8> {
-        self.outline().delta(Common { since, stable }, cut)
+        self.outline().delta(Common { since, stable }, cut, &Version::default())
     }
 
     /// Like [`Document::delta`], and frees the document before the long part.
-    pub fn into_delta(self, since: &Version, cut: &Version, stable: &Version) -> Vec<u8> {
-        self.into_outline().delta(Common { since, stable }, cut)
+    ///
+    /// Here `stable` may be beyond `since`, if `had` are the [`ids_in`] a copy that held all of `since` and was not purged
+    /// beyond it.
+    pub fn into_delta(self, since: &Version, cut: &Version, stable: &Version, had: &Version) -> Vec<u8> {
+        self.into_outline().delta(Common { since, stable }, cut, had)
     }
 
     /// About how much memory [`Document::with_delta`] needs for what a delta adds. It is held to what it says here.
@@ -54,14 +58,25 @@ impl Document {
     }
 }
 
+/// Those of all its characters and markers.
+pub fn ids_in(Document { sequence, .. }: &Document) -> Version {
+    let mut spans = Vec::new();
+    sequence.for_each_run(|run| spans.push(Span { start: sequence.streams.id(run.name), len: run.len }));
+    spans.into_iter().collect()
+}
+
 impl Outline {
-    fn delta(&self, common @ Common { since, .. }: Common, cut: &Version) -> Vec<u8> {
+    fn delta(&self, common @ Common { since, .. }: Common, cut: &Version, had: &Version) -> Vec<u8> {
         let (mut writer, mut checksum) = (Writer::default(), Checksum::default());
         let (header, texts) = Header::survey(common, self);
         header.code(&mut writer);
         let (mut model, history) = (header.model(since, cut), self.fingerprint(since));
-        if since.is_empty() {
+        let gone = common.is_passed_by().then(|| self.gone_of(had, common));
+        if since.is_empty() || gone.is_some() {
             writer.uniform(1 << 32, history.0.into());
+        }
+        if let Some(gone) = &gone {
+            gone::code(&mut writer, since, gone, u64::MAX).expect("its ids were a document's");
         }
         script::write(common, self, |step| {
             checksum.add_step(&step);
@@ -69,14 +84,15 @@ impl Outline {
         });
         let packed = text::write(&mut writer, &texts.kept, &texts.added);
         let mut body = writer.finish_open();
-        body.resize(body.len().max(header.least_bytes() as usize), 0);
+        let spans = gone.map_or(0, |gone| gone.spans().count());
+        body.resize(body.len().max(header.least_bytes() as usize).max(spans), 0);
         body.extend(packed);
         body.extend(checksum.finish(history, self, &body).to_le_bytes());
         body
     }
 
     pub(crate) fn with_delta(
-        self,
+        mut self,
         since: &Version,
         cut: &Version,
         stable: &Version,
@@ -88,8 +104,14 @@ impl Outline {
         if header.least_bytes() > body.len() as u64 {
             return Err(BLOATED);
         }
-        let history =
-            if since.is_empty() { Fingerprint(reader.uniform(1 << 32, 0) as u32) } else { self.fingerprint(since) };
+        let is_passed_by = Common { since, stable }.is_passed_by();
+        let history = match since.is_empty() || is_passed_by {
+            true => Fingerprint(reader.uniform(1 << 32, 0) as u32),
+            false => self.fingerprint(since),
+        };
+        if is_passed_by {
+            self = self.without(&gone::code(&mut reader, since, &Version::default(), body.len() as u64)?);
+        }
         let (mut model, mut checksum) = (header.model(since, cut), Checksum::default());
         let mut frontier = self.frontier.iter().map(|next| (next.stream, next.counter)).collect();
         let steps = (0..header.steps).map(|_| {

@@ -19,6 +19,13 @@ pub struct Common<'a> {
     pub stable: &'a Version,
 }
 
+impl Common<'_> {
+    /// Whether the receiver has yet to hear of deletes whose markers the sender may have purged.
+    pub fn is_passed_by(self) -> bool {
+        !self.since.is_empty() && !self.since.includes(self.stable)
+    }
+}
+
 #[derive(Clone)]
 pub struct Step {
     /// How many shared characters to pass first.

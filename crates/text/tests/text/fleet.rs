@@ -2,7 +2,7 @@
 
 use crate::naive::Naive;
 use crate::{id, spliced};
-use driftline_text::{Document, Edit, Id, PurgeCursor, Span, Splice, Undo, Version};
+use driftline_text::{Document, Edit, Id, PurgeCursor, Span, Splice, Undo, Version, ids_in};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -19,6 +19,8 @@ pub struct Replica {
     pub next: Id,
     pub cursor: usize,
     pub purge: PurgeCursor,
+    /// An earlier copy, and what it held. Purges may have passed it by since.
+    pub set_aside: Option<(Version, Document)>,
 }
 
 impl Replica {
@@ -120,6 +122,7 @@ impl Fleet {
             next: id(stream, 0),
             cursor: 0,
             purge: PurgeCursor::default(),
+            set_aside: None,
         };
         let replicas = (0..rng.random_range(2..=8)).map(|_| replica(rng.random())).collect();
         let paste = [1, 2, 3, 4, 5, 8, 21, 900][rng.random_range(0..8)];
@@ -205,6 +208,8 @@ impl Fleet {
     }
 
     fn reload(&mut self, at: usize) {
+        let replica = &mut self.replicas[at];
+        replica.set_aside.get_or_insert_with(|| (replica.have.clone(), replica.document.clone()));
         let document = &mut self.replicas[at].document;
         assert_eq!(document.clone().into_snapshot_fast(), document.snapshot_fast());
         let bytes = if self.rng.random() { document.snapshot() } else { document.snapshot_fast() };
@@ -233,12 +238,16 @@ impl Fleet {
         if self.rng.random_ratio(1, 5) {
             (since, to.document) = Default::default();
         }
-        let delta = from.document.delta(&since, &from.have, &stable);
+        let mut delta = from.document.delta(&since, &from.have, &stable);
+        if let Some((then, copy)) = to.set_aside.take() {
+            delta = from.document.clone().into_delta(&then, &from.have, &stable, &ids_in(&copy));
+            (since, to.document) = (then, copy);
+        }
         let new = to.document.clone().with_delta(&since, &from.have, &stable, &delta).unwrap();
         new.check_invariants();
         assert_eq!(spliced(&old.text(), &old.splices_to(&new)), from.naive.text());
         let purged = from.purged.max(to.purged);
-        *to = Replica { document: new, purged, next: to.next, ..from.clone() };
+        *to = Replica { document: new, purged, next: to.next, set_aside: None, ..from.clone() };
         assert_eq!(to.document.markers(), to.naive.markers(&stable));
         to.probe(&stable, &mut self.rng);
     }

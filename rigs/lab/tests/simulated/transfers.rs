@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::ledger::Policy;
+use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -183,4 +183,74 @@ fn nothing_of_a_transfer_stays_on_either_disk_once_it_has_arrived() {
         fleet.stop(peer);
         assert!(!flips_a_bit(&mut fleet, peer, kind), "there is still a {kind:?}");
     }
+}
+
+/// Enough members for the policy to remove the ship, which it does after `limit`.
+fn under_a_policy(kbit: u32, limit: Duration) -> Fleet {
+    let mut fleet = shore_and_ships(4, kbit, kbit, 0);
+    fleet.agree(
+        SHORE,
+        Order::SetPolicy(Policy { warn_after: limit / 3, remove_after: Some(limit), awaits_hand_in: true }),
+    );
+    fleet.expect_removals();
+    (2..=4).for_each(|site| fleet.crowd(site, Crowding { kbit: 10_000, queue: CONTACT, transfers: [false; 2] }));
+    fleet.settle();
+    fleet
+}
+
+#[test]
+fn the_policy_does_not_remove_a_ship_that_is_catching_up_either_way() {
+    for (from, to) in [(SHORE, SHIP), (SHIP, SHORE)] {
+        let (mut fleet, text) = (under_a_policy(8, 3 * CONTACT), noise(10.0, 8));
+        fleet.append(from, &text);
+        fleet.append(SHORE, " News.");
+        assert!(fleet.run_until(|fleet| has(fleet, to, &text)));
+        fleet.settle();
+        assert_eq!(count(&mut fleet, "policy-removal"), 0, "from {from}");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn the_policy_removes_a_ship_that_falls_silent_halfway() {
+    let mut fleet = under_a_policy(8, 3 * CONTACT);
+    fleet.append(SHORE, &noise(10.0, 8));
+    fleet.run_for(5 * CONTACT);
+    fleet.stop(SHIP);
+    fleet.run_for(2 * CONTACT);
+    assert_eq!(fleet.standing(SHORE, SHIP), Some(Standing::Member));
+    fleet.run_for(3 * CONTACT);
+    assert_eq!(fleet.standing(SHORE, SHIP), Some(Standing::Removed));
+}
+
+/// The shore adds and deletes, and cleanup passes the ship by.
+fn removed_again(fleet: &mut Fleet) {
+    fleet.append(SHORE, " Night. Draft.");
+    fleet.delete(SHORE, " Draft.");
+    fleet.splice(SHORE, 0..1, "D");
+    assert!(
+        fleet.run_until(|fleet| fleet.standing(SHORE, SHIP) == Some(Standing::Removed) && fleet.markers(SHORE) == 0)
+    );
+}
+
+#[test]
+fn a_ship_that_is_removed_between_all_its_contacts_gets_a_long_document_and_hands_in_its_edit() {
+    let (mut fleet, text) = (under_a_policy(22, 3 * CONTACT), noise(2.0, 22));
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, " Valve 3 leaks.");
+    fleet.append(SHORE, &text);
+    removed_again(&mut fleet);
+    assert!(arrives(&mut fleet, SHORE, "Valve 3", 8, removed_again));
+    assert!(count(&mut fleet, "delta past a purge") > 0);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_ship_that_is_removed_between_all_its_contacts_hands_in_a_long_paste() {
+    let (mut fleet, text) = (under_a_policy(22, 3 * CONTACT), noise(2.0, 22));
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, &text);
+    removed_again(&mut fleet);
+    assert!(arrives(&mut fleet, SHORE, &text, 8, removed_again));
+    fleet.assert_promises_kept();
 }

@@ -316,6 +316,7 @@ impl Fleet {
                 is_damaged: false,
                 remnants_cut: None,
                 awaits_backlog: false,
+                is_catching_up: false,
                 is_ahead_of_ledger: false,
                 parent,
                 contact: &contact,

@@ -163,6 +163,7 @@ fn garbage_never_panics_a_voter() {
                     is_damaged: false,
                     remnants_cut: None,
                     awaits_backlog: false,
+                    is_catching_up: false,
                     is_ahead_of_ledger: false,
                     parent: None,
                     contact,

@@ -3,6 +3,7 @@
 use super::Storm;
 use crate::chance::generator;
 use crate::fleet::{Crash, Fleet, Plan};
+use crate::host::Order;
 use driftline_text::Splice;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -50,40 +51,54 @@ impl Storm {
         true
     }
 
-    /// A ship on a thin link misses some pastes, and is switched off or shut while it catches up. The text moves on meanwhile.
-    pub(super) fn cut_a_base_short(&mut self, ashore: usize) -> bool {
+    /// A ship on a thin link has pastes to fetch or to hand in, and a few contacts that end while they cross. After each,
+    /// either end may be switched off, the ship may be removed, and the text moves on.
+    pub(super) fn cut_a_transfer_short(&mut self, ashore: usize) -> bool {
         let ship = (0..self.invited).max_by_key(|&peer| self.plan.sites[peer]).expect("there is a peer");
         let is_thin = THIN_KBIT.contains(&self.plan.kbit_of(self.plan.sites[ship]));
-        let is_first = !self.counts.contains_key("fuzz: base cut short");
+        let is_first = self.counts.get("fuzz: transfer cut short").is_none_or(|&times| times == 0);
         if !is_thin || !is_first || self.plan.sites[ashore] == self.plan.sites[ship] || !self.fleet.is_awake(ship) {
             return false;
         }
-        self.fleet.crash(ship, Crash::Kill);
-        let doc = self.documents[0].clone();
+        let (doc, [author, reader]) =
+            (self.documents[0].clone(), *[[ashore, ship], [ship, ashore]].choose(&mut self.rng).expect("not empty"));
+        self.fleet.crash(reader, Crash::Kill);
         for _ in 0..3 {
-            let Some(now) = self.fleet.read(ashore, &doc) else { break };
+            let Some(now) = self.fleet.read(author, &doc) else { break };
             let inserted = self.writers.fresh_text(200).into();
-            self.writers.edit(&mut self.fleet, ashore, &now, vec![Splice { position: 0, deleted: 0, inserted }]);
+            self.writers.edit(&mut self.fleet, author, &now, vec![Splice { position: 0, deleted: 0, inserted }]);
         }
         self.fleet.run_for(CLEANUP_TAKES);
-        self.fleet.start(ship);
-        let kept = |fleet: &mut Fleet| fleet.counts().get("part of a transfer kept").copied();
-        let before = kept(&mut self.fleet);
-        let has_begun = (0..300).any(|_| {
-            self.fleet.run_for(Duration::from_millis(200));
-            kept(&mut self.fleet) > before
-        });
-        if self.rng.random() {
-            self.fleet.crash(ship, Crash::PowerLoss)
-        } else {
-            self.fleet.pause(ship)
+        let counted = |fleet: &mut Fleet| {
+            let counts = fleet.counts();
+            ["part of a transfer kept", "base resumed", "large change resumed"].map(|name| counts.get(name).copied())
+        };
+        for _ in 0..self.rng.random_range(1..4) {
+            [ashore, ship].into_iter().for_each(|peer| self.fleet.start(peer));
+            let before = counted(&mut self.fleet);
+            for _ in 0..600 {
+                self.fleet.run_for(Duration::from_millis(100));
+                if counted(&mut self.fleet) != before {
+                    break;
+                }
+            }
+            match self.rng.random_range(0..4) {
+                0 => self.fleet.pause(ship),
+                1 => self.fleet.crash(ship, Crash::PowerLoss),
+                2 => self.fleet.crash(ashore, Crash::PowerLoss),
+                _ => [ashore, ship].into_iter().for_each(|peer| self.fleet.crash(peer, Crash::Kill)),
+            }
+            self.fleet.start(ashore);
+            self.writers.write(&mut self.rng, &mut self.fleet, ashore, &doc);
+            if !self.fleet.is_awake(ship) && self.rng.random_ratio(1, 3) {
+                self.order(Order::Remove(vec![ship]), &[ship]);
+            }
+            self.fleet.run_for(CLEANUP_TAKES);
         }
-        self.writers.write(&mut self.rng, &mut self.fleet, ashore, &doc);
-        self.fleet.run_for(CLEANUP_TAKES);
         if self.rng.random() {
             self.fleet.start(ship);
         }
-        has_begun
+        true
     }
 
     fn restart_and_write(&mut self, peer: usize, restarts: u32) -> bool {

@@ -40,7 +40,7 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: delete into scraps", 2.0, 0.06, Storm::delete_into_scraps),
     ("fuzz: documents with long names", 2.0, 0.06, Storm::add_to_catalogue),
     ("fuzz: ledger outgrows a thin link", 4.0, 0.5, Storm::outgrow_a_ship),
-    ("fuzz: base cut short", 6.0, 0.7, Storm::cut_a_base_short),
+    ("fuzz: transfer cut short", 6.0, 0.7, Storm::cut_a_transfer_short),
     ("fuzz: many restarts", 2.0, 0.04, Storm::restart_often),
     ("fuzz: retry", 4.0, 0.7, Storm::retry),
     ("fuzz: watch", 6.0, 0.7, Storm::watch),

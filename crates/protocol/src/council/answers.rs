@@ -1,0 +1,39 @@
+//! Keeping the policy from removing a member that is catching up.
+//!
+//! It can acknowledge nothing until all has crossed, which may take longer than the policy allows. So once it is warned, it
+//! tells the leader whenever something is on its way. The ledger records that, and counts its silence from there.
+
+use super::message::Message;
+use super::turn::Turn;
+use crate::ledger::Policy;
+use crate::time::Time;
+use std::time::Duration;
+
+/// It says so at least this often, since a message may be lost and a contact may be short.
+const REPEAT: Duration = Duration::from_secs(30);
+
+/// The time between two records for one member.
+pub(super) fn pause(policy: Policy) -> Duration {
+    policy.remove_after.unwrap_or_default() / 16
+}
+
+/// A member's side of that.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// What the last turn saw.
+    pub is_catching_up: bool,
+    repeat_at: Time,
+}
+
+impl Answers {
+    pub fn advance(&mut self, turn: &mut Turn) {
+        self.is_catching_up = turn.cx.is_catching_up;
+        let is_warned = self.is_catching_up && turn.ledger.silence().awaits_answer(turn.me, turn.age, Duration::ZERO);
+        let Some(leader) = turn.ledger.leader().filter(|&leader| is_warned && turn.reaches(leader)) else { return };
+        if turn.is_due(self.repeat_at) {
+            self.repeat_at = turn.now + pause(turn.ledger.policy()).clamp(Duration::from_secs(1), REPEAT);
+            turn.wake(self.repeat_at);
+            turn.send(leader, Message::CatchingUp);
+        }
+    }
+}

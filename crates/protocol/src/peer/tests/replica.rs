@@ -1,7 +1,7 @@
 //! One replica and a ledger, at moments that a whole fleet seldom reaches.
 
 use crate::api::{Outcome, Rejection, Reply, Revision};
-use crate::catch_up::{Form, Installing, NetChange, Unfit};
+use crate::catch_up::{Brings, Form, Installing, Label, NetChange, Unfit};
 use crate::change::{Change, DocId};
 use crate::cleanup::compact;
 use crate::clients::edit::{self, Draft};
@@ -14,7 +14,7 @@ use crate::ledger::tests::{found, profile};
 use crate::ledger::{Checkpoint, Claim, Ledger};
 use crate::peer::replica::Replica;
 use crate::recovery::ParentLocation;
-use crate::replication::Intake;
+use crate::replication::{Arriving, Intake};
 use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Edit, Id, Span, Splice, Version};
@@ -693,4 +693,16 @@ fn old_copies_share_a_cut_that_is_full_of_holes() {
     let shelf = shelf.restarted();
     let shown = [line(7).into(), uncut, later].map(|ids| read::shows(&shelf.replica.documents, LOG, ids));
     assert_eq!(shown, [true, true, false]);
+}
+
+#[test]
+fn a_base_of_any_length_is_taken() {
+    let (mut env, mut replica) = open(MemoryDisk::new(), 0, Wall::default());
+    let (label, docs) = (
+        Label { from: OTHER, doc: "log".into(), brings: Brings::Base(Default::default()) },
+        &mut replica.access(&mut env),
+    );
+    let mut arriving = Arriving::begin(LOG, (), label, 5 << 30, None, docs);
+    assert!(Arriving::add_piece(&mut arriving, &[0; 100], docs).is_ok_and(|whole| whole.is_none()));
+    assert!(arriving.is_some_and(|it| it.bytes.capacity() < 1000));
 }

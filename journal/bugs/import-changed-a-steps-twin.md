@@ -18,7 +18,7 @@ is kept beside it, and named. So is a line that it dropped, or added there. `a_c
 such lists, with as few as two wordings. In its first form, 4,699 of 30,000 draws went wrong in silence, some 300 of them only among twins. Now none of 400,000 does.
 
 **Cost.** Four more comparisons of the lines at most. A contested row that was not renumbered after all stands twice, with a warning: 13 more of 20,000 tables of tanks
-with a corrected column, and none more of those with times.
+with a corrected column, and none more of those with times. In 570 merges from this project's Markdown, six more lines are named, and the results have the same size.
 
 **Tried.** What is left cannot be mended. To put a step first, and to change two tanks and add a third, give the same file from the same base. An edit that arrives
 *after* the import follows characters, which can stay with only one of the two lines, and no command is running that could name it. To type the lines anew

@@ -53,11 +53,12 @@ fn renumbered(old: &[Row], new: &[Row], pairs: &[Pair]) -> Vec<usize> {
     let agreed = rivals.iter().copied().filter(|pair| alike.binary_search(pair).is_ok());
     let whole = Stretch::whole(old.len(), new.len());
     let is_explained = |passage: &Stretch| {
-        let count = |pairs: &[Pair]| {
+        let [rivals, alike] = [&rivals, &alike].map(|pairs| {
             let before = |end: usize| pairs.partition_point(|pair| pair.0 < end);
-            before(passage.old.end) - before(passage.old.start)
-        };
-        count(&rivals) > count(&alike) && 2 * count(&rivals) >= passage.old.len().min(passage.new.len())
+            &pairs[before(passage.old.start)..before(passage.old.end)]
+        });
+        let renumbers = rivals.iter().any(|&(at, partner)| old[at].label != new[partner].label);
+        renumbers && rivals.len() > alike.len() && 2 * rivals.len() >= passage.old.len().min(passage.new.len())
     };
     whole.split(agreed).map(|(passage, _)| passage).filter(is_explained).flat_map(|passage| passage.old).collect()
 }

@@ -36,6 +36,7 @@ a whole station's edits. So a peer whose edits would live takes one only if it w
 
 ## What is left
 
-- A crew that is spread over several sites writes apart, if they reach each other and not the council.
-- So does a document that is damaged, or only previewed.
+Since then old copies [go to everyone in contact](bugs/returned-members-edits-wait-for-the-council.md), and strand only what is typed beside stranded text.
+
+- A crew writes apart in a document that is damaged, or only previewed.
 - A shipmate that has not yet read of its removal takes nothing, and passes nothing on.

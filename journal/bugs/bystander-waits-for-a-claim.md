@@ -1,15 +1,19 @@
-# A member's own edit waits for the council, and is reported, because it has shown another's that died
+# A member's own edit waited for the council, and was reported, because it had shown another's that died
 
 - Class: promise
-- State: open
+- State: partly mended
 - Cases: none
-- Test: `known_issue_a_bystanders_edit_waits_with_anothers_withdrawn_one` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `known_issue_a_member_that_types_beside_stranded_text_is_reported` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** A camp had shown an edit that was typed after a thief's. It heard of the revocation from a hut, with the council out of reach, and typed at the
-other end of the document. An hour later the hut still lacked that, and the camp still showed the thief's text. Once the council was in reach the edit arrived, with a
-report, though the camp was never removed. That breaks S2, S6 and T4. It lasts no longer than the council's absence: the camp claims for itself, with the author away.
+other end of the document. An hour later the hut still lacked that. Once the council was in reach the edit arrived, with a report, though the camp was never removed. That breaks S2, S6 and T4.
 
-**Cause.** [The fix for text that vanished](withdrawn-text-vanishes.md) has every such peer show the old copy, and all that is typed on an old copy is stranded from birth.
+**Cause.** [The fix for text that vanished](withdrawn-text-vanishes.md) has every such peer show the old copy, and all that was typed on an old copy was stranded from birth.
 
-**Tried.** No change to the code. Undoing that fix would bring back a wrong text for just as long, which is worse than a late edit with a true report. A real mend would issue
-an edit on the fleet's copy too, if it touches nothing that is stranded.
+**Fix.** An edit is an ordinary change if the old copy has all of its basis, and settled text lies between it and all that is stranded (`stretches_around`). It goes into the journal, and after the old copy in its slot.
+Any other is still stranded, and [goes with the old copy](returned-members-edits-wait-for-the-council.md), so no edit waits.
+
+**Cost.** One pass over the document for each edit on an old copy that is up to date. The store's format is 15.
+
+**Tried.** What a member types in or right beside stranded text is still issued again and reported, against T4. Since members now show a returned ship's text, the story `no_council` meets that in most runs.
+It cannot be an ordinary change: it names characters that the fleet lacks, or a carrier that lacks it would pass it. To leave out the report where it is `exact` was not tried.

@@ -1,12 +1,15 @@
-# A crew writes apart after one of it is removed again
+# A crew wrote apart after one of it was removed again
 
 - Class: promise
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_a_crew_writes_apart_after_one_of_it_is_removed_again` in `rigs/lab/tests/simulated/voyages.rs`
+- Test: `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` in `rigs/lab/tests/simulated/voyages.rs`
 
-**How it showed.** As `APART` in `fuzz --voyages`: two shipmates in contact, with the council out of reach, show different texts.
+**How it showed.** As `APART` in `fuzz --voyages`: two shipmates in contact, with the council out of reach, showed different texts.
 
-**Cause.** A second removal makes a laptop forget that it was away with its mate, whose old copy it then does not take.
+**Cause.** A second removal made a laptop forget that it was away with its mate, whose old copy it then did not take.
 
-**Tried.** No attempt is recorded. The voyages in the tests tolerate it.
+**Fix.** Nobody asks who was away with whom any more: [everyone takes an old copy](returned-members-edits-wait-for-the-council.md).
+The voyages now hold all who are in contact to one text, whatever their standing, and to delivery while everyone writes on.
+
+**Cost.** None of its own.

@@ -1,12 +1,14 @@
-# A laptop that was removed long ago is stranded by a shipmate's return
+# A laptop that was removed long ago was stranded by a shipmate's return
 
 - Class: promise
-- State: open
+- State: mended
 - Cases: `once_removed_member_is_stranded`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** It took the shipmate's old copy, and its own edits then did not reach a member that it was in contact with.
 
-**Cause.** `reports/absence.rs` counts everyone who has been out at any time since this peer's last removal. A second removal also forgets who was away with it the first time.
+**Cause.** It took itself for one of that shipmate's crew, and all that was typed on an old copy was stranded.
 
-**Tried.** Nothing yet. It could ask whether the two absences overlapped.
+**Fix.** An old copy [strands only what is typed beside stranded text](bystander-waits-for-a-claim.md), and that [reaches other sites too](returned-members-edits-wait-for-the-council.md).
+
+**Cost.** None of its own.

@@ -12,6 +12,7 @@ use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// What became of a stranded edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,6 +185,30 @@ pub fn unmoored(old: &Document, new: &Document, carried: &Version) -> Version {
         }
     }
     Version::from(unmoored)
+}
+
+/// The stretches of the text that have some of `stranded`, live or deleted, each as far as the `settled` characters on its
+/// two sides. Nothing that is typed elsewhere can change sides with them when they are issued again, unless they move.
+///
+/// Costs one pass over the document.
+pub fn stretches_around(document: &Document, stranded: &Version, settled: &Version) -> Vec<Range<usize>> {
+    let (mut stretches, mut start, mut end, mut has_stranded) = (Vec::new(), 0, 0, false);
+    for mut rest in document.outline().pieces.drain() {
+        while rest.span.len > 0 {
+            let (mut alike, is_stranded) = rest.take_alike(stranded);
+            has_stranded |= is_stranded;
+            while alike.live() > 0 {
+                let (piece, is_settled) = alike.take_alike(settled);
+                if is_settled && !is_stranded {
+                    stretches.extend(std::mem::take(&mut has_stranded).then_some(start..end));
+                    start = end + piece.span.len as usize;
+                }
+                end += piece.span.len as usize;
+            }
+        }
+    }
+    stretches.extend(has_stranded.then_some(start..end));
+    stretches
 }
 
 /// For each character, the `arrival` of the first delete of it that has one.

@@ -12,8 +12,9 @@ use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
-use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again};
+use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again, stretches_around};
 use smallvec::SmallVec;
+use std::ops::Range;
 
 /// A change is applied whole, and later ones to its document wait until it has crossed each link.
 const MAX_INSERTED_BYTES: usize = 8 << 20;
@@ -84,8 +85,10 @@ impl Documents {
         edit_id: Option<&str>,
     ) -> Result<Authored, Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
-        // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
-        let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
+        splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
+        // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
+        let stranded = self.shown(doc).index < self.stability.stable()
+            || self.shows_old_copy(doc) && !is_clear_of_stranded(self, env, doc, &splices, &gone)?;
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
         if (stranded || !gone.is_empty()) && self.views.has_shed(doc) {
             // It is about to become the old copy, or the change names markers.
@@ -93,7 +96,6 @@ impl Documents {
         }
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
-        splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let ids = change.span();
         env.effects.observe(|| Observation::Issued {
@@ -108,6 +110,10 @@ impl Documents {
         let revision = self.catalog[doc].revision;
         if stranded {
             return Ok(Authored { revision, ids, dead: Some(change) });
+        }
+        if self.shows_old_copy(doc) {
+            env.counts.bump("live on an old copy");
+            self.stranded.push_live(&mut env.store, doc, &change);
         }
         self.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
@@ -182,6 +188,38 @@ impl Documents {
         store.put_entries(Kind::Journal.slot(doc.0), entries);
         self.catalog[doc].journal = journal;
     }
+}
+
+/// Whether this would be the same change on the fleet's copy as on the old one, and keep its place among the stranded.
+fn is_clear_of_stranded(
+    documents: &mut Documents,
+    env: &mut Env,
+    doc: DocId,
+    splices: &[Splice],
+    gone: &Version,
+) -> Result<bool, Rejection> {
+    let (shown, level) = (documents.shown(doc).clone(), documents.stranded[doc].provenance.level);
+    let has_seen_its_basis = level == shown.index
+        || !documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc])
+            && documents.progress.write_offs(level, shown.index).is_empty();
+    if !has_seen_its_basis || !documents.can_merge_old_copy(doc) || gone.overlaps(&documents.stranded[doc].ids) {
+        return Ok(false);
+    }
+    documents.view(env, doc)?;
+    let old = &documents.views.get(doc).expect("it was just built").document;
+    Ok(misses_all(splices, stretches_around(old, &documents.stranded[doc].ids, &shown.cut)))
+}
+
+/// Whether no splice reaches into one of these stretches of the text, or up to it.
+fn misses_all(splices: &[Splice], mut stretches: Vec<Range<usize>>) -> bool {
+    splices.iter().all(|Splice { position, deleted, inserted }| {
+        let (next, added) = (stretches.partition_point(|stretch| stretch.end < *position), inserted.chars().count());
+        let misses = stretches.get(next).is_none_or(|stretch| position + deleted < stretch.start);
+        for stretch in stretches[next..].iter_mut().filter(|_| misses) {
+            *stretch = stretch.start + added - deleted..stretch.end + added - deleted;
+        }
+        misses
+    })
 }
 
 /// Deletes what is `gone`, unless that is `settled`, and applies `splices`. No splice at all makes the empty delete by which a document is created.

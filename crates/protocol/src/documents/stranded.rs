@@ -4,6 +4,7 @@
 //! copy of each, whoever issued it. Should that copy die too, it is stranded afresh from the journal. So a saved
 //! change is always in one of the two places.
 
+use super::catalog::Metadata;
 use super::progress::Progress;
 use crate::change::{Change, DocId, Index};
 use crate::env::Env;
@@ -154,18 +155,57 @@ impl StrandedDoc {
         *fidelity != Fidelity::Missing && !left_out.touches(ids) && has_rest
     }
 
+    /// Whether the old copy lacks edits that the fleet's copy has.
+    pub fn is_behind(&self, progress: &Progress, meta: &Metadata) -> bool {
+        meta.base.changed > self.provenance.level || meta.journal.goes_beyond(|tip| self.shows(progress, tip.into()))
+    }
+
     /// An old copy with guesses in it is held back for as long as a neighbour may soon put them right.
     pub(super) fn is_fit_to_show(&self, env: &Env) -> bool {
         self.provenance.fidelity != Fidelity::Missing && !(self.provenance.has_guesses && env.has_just_started())
     }
 }
 
+/// In its slot it is followed by the live changes that were made on it.
 #[derive(Serialize, Deserialize)]
 struct OldCopy {
     snapshot: Vec<u8>,
     /// How many of the stranded changes it holds. The later ones were made on it.
     changes: usize,
     provenance: Provenance,
+    /// They name nothing that is stranded.
+    #[serde(skip)]
+    live: Vec<Change>,
+}
+
+impl OldCopy {
+    fn try_load(store: &mut Store, doc: DocId) -> Result<Option<OldCopy>, Damaged> {
+        let Some(bytes) = store.try_read(Kind::OldCopy.slot(doc.0))? else { return Ok(None) };
+        let (mut old, mut rest) = postcard::take_from_bytes::<OldCopy>(&bytes).map_err(|_| Damaged)?;
+        while !rest.is_empty() {
+            let (change, after) = postcard::take_from_bytes::<Change>(rest).map_err(|_| Damaged)?;
+            old.provenance.others.insert(change.span());
+            old.live.push(change);
+            rest = after;
+        }
+        Ok(Some(old))
+    }
+
+    /// Damage fails the next commit.
+    fn load(store: &mut Store, doc: DocId) -> Option<OldCopy> {
+        OldCopy::try_load(store, doc).unwrap_or_else(|_| store.fail(store::damaged(Kind::OldCopy.slot(doc.0))))
+    }
+
+    fn save(&self, store: &mut Store, doc: DocId) {
+        store.save(Kind::OldCopy.slot(doc.0), self);
+        self.live.iter().for_each(|change| store.push(Kind::OldCopy.slot(doc.0), change));
+    }
+
+    fn document(&self) -> Option<Document> {
+        let mut document = Document::from_own_snapshot(&self.snapshot).ok()?;
+        self.live.iter().for_each(|change| change.apply_to(&mut document));
+        Some(document)
+    }
 }
 
 /// The documents that have stranded changes.
@@ -181,7 +221,7 @@ pub struct Stranded {
 impl Stranded {
     /// At a start, given what could be read of the changes. Fails if anything is damaged, and then keeps what it can.
     pub fn load(&mut self, env: &mut Env, doc: DocId, changes: &[Result<Change, Damaged>]) -> Result<(), Damaged> {
-        let Some(old) = env.store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0))? else {
+        let Some(old) = OldCopy::try_load(&mut env.store, doc)? else {
             return if changes.is_empty() { Ok(()) } else { Err(Damaged) };
         };
         let sound = Vec::from_iter(changes.iter().flatten().cloned());
@@ -191,10 +231,10 @@ impl Stranded {
 
     /// Replaces the document's stranded changes and its old copy. `copy` holds all of `changes`.
     pub fn save(&mut self, env: &mut Env, doc: DocId, copy: &Document, changes: &[Change], provenance: Provenance) {
-        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance };
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance, live: Vec::new() };
         let mut entries = Entries::default();
         changes.iter().for_each(|change| entries.push(&store::encode(change)));
-        env.store.save(Kind::OldCopy.slot(doc.0), &old);
+        old.save(&mut env.store, doc);
         env.store.put_entries(Kind::Stranded.slot(doc.0), entries);
         self.insert(doc, changes, old.provenance, env.now);
     }
@@ -213,12 +253,17 @@ impl Stranded {
         (stranded.changes, stranded.outstanding) = (stranded.changes + 1, Outstanding::Unknown);
     }
 
+    /// Adds to the old copy alone a change that was made on it, and has gone into the journal.
+    pub(super) fn push_live(&mut self, store: &mut Store, doc: DocId, change: &Change) {
+        store.push(Kind::OldCopy.slot(doc.0), change);
+        self.docs.get_mut(&doc).expect("it has an old copy").provenance.others.insert(change.span());
+    }
+
     /// Replaces [`Provenance::conflicts`].
     pub fn save_conflicts(&mut self, store: &mut Store, doc: DocId, conflicts: Conflicts) {
-        let slot = Kind::OldCopy.slot(doc.0);
-        let (Some(stranded), Some(mut old)) = (self.docs.get_mut(&doc), store.load::<OldCopy>(slot)) else { return };
+        let (Some(stranded), Some(mut old)) = (self.docs.get_mut(&doc), OldCopy::load(store, doc)) else { return };
         (stranded.provenance.conflicts, old.provenance.conflicts) = (conflicts.clone(), conflicts);
-        store.save(slot, &old);
+        old.save(store, doc);
     }
 
     /// For a caller that is about to [`save`](Stranded::save) the document anew.
@@ -308,14 +353,14 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
 /// The old copy of a document that has one, with all its stranded changes. Damage fails the next commit.
 pub fn old_copy(store: &mut Store, doc: DocId) -> Document {
     let slot = Kind::OldCopy.slot(doc.0);
-    let old = store.load::<OldCopy>(slot).map(|old| (Document::from_own_snapshot(&old.snapshot), old.changes));
-    let Some((Ok(mut document), held)) = old else { return store.fail(store::damaged(slot)) };
+    let old = OldCopy::load(store, doc).and_then(|old| Some((old.document()?, old.changes)));
+    let Some((mut document, held)) = old else { return store.fail(store::damaged(slot)) };
     changes(store, doc).iter().skip(held).for_each(|change| change.apply_to(&mut document));
     document
 }
 
-/// The old copy as it was saved, without the changes that were made on it since. None if there is none to be read.
+/// The old copy as it was saved, without the stranded changes that were made on it since. None if there is none to be read.
 pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
-    let old = store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0)).ok()??;
-    Document::from_own_snapshot(&old.snapshot).ok().filter(|_| old.provenance.fidelity != Fidelity::Missing)
+    let old = OldCopy::try_load(store, doc).ok()??;
+    old.document().filter(|_| old.provenance.fidelity != Fidelity::Missing)
 }

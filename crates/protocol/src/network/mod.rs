@@ -306,6 +306,11 @@ impl Network {
         self.neighbours.branch.contact()
     }
 
+    /// Whether those include a majority of the voters.
+    pub fn has_quorum(&self) -> bool {
+        self.neighbours.branch.lineage().has_quorum
+    }
+
     /// Whether that peer says that it has been retired or revoked, which the roster does not.
     pub fn says_it_is_expelled(&self, key: &Key) -> bool {
         let is_in_contact = self.neighbours.topology.member(key).is_some_and(|it| self.contact().contains(it.id));

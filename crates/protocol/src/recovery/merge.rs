@@ -13,17 +13,14 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::env::Env;
-use crate::identity::PeerId;
 use crate::ledger::{Ledger, Standing};
 use crate::reports::Reports;
 use driftline_text::{Carrying, Outcome, Version};
 
-/// Whether to take `theirs`, less what is of no use here. An old copy strands all that is typed on it, so a peer whose
-/// edits would live takes one only if it is of their authors' crew.
+/// Whether to take `theirs`, less what is of no use here.
 pub(super) fn select(
     env: &mut Env,
     documents: &Documents,
-    reports: &Reports,
     ledger: &Ledger,
     doc: DocId,
     theirs: &mut SharedCopy,
@@ -40,11 +37,10 @@ pub(super) fn select(
     if ours.without(&ids).streams().iter().any(|&stream| is_revoked(stream)) {
         *precedence = Precedence::Ours;
     }
-    let is_crew = ids.streams().iter().any(|&stream| reports.was_away_with(PeerId::author_of(stream)));
     if ids.is_empty() || !documents.can_merge_old_copy(doc) {
         false
     } else if !documents.shows_old_copy(doc) {
-        is_crew || !documents.is_current(doc)
+        true
     } else {
         let mut differs = || !theirs.copy.reordered(&stranded::old_copy(&mut env.store, doc)).is_empty();
         !ours.includes(&ids) || *precedence == Precedence::Theirs && differs()

@@ -6,7 +6,7 @@
 use super::claims::Claims;
 use super::reissue::STEP_CHANGES;
 use super::strand::{Dead, strand};
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::reports::Reports;
@@ -22,13 +22,16 @@ const BYTES_PER_CHANGE: usize = 100;
 #[derive(Default)]
 pub(super) struct Refresher {
     not_before: Time,
+    read: Index,
 }
 
 impl Refresher {
-    /// The council has been heard from.
-    pub(super) fn postpone(&mut self, now: Time, documents: &mut Documents) {
-        self.not_before = now + SILENCE;
-        documents.stranded.council_silent_from = self.not_before;
+    /// The council has been heard from, unless the ledger is only being read again.
+    pub(super) fn read_ledger(&mut self, now: Time, documents: &mut Documents, index: Index) {
+        if std::mem::replace(&mut self.read, index) != index {
+            self.not_before = now + SILENCE;
+            documents.stranded.council_silent_from = self.not_before;
+        }
     }
 
     /// Refreshes a poll's worth of old copies. If it is too soon for that, returns when to call again.
@@ -79,9 +82,7 @@ fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
 
 /// Whether the user sees an old copy that lacks edits which have come here.
 fn is_outdated(documents: &Documents, doc: DocId) -> bool {
-    let (meta, stranded) = (&documents.catalog[doc], &documents.stranded[doc]);
     documents.is_current(doc)
         && documents.shows_old_copy(doc)
-        && (meta.base.changed > stranded.provenance.level
-            || meta.journal.goes_beyond(|tip| stranded.shows(&documents.progress, tip.into())))
+        && documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc])
 }

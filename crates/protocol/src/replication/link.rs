@@ -53,6 +53,8 @@ pub struct Link {
     pub(super) their_stable: Index,
     /// Where in the ledger this peer was last admitted.
     admitted: Index,
+    /// Where the roster last changed.
+    roster_index: Index,
     /// The documents that go first: those that a child wants, and towards the root those that are wanted here.
     pub(super) wanted: BTreeSet<DocId>,
     /// Those that have come to be wanted here, or have ceased to be, since the parent was last told.
@@ -88,6 +90,7 @@ impl Link {
             first_read: None,
             their_stable: Index(0),
             admitted: Index(0),
+            roster_index: Index(0),
             wanted: BTreeSet::new(),
             untold_wishes: BTreeSet::new(),
             has_retracted: false,
@@ -128,7 +131,8 @@ impl Link {
             return cx.network.drop_link(cx.now, self.id());
         }
         let before = std::mem::replace(&mut self.trust, trust);
-        if before != trust && (before.passes_documents() || trust.passes_documents()) {
+        self.roster_index = ledger.map(Ledger::roster_index).unwrap_or_default();
+        if trust == Trust::Returning || before != trust && (before.passes_documents() || trust.passes_documents()) {
             self.intake.reset();
         }
         match (ours, config.invitation) {
@@ -141,6 +145,12 @@ impl Link {
         if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {
             cx.docs.demand.wanted().for_each(|doc| self.note_wish(doc, Wish::Wanted));
         }
+    }
+
+    /// Whether one end is removed, and still waits for its admission before any document passes. A subscription from
+    /// before the roster last changed does not say that it has given up on that.
+    pub(super) fn awaits_admission(&self) -> bool {
+        self.trust == Trust::Returning && self.feed.as_ref().is_none_or(|feed| feed.read < self.roster_index)
     }
 
     /// Whether both feeds run, and neither has anything to send that it can.

@@ -1,8 +1,8 @@
-//! Sending old copies to a shipmate while the council is silent, so that a crew goes on seeing each other's edits.
+//! Sending old copies to a neighbour while the council is silent, so that peers in contact go on seeing each other's edits.
 //!
-//! A stranded change is in no journal, so no feed has it. Each old copy goes whole, with its stranded changes, whenever it
-//! has changed. That would be dear on a satellite link, so it stays within the site. The receiver merges it into its own
-//! (`recovery/merge.rs`).
+//! A stranded change is in no journal, so no feed has it. Each old copy goes whole, with its stranded changes, whenever
+//! those or their places have changed. That is dear on a satellite link, so between sites it is done only while no quorum
+//! is in contact, and as bulk. The receiver merges it into its own (`recovery/merge.rs`).
 
 use super::batcher::Batcher;
 use super::context::LinkContext;
@@ -12,16 +12,17 @@ use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{read_change, write_change};
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
-use crate::network::Channel;
+use crate::store::encode;
 use crate::time::Time;
-use driftline_text::Document;
-use driftline_text::Version;
+use driftline_text::{Document, Version, stretches_around};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// About this much goes at a time, with a pause for each.
 const SHARE_BYTES: usize = 1 << 20;
 const PAUSE: Duration = Duration::from_secs(3);
+/// They take one of them at most.
+const PARTS_OF_A_LINK: u32 = 4;
 const MAX_BYTES: usize = 64 << 20;
 
 impl EncodedCopy {
@@ -55,23 +56,44 @@ impl EncodedCopy {
 /// What one feed has sent of them.
 #[derive(Default)]
 pub struct OldCopiesSent {
-    /// Each with when it was sent.
-    editions: BTreeMap<DocId, (Edition, Time)>,
+    looks: BTreeMap<DocId, Look>,
     next_at: Time,
 }
 
-/// An old copy is sent again when any of this differs.
+/// An old copy as it was when the feed last looked at it.
+struct Look {
+    at: Time,
+    revision: Revision,
+    edition: Edition,
+    /// A hash of the order of its stranded text, and of what stands beside that.
+    places: blake3::Hash,
+}
+
 #[derive(PartialEq, Eq)]
 struct Edition {
-    revision: Revision,
     changes: usize,
     read: Index,
 }
 
 impl Edition {
     fn of(documents: &Documents, doc: DocId) -> Edition {
-        let (revision, changes) = (documents.catalog[doc].revision, documents.stranded[doc].changes);
-        Edition { revision, changes, read: documents.progress.read() }
+        Edition { changes: documents.stranded[doc].changes, read: documents.progress.read() }
+    }
+}
+
+impl Look {
+    fn at(now: Time, documents: &Documents, doc: DocId, copy: &Document) -> Look {
+        let (ids, mut hasher) = (&documents.stranded[doc].ids, blake3::Hasher::new());
+        hasher.update(&encode(&Vec::from_iter(ids.spans())));
+        for stretch in stretches_around(copy, ids, &documents.shown(doc).cut) {
+            hasher.update(&encode(&copy.runs(stretch.start.saturating_sub(1)..stretch.end + 1)));
+        }
+        let (revision, edition) = (documents.catalog[doc].revision, Edition::of(documents, doc));
+        Look { at: now, revision, edition, places: hasher.finalize() }
+    }
+
+    fn still_holds(&self, documents: &Documents, doc: DocId) -> bool {
+        self.revision == documents.catalog[doc].revision && self.edition == Edition::of(documents, doc)
     }
 }
 
@@ -88,37 +110,42 @@ impl OldCopiesSent {
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
-        let is_news = |&doc: &DocId| {
-            let is_sent = self.editions.get(&doc).is_some_and(|(sent, _)| *sent == Edition::of(&cx.docs, doc));
-            cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_sent
+        self.looks.retain(|&doc, _| cx.docs.stranded.contains(doc));
+        let may_be_news = |&doc: &DocId| {
+            let is_known = self.looks.get(&doc).is_some_and(|look| look.still_holds(&cx.docs, doc));
+            cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_known
         };
-        let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(is_news));
+        let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));
         if docs.is_empty() {
             return Time::NEVER;
         }
-        docs.retain(|&doc| {
-            !is_owed(doc) && !batcher.low_priority.is_in_transit(doc) && !cx.network.is_congested(batcher.link)
-        });
-        docs.sort_by_key(|doc| self.editions.get(doc).map(|&(_, sent_at)| sent_at));
+        docs.retain(|&doc| !is_owed(doc) && !batcher.low_priority.is_in_transit(doc));
+        docs.sort_by_key(|doc| self.looks.get(doc).map(|look| look.at));
         // Watched documents have a share of their own, and so can neither starve the rest nor wait behind them.
-        let (mut of_watched, mut of_others) = (0, 0);
+        let (channel, mut of_watched, mut of_others, mut sent_bytes) = (batcher.low_channel(), 0, 0, 0);
         for doc in docs {
             let bytes = if cx.docs.views.is_watched(doc) { &mut of_watched } else { &mut of_others };
-            if *bytes >= SHARE_BYTES {
+            if *bytes >= SHARE_BYTES || cx.network.is_congested(batcher.link) || !batcher.has_room(channel, cx.network)
+            {
                 continue;
             }
-            self.editions.insert(doc, (Edition::of(&cx.docs, doc), cx.now));
             let shared = cx.docs.shared_copy(doc);
+            let look = Look::at(cx.now, &cx.docs, doc, &shared.copy);
+            let is_sent = self.looks.get(&doc).is_some_and(|it| it.edition == look.edition && it.places == look.places);
+            self.looks.insert(doc, look);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
-            let stubs = cx.docs.stubs_of(doc, |span| ids.covers(span));
             let copy = EncodedCopy::of(shared, cx.docs.progress.read());
             *bytes += copy.len();
-            if copy.len() <= MAX_BYTES {
-                batcher.send_stubs(Channel::Live, doc, stubs, cx);
-                batcher.send(cx.now, cx.network, &Message::OldCopy { doc: cx.docs.name(doc), copy });
+            if !is_sent && copy.len() <= MAX_BYTES {
+                sent_bytes += copy.len() as u64;
+                let (name, stubs) = (cx.docs.name(doc).clone(), cx.docs.stubs_of(doc, |span| ids.covers(span)));
+                batcher.send_stubs(channel, doc, stubs, cx);
+                batcher.send_base(channel, &Message::OldCopy { doc: &name, copy }, Some(doc), cx);
             }
         }
-        self.next_at = cx.now + PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
+        let crossing = Duration::from_millis(8 * sent_bytes) / cx.network.rate_kbit(batcher.link).max(1);
+        self.next_at =
+            cx.now + (PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32).max(crossing * PARTS_OF_A_LINK);
         self.next_at
     }
 }

@@ -9,8 +9,11 @@ pub enum Trust {
     Stranger,
     /// It is retired or revoked. It is sent the ledger, so that it learns of that, but whoever has its key now may lie.
     Expelled,
-    /// What it says is believed, and ledgers pass both ways. Documents do not, as one end is not a member yet, or again.
+    /// What it says is believed, and ledgers pass both ways. Documents do not, as one end is not in the roster yet, or is expelled.
     LedgerOnly,
+    /// One end is a member, and the other is removed. Documents pass once that one has waited in vain for its admission,
+    /// and it then goes by the ledger's stable checkpoint.
+    Returning,
     /// Both ends are removed. Documents pass, which keeps a crew in step until it returns.
     Crewmate,
     /// Both ends are members, so each can also tell the other that it has caught up.
@@ -24,6 +27,7 @@ impl Trust {
             (_, Standing::Retired | Standing::Revoked) => Trust::Expelled,
             (Some(Standing::Member), Standing::Member) => Trust::Member,
             (Some(Standing::Removed), Standing::Removed) => Trust::Crewmate,
+            (Some(Standing::Member | Standing::Removed), _) => Trust::Returning,
             _ => Trust::LedgerOnly,
         }
     }
@@ -33,6 +37,6 @@ impl Trust {
     }
 
     pub fn passes_documents(self) -> bool {
-        matches!(self, Trust::Crewmate | Trust::Member)
+        matches!(self, Trust::Returning | Trust::Crewmate | Trust::Member)
     }
 }

@@ -12,7 +12,6 @@ use crate::api::{Outcome, Report};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::identity::PeerId;
 use crate::ledger::Standing;
 use crate::store::Store;
 use driftline_text::{Span, Version};
@@ -101,11 +100,6 @@ impl Reports {
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
         self.unreported.awaits_a_first_look()
-    }
-
-    /// Whether this peer has ever been removed, and that one has been out of the fleet since.
-    pub fn was_away_with(&self, peer: PeerId) -> bool {
-        self.absence.absent.contains(&peer)
     }
 
     /// For a document whose slots are being deleted.

@@ -11,7 +11,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::{EpochKind, Policy, Standing};
+use driftline_protocol::ledger::{Policy, Standing};
 use driftline_text::{Id, Splice};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -31,6 +31,8 @@ const STEPS: [&str; 10] = [
     "old copy merged with a shipmate's",
     "returned unharmed",
 ];
+
+const TIME_TO_ARRIVE: Duration = Duration::from_secs(240);
 
 /// One saved edit, as its client knows it.
 struct Made {
@@ -129,19 +131,6 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     it.finish()
 }
 
-/// From each of a peer's removals to its return, as places in the ledger.
-fn absences(inspector: &Inspector, peer: PeerId) -> Vec<std::ops::Range<u64>> {
-    let mut absences = Vec::<std::ops::Range<u64>>::new();
-    for epoch in inspector.ledger().unwrap().history().iter().filter(|epoch| epoch.peers.contains(&peer)) {
-        match (epoch.event, absences.last_mut()) {
-            (EpochKind::Removed, _) => absences.push(epoch.index.0..u64::MAX),
-            (EpochKind::Returned, Some(last)) => last.end = epoch.index.0,
-            _ => {}
-        }
-    }
-    absences
-}
-
 impl Voyages {
     fn sail_about(&mut self) {
         for _ in 0..self.rng.random_range(10..60) {
@@ -199,11 +188,15 @@ impl Voyages {
         }
     }
 
-    /// Nobody moves or writes for a while. Whoever reaches the council comes home, and each crew comes to show one text.
+    /// Nobody moves or writes for a while. Whoever reaches the council comes home, and all who are in contact show one text.
     fn come_to_rest(&mut self) {
         self.fleet.peers().for_each(|peer| self.fleet.mend_disk(peer));
         self.wait(0..1);
-        self.wait(240_000..240_001);
+        if self.rng.random() {
+            self.write_on();
+        }
+        self.fleet.run_for(TIME_TO_ARRIVE);
+        self.wait(0..1);
         let stays = |it: &Voyages, peer: &usize| !it.expelled.contains(peer);
         let ashore = Vec::from_iter(self.fleet.peers().filter(|peer| self.places[*peer] == 0 && stays(self, peer)));
         let documents = self.documents.clone();
@@ -224,40 +217,54 @@ impl Voyages {
                 self.fleet.elapsed() - began
             ));
         }
-        for crew in self.crews.clone() {
-            for &first in &crew {
-                let aboard = Vec::from_iter(crew.iter().copied().filter(|&it| self.places[it] == self.places[first]));
-                let standing = self.fleet.standing(first, first);
-                let is_alike = |fleet: &mut Fleet, peer| {
-                    // One with stranded edits of its own was last away together with each of the others.
-                    let look = |it: &mut Inspector| {
-                        let own = absences(it, it.me().unwrap()).pop().unwrap_or_default();
-                        let was_with = |&other: &usize| {
-                            let theirs = absences(it, PeerId(other as u16));
-                            theirs.iter().any(|theirs| theirs.start < own.end && own.start < theirs.end)
-                        };
-                        (it.state() == State::Member || aboard.iter().all(was_with))
-                            && !documents.iter().any(|doc| it.is_preview(doc))
-                    };
-                    fleet.standing(peer, peer) == standing && fleet.inspect(peer, look) == Some(true)
-                };
-                let was_removed = |fleet: &mut Fleet, peer| {
-                    fleet.inspect(peer, |it| !absences(it, it.me().unwrap()).is_empty()) == Some(true)
-                };
-                let is_alone = self.places.iter().filter(|&&it| it == self.places[first]).count() == aboard.len();
-                if is_alone
-                    && aboard.iter().all(|&peer| {
-                        stays(self, &peer) && was_removed(&mut self.fleet, peer) && is_alike(&mut self.fleet, peer)
-                    })
-                {
-                    let all = Vec::from_iter(aboard.iter().map(|&peer| texts(&mut self.fleet, peer)));
-                    if all.iter().any(|it| *it != all[0]) {
-                        self.failures.push(format!("APART: the crew {aboard:?} shows {all:?}"));
-                    }
-                }
+        for (one, other) in self.pairs_in_contact() {
+            let both = [one, other].map(|peer| texts(&mut self.fleet, peer));
+            if both[0] != both[1] && !self.has_preview(one) && !self.has_preview(other) {
+                self.failures.push(format!("APART: {one} and {other} are in contact, and show {both:?}"));
             }
         }
         self.look();
+    }
+
+    fn has_preview(&mut self, peer: usize) -> bool {
+        self.fleet.inspect(peer, |it| self.documents.iter().any(|doc| it.is_preview(doc))) == Some(true)
+    }
+
+    /// Nobody moves, and all go on writing. What was saved before that must arrive meanwhile.
+    fn write_on(&mut self) {
+        let (due, until) = (self.made.len(), self.fleet.elapsed() + TIME_TO_ARRIVE);
+        let everyone = [&self.others[..], &[0]].concat();
+        while self.fleet.elapsed() < until && self.failures.is_empty() && !self.fleet.has_failed() {
+            let peer = *everyone.choose(&mut self.rng).unwrap();
+            self.write(peer);
+            self.wait(0..8_000);
+        }
+        for (author, peer) in self.pairs_in_contact() {
+            if self.has_preview(author) || self.has_preview(peer) || self.fleet.elapsed() < until {
+                continue;
+            }
+            for Made { doc, typed, deleted, .. } in self.made[..due].iter().filter(|it| it.author == author) {
+                let text = self.fleet.inspect(peer, |it| it.peek(doc).unwrap_or_default()).unwrap_or_default();
+                let missing = typed.iter().find(|&&it| !text.contains(it) && !self.maybe_deleted.contains(&it));
+                if let Some(it) = missing.or(deleted.iter().find(|&&it| text.contains(it))) {
+                    self.failures.push(format!("LATE: {peer} lacks what {author} did to {it:?} in {doc}"));
+                }
+            }
+        }
+    }
+
+    /// Those who owe each other their edits: shipmates in one place, and all who are in one with a member.
+    fn pairs_in_contact(&mut self) -> Vec<(usize, usize)> {
+        let peers = Vec::from_iter(self.fleet.peers().filter(|peer| !self.expelled.contains(peer)));
+        let members = peers.iter().filter(|&&peer| self.fleet.standing(peer, peer) == Some(Standing::Member));
+        let with_a_member = BTreeSet::from_iter(members.map(|&peer| self.places[peer]));
+        let mut pairs = Vec::from_iter(peers.iter().flat_map(|&one| peers.iter().map(move |&other| (one, other))));
+        pairs.retain(|&(one, other)| {
+            let are_shipmates = self.crews.iter().any(|crew| crew.contains(&one) && crew.contains(&other));
+            let place = self.places[one];
+            one != other && place == self.places[other] && (are_shipmates || with_a_member.contains(&place))
+        });
+        pairs
     }
 
     fn group(&mut self) -> Vec<usize> {

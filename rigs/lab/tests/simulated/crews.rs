@@ -262,7 +262,7 @@ fn shipmates_that_type_at_one_place_on_their_old_copies_come_to_show_one_order()
 }
 
 #[test]
-fn a_member_that_was_never_away_takes_no_old_copy_and_so_its_edits_still_reach_other_sites() {
+fn a_member_that_was_never_away_shows_a_stranded_edit_and_its_own_stay_live() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
@@ -273,11 +273,13 @@ fn a_member_that_was_never_away_takes_no_old_copy_and_so_its_edits_still_reach_o
     fleet.settle();
     fleet.splice(mate, 0..0, "Petrel's ");
     fleet.settle();
-    assert_eq!([fleet.text(camp), fleet.text(ship)], ["Petrel's Log. Day 1.", "Petrel's Log. Day 1. Ice."]);
+    assert_eq!([fleet.text(camp), fleet.text(ship)], ["Petrel's Log. Day 1. Ice."; 2]);
+    assert_eq!(fleet.inspect(mate, |it| it.health().stranded), Some(1), "only the ship's edit is stranded");
 
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Petrel's Log. Day 1. Ice.");
+    assert_eq!(outcomes(&mut fleet, mate), []);
     fleet.assert_promises_kept();
 }
 
@@ -373,4 +375,123 @@ fn a_laptop_that_hears_of_its_removal_from_a_shipmate_which_has_purged_further_g
         fleet.settle();
         fleet.assert_promises_kept();
     }
+}
+
+fn stranded(fleet: &mut Fleet, peer: usize) -> usize {
+    fleet.inspect(peer, |it| it.health().stranded).unwrap()
+}
+
+/// The ship is a member again with " Ice." stranded, and reaches its mate and the camp, but not the council.
+fn a_ship_that_cannot_claim() -> (Fleet, [usize; 4]) {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.isolate(&[ship, mate, camp]);
+    fleet.settle();
+    (fleet, [base, ship, mate, camp])
+}
+
+#[test]
+fn a_returned_members_edits_reach_another_site_without_the_council() {
+    let (mut fleet, [base, ship, mate, camp]) = a_ship_that_cannot_claim();
+    fleet.insert_after(ship, " Ic", "y glaz");
+    fleet.run_for(A_MOMENT);
+    fleet.append(camp, " Noted.");
+    fleet.run_for(A_MOMENT);
+    let due = "Log. Day 1. Fog. Icy glaze. Noted.";
+    assert_eq!([ship, mate, camp].map(|peer| fleet.text(peer)), [due; 3]);
+
+    fleet.isolate(&[ship, mate]);
+    call_ashore(&mut fleet, camp);
+    fleet.settle();
+    assert_eq!(fleet.text(base), due, "whoever shows them can carry them");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(ship), due);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_that_is_clear_of_stranded_text_is_live_and_stays_on_the_old_copy_through_a_restart() {
+    let (mut fleet, [base, ship, _, camp]) = a_ship_that_cannot_claim();
+    fleet.insert_after(ship, "Day 1", "2");
+    fleet.delete(ship, "Log. ");
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.start(ship);
+    assert_eq!((fleet.text(ship), stranded(&mut fleet, ship)), ("Day 12. Fog. Ice.".into(), 1));
+    // A carrier that lacked this would put the stranded text before it.
+    fleet.insert_after(ship, "Fog.", " Sun.");
+    assert_eq!(stranded(&mut fleet, ship), 2);
+    fleet.run_for(A_MOMENT);
+    assert!(fleet.text(camp).starts_with("Day 12."));
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 12. Fog. Sun. Ice.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[mate]);
+    fleet.agree(base, Order::Remove(vec![mate]));
+    fleet.heal();
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.isolate(&[ship, mate, camp]);
+    fleet.settle();
+    fleet.splice(mate, 0..0, "Fire. ");
+    fleet.run_for(A_MOMENT);
+    assert_eq!((fleet.text(camp), stranded(&mut fleet, mate)), ("Fire. Log. Day 1. Ice.".into(), 1));
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_crew_of_which_one_is_back_goes_on_syncing() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[mate]);
+    fleet.append(mate, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    assert_eq!(fleet.markers(ship), 0);
+
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.splice(ship, 0..0, "Log. ");
+    fleet.settle();
+    fleet.insert_after(mate, "Day 1", "2");
+    fleet.append(mate, " Fire.");
+    fleet.run_for(A_MOMENT);
+    assert_eq!(fleet.standing(mate, mate), Some(Standing::Removed));
+    assert_eq!([ship, mate].map(|peer| fleet.text(peer)), ["Log. Day 12. Ice. Fire."; 2]);
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 12. Ice. Fire.");
+    assert!(outcomes(&mut fleet, mate).contains(&(" Ice.".into(), Outcome::Moved)));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "it was never removed")]
+fn known_issue_a_member_that_types_beside_stranded_text_is_reported() {
+    let (mut fleet, [.., camp]) = a_ship_that_cannot_claim();
+    fleet.append(camp, " Noted.");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
 }

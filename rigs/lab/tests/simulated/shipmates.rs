@@ -110,7 +110,7 @@ fn one_who_is_back_gets_edits_while_its_claim_waits_for_the_council() {
     fleet.settle();
     assert_eq!(
         (fleet.text(mate), fleet.text(shore)),
-        ("Log. Day 3: ice. End. Signed.".into(), "Log. End. Signed.".into())
+        ("Log. Day 3: ice. End. Signed.".into(), "Log. Day 3: ice. End. Signed.".into())
     );
 
     fleet.heal();

@@ -140,10 +140,13 @@ fn a_bystander_needs_only_the_council_to_leave_its_old_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the council")]
-fn known_issue_a_bystanders_edit_waits_with_anothers_withdrawn_one() {
-    let (mut fleet, [_, hut]) = a_bystander_types();
+fn a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported() {
+    let (mut fleet, [camp, hut]) = a_bystander_types();
     assert!(fleet.text(hut).starts_with("Camp. "), "it waits for the council");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Safe.".into(), Outcome::Refused)]);
+    fleet.assert_promises_kept();
 }
 
 /// The ship is admitted and loses the council. Its old copy is refreshed from the camp's, which moves its passage. It

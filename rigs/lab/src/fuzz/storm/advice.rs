@@ -29,14 +29,25 @@ impl Storm {
             self.fleet.say(format_args!("the operator reads {wait:?}"));
             *self.counts.entry("fuzz: advice followed").or_default() += 1;
             self.follow(&wait);
-            let limit = self.fleet.elapsed() + LONG_WAIT;
-            self.fleet.run_until(|fleet| fleet.elapsed() > limit || has_ended(fleet, &wait));
-            if !has_ended(&mut self.fleet, &wait) {
+            if !(self.ends_in_time(&wait) || self.gives_up_instead(&wait) && self.ends_in_time(&wait)) {
                 return self.fleet.fail(wait.peer, format!("still waits after its advice was followed: {wait:?}"));
             }
             self.fleet.run_for(Duration::from_secs(self.rng.random_range(30..90)));
         }
         self.fleet.fail(0, "and the others never run out of advice".into());
+    }
+
+    fn ends_in_time(&mut self, wait: &Stated) -> bool {
+        let limit = self.fleet.elapsed() + LONG_WAIT;
+        self.fleet.run_until(|fleet| fleet.elapsed() > limit || has_ended(fleet, wait));
+        has_ended(&mut self.fleet, wait)
+    }
+
+    /// The second half of the advice for a damaged document, if contact has shown that nobody has it.
+    fn gives_up_instead(&mut self, wait: &Stated) -> bool {
+        wait.cause.remedy() == Remedy::ConnectOrGiveUp
+            && !self.spares_a_copy
+            && self.spared_founder().is_some_and(|host| self.give_up_what_nobody_has(host))
     }
 
     /// Any that asks for something to be done. Contact comes first, as the advice for the others says.
@@ -121,4 +132,26 @@ fn has_ended(fleet: &mut Fleet, wait: &Stated) -> bool {
     !fleet.in_good_standing().contains(&wait.peer)
         || (is_removing && fleet.peers().any(|peer| !fleet.waits(peer, Work::Council).is_empty()))
         || !fleet.waits(wait.peer, wait.work).iter().any(|(cause, whom)| *cause == wait.cause && names_the_same(whom))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_operator_follows_the_advice_to_give_up_a_document_that_is_damaged_on_every_disk() {
+        let (mut fleet, peers) = Fleet::with_text([0, 1], "wind 40 kn");
+        fleet.settle();
+        peers.into_iter().for_each(|peer| fleet.stop(peer));
+        for peer in peers {
+            fleet.damage_base(peer, 0);
+            fleet.start(peer);
+            fleet.read(peer, Fleet::LOG);
+        }
+        let mut storm = Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false) };
+        storm.follow_advice();
+        assert_eq!(storm.counts.get("fuzz: a document is damaged on every disk"), Some(&1));
+        assert!(storm.fleet.run_until(Fleet::is_at_rest));
+        storm.fleet.assert_promises_kept();
+    }
 }

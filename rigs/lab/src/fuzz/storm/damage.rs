@@ -104,13 +104,18 @@ impl Storm {
             }
         }
         self.restore_council();
-        let members = self.fleet.in_good_standing();
-        for doc in self.fleet.damaged(host) {
-            if members.iter().all(|&peer| self.fleet.damaged(peer).contains(&doc)) {
-                *self.counts.entry("fuzz: a document is damaged on every disk").or_default() += 1;
-                self.fleet.order(host, Order::GiveUp(doc));
-            }
+        self.give_up_what_nobody_has(host);
+    }
+
+    /// For a fleet that has long been in contact. Returns whether there was any such document.
+    pub(super) fn give_up_what_nobody_has(&mut self, host: usize) -> bool {
+        let (members, mut docs) = (self.fleet.in_good_standing(), self.fleet.damaged(host));
+        docs.retain(|doc| members.iter().all(|&peer| self.fleet.damaged(peer).contains(doc)));
+        for doc in &docs {
+            *self.counts.entry("fuzz: a document is damaged on every disk").or_default() += 1;
+            self.fleet.order(host, Order::GiveUp(doc.clone()));
         }
+        !docs.is_empty()
     }
 
     fn draw_places(&mut self) -> Vec<Region<'static>> {

@@ -104,11 +104,12 @@ No failure was a panic. Seeds in brackets are placed by their message alone.
 | 400370751 | [A loss to damage is not reported](bugs/damage-in-a-return-names-no-loss.md). |
 | 400359163, 400375308 | [A false `exact` on an old disk](bugs/old-disk-calls-a-moved-edit-exact.md). |
 | 400362902, (400391932) | [A returned peer is not heard](bugs/returned-peer-unheard-through-a-shipmate.md). |
-| 400366556, (400381797, 400399565, 400425187) | [Advice that does not end a wait](bugs/waits-for-a-retired-peer-in-reach.md). |
+| 400366556, 400381797, 400399565, 400425187 | [Advice that does not end a wait](bugs/waits-for-a-retired-peer-in-reach.md). |
 | 400351317, 400359020, (400382017) | [Two copies take a link from each other](bugs/copies-take-a-link-from-each-other.md). |
 | (400359747, 400426722, 400429657, 400436771) | [The checker refutes an `unchecked`](bugs/checker-refutes-a-true-unchecked.md). |
 | (400417920) | [The fuzzer refutes a `moved`](bugs/fuzzer-trusts-an-absent-exact.md). |
 | 400346631, (400433830) | [The fuzzer forks its own fleet](bugs/fuzzer-restores-an-absent-copy.md). |
 | 400411422 | Not traced, and with no test: a retry is not answered as its first try was. |
 | 400421828 | The same: text left a peer, and came back without being issued again. |
-| 400409692, 400413889 | The same: a peer stays `rejoining`, and a damaged document still waits after its advice was followed. |
+| 400409692 | [A remnant stops at a damaged peer](bugs/remnant-stops-at-a-damaged-peer.md). With that mended, [a delete is lost with its rival](bugs/delete-is-lost-with-its-rival.md). |
+| 400413889 | [The fuzzer follows half of the advice](bugs/fuzzer-follows-half-the-advice.md). |

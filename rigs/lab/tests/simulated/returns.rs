@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Lost, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -127,4 +127,35 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
     assert_eq!(fleet.state(MATE), Some(State::Rejoining));
     assert!(shows(&mut fleet, GATEWAY, "soundings", "40 m") && fleet.text(GATEWAY).contains("Fire"));
     fleet.assert_promises_kept();
+}
+
+/// The ship's delete is issued again with no targets, since the base had deleted the same. Damage then takes the base's.
+#[test]
+#[should_panic(expected = "the ship's delete is undone")]
+fn known_issue_a_delete_that_was_already_gone_is_lost_with_its_rival() {
+    let (mut fleet, [base, hut, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    [hut, ship].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.delete(ship, "40 ");
+    fleet.agree(base, Order::Remove(vec![hut, ship]));
+    fleet.delete(base, "40 ");
+    fleet.settle();
+    fleet.connect(&[base, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("issued again"));
+    fleet.run_to_the_moment(|fleet| {
+        let have = fleet.inspect(ship, |it| it.have().clone()).unwrap();
+        fleet.inspect(base, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+    });
+    [base, ship].into_iter().for_each(|peer| fleet.stop(peer));
+    for peer in [base, ship] {
+        fleet.damage_base(peer, 0);
+        fleet.start(peer);
+        fleet.read(peer, Fleet::LOG);
+    }
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("document pieced together")));
+    fleet.settle();
+    let is_named = fleet.losses(ship).iter().any(|loss| matches!(loss.what, Lost::Edit { .. }));
+    assert!(fleet.text(ship) == "wind kn" || is_named, "the ship's delete is undone");
 }

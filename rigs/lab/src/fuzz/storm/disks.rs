@@ -107,6 +107,10 @@ impl Storm {
     /// As the manual says: the operator lets the peer catch up first, and acts only if its status asks for that.
     pub(super) fn restore_council(&mut self) {
         self.fleet.settle();
+        if self.fleet.away().is_some_and(|away| self.fleet.needs_restoring(away)) {
+            self.fleet.keep_away(None);
+            self.fleet.settle();
+        }
         if let Some(peer) = (0..self.invited).find(|&peer| self.fleet.needs_restoring(peer)) {
             self.fleet.agree(peer, Order::RestoreCouncil);
         }
@@ -160,8 +164,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the operator has forked the fleet")]
-    fn known_issue_the_fuzzers_operator_restores_the_council_on_a_copy_that_is_away() {
+    fn the_operator_brings_a_copy_back_before_restoring_the_council_on_it() {
         let (mut storm, peers @ [base, ..]) = storm_with_a_former_voters_copy_away();
         storm.give_up_the_hopeless(base);
         let Storm { mut fleet, .. } = storm;

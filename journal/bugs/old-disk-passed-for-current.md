@@ -13,14 +13,16 @@ three restored voters. With members in contact, a restored disk served its old t
 **Fix.** Each neighbour says what it can vouch for (`replication/witness.rs`, `peer/currency.rs`). Confirmation begins with half of the voters on disks that
 are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact,
 or was in the last half minute: without that, `old_disk` 579007050 and 579007052 got an old answer as the tree was formed anew.
+Its four minutes begin again with each member that it meets. Before, copies of the voters that had waited them out went on answering for half a minute after a ship had come with everything
+(`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`).
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
-others are, a restored laptop answers reads with 503 for four minutes. Edits and the page do not wait. The formats of the disk and the wire change.
+others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits and the page do not wait. The formats of the disk and the wire change.
 
 **Tried.** Three parts of the promise cannot be kept.
 
 - *An old disk in contact never gives an old answer.* With only a stale shipmate in reach for weeks, it either answers or breaks the promise that reading needs no link. It waits
-  four minutes, and then answers unconfirmed. The story's partition lasts two, so the story does not see that.
+  four minutes, and then answers unconfirmed. So F2 and S6 cannot both be kept, and `backups_of_three_days`, whose ship stays away for longer, breaks F2 in every run.
 - *A confirmed text has all that this peer and another had shown.* In `lost_cut` three disks are lost together, with text that only those three had. Nobody can bring it
   back, and they must be confirmed in the end. So 7 of 12 runs still break it. In the three that were traced, no surviving peer had shown any of what
   the confirmed texts lacked.

@@ -18,9 +18,10 @@ for them after each restart (`a_restoration_counts_as_a_change_to_the_roster` in
 
 **Cost.** Availability. Moving or restoring most voters, or a whole fleet, usually takes one `restore-council`. So does emptying most of them while any peer is removed.
 
-**Tried.** An empty disk that gets its seat back only with its second ledger passes for a new voter, and waits for the members alone. The likelier way that is left: the copies are from Monday, a ship brings Wednesday's ledger, and a laptop joined on Thursday. No disk but the newcomer's knows of it, and it is
+**Tried.** One way is left: the copies are from Monday, a ship brings Wednesday's ledger, and a laptop joined on Thursday. No disk but the newcomer's knows of it, and it is
 a stranger to them. The fork is named on its side, and it keeps its edits. Only waiting for an operator in every case would close that, and edits that are made on the copies would
-then stay stranded although a ship has brought the newest ledger.
+then stay stranded although a ship has brought the newest ledger. While the newcomer is away, the others see exactly what they would if it did not exist, when they must go on.
+If it is in reach, it would need [proof of its admission](no-proof-of-admission.md).
 
-**Independent reading.** The cases hold, and the test of `roster_index` fails without its fix. The empty disks that pass for new voters were reproduced:
-`known_issue_empty_disks_that_regain_their_seats_with_a_second_ledger_skip_a_removed_peer`. To count every seat of an emptied disk as lost would also hold up a young fleet's first voters, so it stays open.
+**Independent reading.** The cases hold, and the test of `roster_index` fails without its fix. Empty disks that got their seats back only with a second ledger passed for new voters, and skipped a removed peer.
+Now a seat that is found while the disk is behind its own row, or not yet confirmed since, counts as lost (`empty_disks_that_regain_their_seats_with_a_second_ledger_wait_for_a_removed_peer`).

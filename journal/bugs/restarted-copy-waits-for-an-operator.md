@@ -19,5 +19,5 @@ With a restart aimed at that moment, three runs of four hung, and none of four w
 
 **Cost.** A few bytes more in that record.
 
-**Independent reading.** No way was found for copies to decide where they waited before. Eight runs on real peers came to rest by themselves. The check for "recorded" looks at any
-line of the roster, so where storage ids coincide, as they can in the simulator, a restarted copy waits as before.
+**Independent reading.** No way was found for copies to decide where they waited before. Eight runs on real peers came to rest by themselves. The check for "recorded" looked at any
+line of the roster, and now looks at the copy's own.

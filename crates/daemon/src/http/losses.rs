@@ -41,12 +41,19 @@ pub enum LossKind {
     Doubled,
 }
 
+const UNDONE: &str = "An edit was sent again after this peer had lost its record of it, and took effect twice. \
+    One copy of its text has been taken out.";
+
 impl Loss {
     fn with_text(loss: api::Loss, peer: &mut Inspector) -> Loss {
-        let (Some(doc), Lost::Doubled([ids, _])) = (&loss.doc, &loss.what) else { return Loss::of(loss) };
+        let (Some(doc), Lost::Doubled(both)) = (&loss.doc, &loss.what) else { return Loss::of(loss) };
         let all = Vec::from_iter(peer.peek(doc).unwrap_or_default().chars());
-        let text = peer.stretches_of(doc, *ids).into_iter().filter_map(|stretch| all.get(stretch)).flatten().collect();
-        Loss { text, ..Loss::of(loss) }
+        let text_of = |ids| peer.stretches_of(doc, ids).into_iter().filter_map(|it| all.get(it)).flatten().collect();
+        let [one, other]: [String; 2] = both.map(text_of);
+        match one.is_empty() != other.is_empty() {
+            true => Loss { text: one + &other, detail: UNDONE.into(), ..Loss::of(loss) },
+            false => Loss { text: one, ..Loss::of(loss) },
+        }
     }
 
     fn of(api::Loss { number, at, doc, what }: api::Loss) -> Loss {

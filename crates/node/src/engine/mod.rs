@@ -245,7 +245,7 @@ impl Engine {
         if let Ok(peer) = self.supervisor.working()
             && (is_asked || has_stood_still)
         {
-            peer.guard_ids(u64::from_le_bytes(random()), has_stood_still);
+            peer.guard_ids(self.clock.now(), u64::from_le_bytes(random()), has_stood_still);
         }
         if has_slept {
             tracing::info!("this machine has slept");

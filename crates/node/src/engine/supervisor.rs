@@ -166,10 +166,13 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Drops the peer, as a crash would, for the next [`Supervisor::retry`] to open again.
+    /// Drops the peer after a jump of a clock, for the next [`Supervisor::retry`] to open again.
     pub fn reopen(&mut self, now: Instant) {
-        self.mode =
-            Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: now, stand_in: None };
+        let error = DiskError::Failed("it is not open yet".into());
+        let closed = Mode::Troubled { error, retry: now, stand_in: None };
+        if let Mode::Working(peer) = std::mem::replace(&mut self.mode, closed) {
+            let _or_the_next_start_meets_the_error = peer.close_after_a_jump();
+        }
     }
 
     /// Tries the disk again if that is due. Says whether clients must start afresh, so that no edit overtakes one that was refused.

@@ -11,7 +11,7 @@ use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Reports, RequestHash, Stub};
-use driftline_text::Splice;
+use driftline_text::{Span, Splice};
 use serde::Serialize;
 
 const MAX_PATCHES: usize = 10_000;
@@ -61,6 +61,7 @@ pub fn save(
         return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids, maybe_saved_before: false });
     }
     let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
+    let is_append = matches!(draft, Draft::Append(_));
     let request = (!has_base).then(|| RequestHash::of(documents.name(doc), &id, &draft));
     if let Some(reply) = request.and_then(|_| recall_by_stub(env, documents, reports, doc, &id, request)) {
         return reply;
@@ -69,7 +70,7 @@ pub fn save(
         Rejection::BaseTooOld if may_lack_receipts => Rejection::MaybeSavedBefore,
         rejection => rejection,
     })?;
-    let needs_stub = !has_base && !is_keystroke(&patches.splices);
+    let needs_stub = !has_base && (is_append || !is_keystroke(&patches.splices));
     let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
     if let Some(request) = request.filter(|_| needs_stub) {
         reports.file_stub(env, documents, Stub::new(documents.name(doc), request, ids));
@@ -91,6 +92,30 @@ pub fn recall_by_stub(
     env.counts.bump("retry known by its stub");
     let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
     Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))
+}
+
+/// Takes out one copy of an insert whose retry took effect too, once both are shown. Either may have been edited since, and
+/// then both stay. Every life of this peer takes out the same one, so that two never delete a copy each.
+pub fn undo_doubles(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery) {
+    let is_shown = |doc, both: [Span; 2]| both.iter().all(|&ids| shows(documents, doc, ids));
+    for (doc, mut both) in reports.losses.take_doubles(documents, is_shown) {
+        both.sort_unstable_by_key(|ids| ids.start);
+        let both = both.map(|ids| documents.renames.current(ids));
+        let Ok(view) = documents.view(env, doc) else { continue };
+        let untouched = |ids: Span| match &view.document.stretches_of(ids)[..] {
+            [stretch] if stretch.len() as u64 == ids.len => {
+                Some((stretch.clone(), view.document.slice(stretch.clone())))
+            }
+            _ => None,
+        };
+        if let [Some((_, kept)), Some((surplus, text))] = both.map(untouched)
+            && kept == text
+        {
+            env.counts.bump("doubled insert taken out");
+            let splice = Splice { position: surplus.start, deleted: surplus.len(), inserted: "".into() };
+            let _or_both_stay = recovery.issue(env, documents, reports, doc, vec![splice].into(), None);
+        }
+    }
 }
 
 fn is_keystroke(splices: &[Splice]) -> bool {

@@ -27,7 +27,7 @@ use std::time::Duration;
 /// How long to hold out for the last voters, when some of those that answered have just restarted too.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A fence is a random step of less than this further on, so that two lives of one disk never share a term.
-const FENCE_LEAP: u64 = 1 << 24;
+pub(super) const FENCE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
 

@@ -114,15 +114,19 @@ impl Consensus {
         let (ours, last) = (self.log().term, self.log().last().index.0);
         // Only one voter leads in a term.
         let from_leader = !(self.is_leader() && *term == ours);
+        // And it knows of each commit first, unless it was reverted with its memory. Its entries may then be others.
+        let base = self.log().base();
+        let has_forgotten = |commit| base.term == *term && commit < base.index.0;
         (1..Position::LIMIT).contains(term)
             && match body {
-                RaftBody::Append { after, lines, .. } => {
+                RaftBody::Append { after, lines, commit } => {
                     let terms = [1, after.term].into_iter().chain(lines.iter().map(|line| line.0)).chain([*term]);
-                    from_leader && after.is_sane() && terms.is_sorted()
+                    from_leader && after.is_sane() && terms.is_sorted() && !has_forgotten(*commit)
                 }
                 RaftBody::Heartbeat { commit } => from_leader && *commit <= last,
-                RaftBody::Appended { index } | RaftBody::HeartbeatReply { commit: index } => {
-                    *index <= last || *term != ours
+                RaftBody::Appended { index } => *index <= last || *term != ours,
+                RaftBody::HeartbeatReply { commit } => {
+                    *commit <= base.index.0 || *term != ours || self.log().term_at(*commit).is_some_and(|it| it < ours)
                 }
                 RaftBody::Refused { index, hint } => (*index <= last && hint.index.0 <= *index) || *term != ours,
                 RaftBody::RequestVote { .. } | RaftBody::VoteReply { .. } => true,

@@ -4,7 +4,7 @@
 //! copy whose number the roster lacks has not met a working council since it was made.
 
 use super::slots::HOME_SLOT;
-use crate::identity::{Instance, PeerId};
+use crate::identity::{Instance, Key, PeerId};
 use crate::ledger::{Ledger, Position};
 use crate::store::Store;
 
@@ -16,7 +16,7 @@ pub(super) struct Home {
 }
 
 impl Home {
-    pub fn open(store: &mut Store, ledger: Option<&Ledger>, storage_id: u64) -> Home {
+    pub fn open(store: &mut Store, ledger: Option<&Ledger>, key: &Key, storage_id: u64) -> Home {
         let kept = store.load::<(u64, Instance, Option<Position>)>(HOME_SLOT);
         let now_at = ledger.map(Ledger::position);
         let (instance, first_at) = match kept {
@@ -24,7 +24,8 @@ impl Home {
             Some(_) => (Instance::Copy(storage_id), now_at),
             None => (Instance::Original, None),
         };
-        let is_recorded = |ledger: &Ledger| ledger.roster().iter().any(|peer| peer.profile.instance == instance);
+        let is_recorded =
+            |ledger: &Ledger| ledger.roster().by_key(key).is_some_and(|me| me.profile.instance == instance);
         let first_at = first_at.filter(|_| ledger.is_some_and(|ledger| !is_recorded(ledger)));
         if kept != Some((storage_id, instance, first_at)) {
             store.save(HOME_SLOT, &(storage_id, instance, first_at));

@@ -22,7 +22,7 @@ pub(super) struct RaftLog {
     /// The [`Config::storage_id`](crate::config::Config) of the disk on which it was last known to have caught up. None
     /// for a new voter, or on an empty disk.
     pub storage_id: Option<u64>,
-    /// It had its seat in the first ledger that came to an empty disk.
+    /// It found its seat while its disk was empty or old, and so may have had it before.
     pub was_emptied: bool,
     pub term: u64,
     pub vote: u64,
@@ -106,7 +106,7 @@ impl RaftLog {
         assert!(terms.is_sorted(), "the terms of a log never go down, nor beyond the voter's own");
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
+    pub fn term_at(&self, index: u64) -> Option<u64> {
         match index.checked_sub(self.base.index.0)? {
             0 => Some(self.base.term),
             offset => Some(self.lines.get(offset as usize - 1)?.0),

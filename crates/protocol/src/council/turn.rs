@@ -31,6 +31,8 @@ pub struct Context<'a> {
     pub read: Index,
     /// The newest checkpoint that it holds in full.
     pub held: Index,
+    /// The disk has shown a sign of being old or emptied, and the peer has not been confirmed since.
+    pub may_be_old: bool,
     /// It lacks part of the newest cut, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
     /// Some document is damaged here, so that others may not be able to get all of the cut.

@@ -4,7 +4,7 @@
 //! any message leaves.
 
 use super::checkpoints::Checkpoints;
-use super::confirmation::{Confirmation, memory_of};
+use super::confirmation::{Confirmation, FENCE_LEAP, memory_of};
 use super::consensus::Consensus;
 use super::election::Election;
 use super::leader::Leader;
@@ -93,11 +93,20 @@ impl Voter {
         if is_voter {
             let voter = voter.get_or_insert_with(|| {
                 let mut log = RaftLog::load(turn.cx.store, turn.ledger, turn.storage_id);
-                log.was_emptied |= turn.is_first_ledger;
+                let has_forgotten = turn.cx.may_be_old || turn.cx.held < turn.ledger.row(turn.me);
+                log.was_emptied |= turn.is_first_ledger || has_forgotten;
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
                 Box::new(Voter { confirmation, has_sat_before: log.storage_id.is_some(), ..Voter::new(turn, log) })
             });
             voter.read_ledger(turn);
+        }
+    }
+
+    /// The only voter asks nobody, so only a term of its own tells what it decides from what another life has.
+    pub fn leave_term_if_alone(&mut self, seed: u64) {
+        if self.consensus.log().voters().len() == 1 && self.leader.take().is_some() {
+            self.consensus.rewrite(|log| log.enter(log.term + 1 + seed % FENCE_LEAP));
+            self.election = Election::default();
         }
     }
 

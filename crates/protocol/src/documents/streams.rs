@@ -1,9 +1,17 @@
 //! The ids of the changes that this peer makes. Every start draws new streams, so an old disk never uses an id twice.
+//!
+//! A machine that is reverted with its memory has had no start. What the fleet says of these streams can prove that.
 
+use crate::change::Index;
 use crate::identity::PeerId;
+use crate::ledger::Ledger;
+use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Id, Span, StreamId, Version};
 use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+const PAST: Slot = Kind::Lapse.slot(1);
 
 /// What becomes of a new change.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,11 +21,20 @@ pub(super) enum Fate {
     Stranded,
 }
 
+/// What has been written with this memory.
+#[derive(Default, Serialize, Deserialize)]
+struct Past {
+    used: Version,
+    /// The first checkpoint that was seen to have any of that. No earlier start can have acknowledged it.
+    first_cut: Option<Index>,
+}
+
 /// The two streams that this peer is writing.
 #[derive(Default)]
 pub struct Streams {
     /// The next id for each [`Fate`].
     next: [Option<Id>; 2],
+    past: Past,
     last_used: Option<Time>,
     /// From outside the peer's memory, for the next stream. A machine that is reverted would draw the same one again.
     fresh_seed: u64,
@@ -44,6 +61,41 @@ impl Streams {
         self.next = [None; 2];
     }
 
+    /// Ends both streams, and has the next start go on looking for proof of a revert.
+    pub fn hand_on(&mut self, store: &mut Store) {
+        self.end();
+        store.save(PAST, &self.past);
+    }
+
+    /// At a start, takes what the last one has handed on. That `is_current` unless the disk may be an old one.
+    pub fn take_over(&mut self, store: &mut Store, is_current: bool) {
+        let past = store.try_load(PAST);
+        if !matches!(past, Ok(None)) {
+            store.delete(PAST);
+        }
+        self.past = past.ok().flatten().filter(|_| is_current).unwrap_or_default();
+    }
+
+    /// Ends both streams and forgets them. Returns the ids that were used, and the last seed from the system.
+    pub fn start_over(&mut self) -> (Version, u64) {
+        self.end();
+        (std::mem::take(&mut self.past).used, self.fresh_seed)
+    }
+
+    /// Whether `theirs` has more of a stream than this memory has written.
+    pub fn is_outrun_by(&self, theirs: &Version) -> bool {
+        self.past.used.spans().any(|ids| theirs.contains(ids.end()))
+    }
+
+    /// Whether the ledger has the same, or shows that another life of `me` has acknowledged more than this one has `held`.
+    pub fn is_outrun_in(&mut self, ledger: &Ledger, me: Option<PeerId>, held: Index) -> bool {
+        let row = me.map_or(Index(0), |me| ledger.row(me));
+        let Past { used, first_cut } = &mut self.past;
+        let checkpoints = [ledger.stable(), ledger.newest()];
+        *first_cut = first_cut.or_else(|| Some(checkpoints.into_iter().find(|it| used.overlaps(&it.cut))?.index));
+        row > held && first_cut.is_some_and(|first| row >= first) || self.is_outrun_by(&ledger.newest().cut)
+    }
+
     /// Makes the next stream depend on `seed`.
     pub fn stir(&mut self, seed: u64) {
         self.fresh_seed = seed;
@@ -63,5 +115,6 @@ impl Streams {
 
     pub(super) fn advance(&mut self, fate: Fate, used: Span, now: Time) {
         (self.next[fate as usize], self.last_used) = (Some(used.end()), Some(now));
+        self.past.used.insert(used);
     }
 }

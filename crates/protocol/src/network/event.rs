@@ -48,6 +48,8 @@ pub enum Event {
         /// Which peer.
         key: Key,
     },
+    /// A neighbour has acknowledged what this peer never sent. So its memory has gone back, as with a snapshot's.
+    Reverted,
 }
 
 /// The state of one link, for people to read.

@@ -107,10 +107,13 @@ impl Handshake {
         join: &Join,
         rng: &mut SmallRng,
     ) -> Option<SessionId> {
-        let &Join { nonce, end, rtt_micros, insists, invitation, .. } = join;
+        let &Join { nonce, start, end, rtt_micros, insists, invitation, .. } = join;
         let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
         match neighbours.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
+            Some(link) if !link.upward && !link.session.is_stalled() && self.twins.must_wait(now, &from, start) => {
+                return None;
+            }
             Some(link) => neighbours.end_link(link.id),
             None => {}
         }
@@ -133,6 +136,7 @@ impl Handshake {
             return None;
         }
         self.joining.take_if(|joining| joining.key == from);
+        self.twins.note_welcome(now, from, start);
         let session = SessionId(rng.random());
         let terms = self.terms(neighbours, (from, Role::Child), session, end, rtt);
         let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);

@@ -127,13 +127,18 @@ impl Network {
             // other waits for it as its own parent.
             let is_stalled =
                 matches!(packet, Packet::Segment(Segment { data: Some(Data { urgency: Urgency::Stalled, .. }), .. }));
-            if is_stalled || !self.upkeep.handshake.has_asked(from) {
+            // The session may also be a twin's, whose turn it is.
+            if is_stalled || !self.upkeep.handshake.has_asked(from) && !self.has_twin() {
                 self.neighbours.send_control(from, &Control::Reset { session });
             }
             return;
         };
         let (id, health) = (link.id, link.health());
         let (access, had_discarded) = (link.access, link.session.has_discarded());
+        if matches!(packet, Packet::Segment(segment) if link.session.is_outrun_by(segment)) {
+            self.neighbours.events.extend((access == ReadAccess::Full).then_some(Event::Reverted));
+            return self.drop_link(now, id);
+        }
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let mut watch = Some(&mut self.watch).filter(|_| link.peer.is_some() && !link.session.is_local());
         let deliver = &mut |lane, bytes: Vec<u8>| match lane {

@@ -3,11 +3,18 @@
 //! A key has one link, so each one's join ends the other's, and neither gets anything done. Their neighbour passes on to
 //! each what the other last said of itself, which includes the start that it has heard of in this way. A process that
 //! learns that another has heard of *it* knows that the two have run at the same time, however late or often packets come.
+//!
+//! Two that know it take turns at a link, so that each has the time to use it.
 
 use crate::identity::Key;
+use crate::time::Time;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How long one of two twins keeps a link that works.
+const TURN: Duration = Duration::from_secs(60);
 
 /// Drawn at each start of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +26,7 @@ pub struct Start {
     id: StartId,
     /// Another start of its own key, which this neighbour has told it of. Usually that one has ended.
     heard_of: Option<StartId>,
+    has_twin: bool,
 }
 
 pub struct Twins {
@@ -26,6 +34,7 @@ pub struct Twins {
     /// For each member that has been a neighbour.
     neighbours: FxHashMap<Key, Acquaintance>,
     is_noticed: bool,
+    quiet_until: Time,
 }
 
 #[derive(Default)]
@@ -34,11 +43,18 @@ struct Acquaintance {
     start: Option<Start>,
     /// The last start of this peer's key that it told of, but for this one.
     told_of: Option<StartId>,
+    /// The start that was last welcomed, if that knew of its twin, and when its turn ends.
+    turn: Option<(StartId, Time)>,
 }
 
 impl Twins {
     pub fn new(rng: &mut impl Rng) -> Twins {
-        Twins { id: StartId(rng.random()), neighbours: FxHashMap::default(), is_noticed: false }
+        Twins {
+            id: StartId(rng.random()),
+            neighbours: FxHashMap::default(),
+            is_noticed: false,
+            quiet_until: Time::default(),
+        }
     }
 
     /// Whether another process has run with this peer's key since this one started.
@@ -48,7 +64,8 @@ impl Twins {
 
     /// What to say of this process to that peer.
     pub fn own_start(&self, to: &Key) -> Start {
-        Start { id: self.id, heard_of: self.neighbours.get(to).and_then(|known| known.told_of) }
+        let heard_of = self.neighbours.get(to).and_then(|known| known.told_of);
+        Start { id: self.id, heard_of, has_twin: self.is_noticed }
     }
 
     /// What to tell that peer of its own key.
@@ -59,6 +76,31 @@ impl Twins {
     /// A member has said this of itself.
     pub fn note_start_of(&mut self, member: Key, start: Start) {
         self.neighbours.entry(member).or_default().start = Some(start);
+    }
+
+    /// A member's start has been welcomed.
+    pub fn note_welcome(&mut self, now: Time, member: Key, start: Start) {
+        if let Some(known) = self.neighbours.get_mut(&member) {
+            known.turn = start.has_twin.then_some((start.id, now + TURN));
+        }
+    }
+
+    /// Whether it is the turn of this start's twin. One that has merely restarted never waits, since it knows of no twin.
+    pub fn must_wait(&self, now: Time, member: &Key, start: Start) -> bool {
+        let turn = self.neighbours.get(member).and_then(|known| known.turn);
+        start.has_twin && turn.is_some_and(|(holder, ends)| holder != start.id && now < ends)
+    }
+
+    /// This peer's join was refused, perhaps since it is its twin's turn.
+    pub fn note_refusal(&mut self, now: Time) {
+        if self.is_noticed {
+            self.quiet_until = now + TURN;
+        }
+    }
+
+    /// It looks for no parent before then. Packets for a key go to whoever spoke last, so it would take its twin's.
+    pub fn quiet_until(&self) -> Time {
+        self.quiet_until
     }
 
     /// A member has told this of our key.

@@ -6,6 +6,7 @@
 use super::replica::Replica;
 use crate::change::{DocId, Index};
 use crate::council::Council;
+use crate::identity::PeerSet;
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Replication, Witness};
 use crate::time::Time;
@@ -27,7 +28,7 @@ enum Company {
     HalfTheVoters,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Currency {
     /// At some time since the start.
     was_confirmed: bool,
@@ -35,6 +36,8 @@ pub(super) struct Currency {
     vouches: bool,
     /// Followed only while it does not vouch.
     company: Company,
+    /// All who have been in contact meanwhile. Each that is new may bring what the others lack.
+    met: PeerSet,
     company_grew: Time,
     /// With nobody in contact since, it is alone from then on.
     alone_from: Time,
@@ -78,11 +81,15 @@ impl Currency {
         {
             self.company_grew = now;
         }
+        if self.meets_another(it) {
+            self.met.merge(it.network.contact());
+            self.company_grew = now;
+        }
         let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
         let has_all = it.has_caught_up() && it.is_vouched_for() || is_alone;
         self.vouches = has_all && !it.knows_it_is_behind() && !shows_old_copy;
         if self.vouches {
-            (self.was_confirmed, self.company) = (true, Company::Nobody);
+            (self.was_confirmed, self.company, self.met) = (true, Company::Nobody, PeerSet::default());
         }
         self.vouches
     }
@@ -100,8 +107,12 @@ impl Currency {
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
         let is_current = it.links.vouchers(it.network).any(has_come)
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
-        let is_patient = it.company() > self.company || now < self.company_grew + PATIENCE;
+        let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
         is_arriving || !is_current && is_patient
+    }
+
+    fn meets_another(&self, it: &Situation) -> bool {
+        it.network.contact().iter().any(|peer| !self.met.contains(peer))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod limits;
 mod replica;
+mod reverts;
 
 use super::*;
 use crate::api::{Request, RequestId};
@@ -22,6 +23,9 @@ struct Site {
     /// These are not polled, and get no packets.
     absent: Vec<usize>,
     now: Time,
+    /// One peer's clock is behind by so much.
+    lost_time: (usize, Duration),
+    disks: [MemoryDisk; 3],
 }
 
 impl Site {
@@ -37,10 +41,20 @@ impl Site {
             Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 },
         )
         .unwrap();
-        let open = |n| Peer::open(Config::new(profile(n)), Box::new(disk.fork()), seed * 3 + u64::from(n), now, wall);
-        let mut site = Site { peers: (0..3).map(|n| open(n).unwrap()).collect(), absent: Vec::new(), now };
+        let disks = [(); 3].map(|()| disk.fork());
+        let open = |n: u16| {
+            let disk = Box::new(disks[usize::from(n)].clone());
+            Peer::open(Config::new(profile(n)), disk, seed * 3 + u64::from(n), now, wall).unwrap()
+        };
+        let peers = (0..3).map(open).collect();
+        let mut site = Site { peers, absent: Vec::new(), now, lost_time: Default::default(), disks };
         site.run_for(Duration::from_secs(30));
         site
+    }
+
+    fn clock_of(&self, peer: usize) -> Time {
+        let lost = if peer == self.lost_time.0 { self.lost_time.1 } else { Duration::ZERO };
+        Time { micros: self.now.micros - lost.as_micros() as u64 }
     }
 
     fn run_for(&mut self, time: Duration) {
@@ -48,14 +62,16 @@ impl Site {
         while self.now < until {
             self.now = self.now + Duration::from_millis(20);
             for from in (0..self.peers.len()).filter(|peer| !self.absent.contains(peer)) {
-                self.peers[from].poll(self.now, Wall::default(), &mut out).unwrap();
+                let now = self.clock_of(from);
+                self.peers[from].poll(now, Wall::default(), &mut out).unwrap();
                 self.peers[from].take_job().into_iter().for_each(Job::run);
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };
                     let to = usize::from(to.0[0]);
                     if !self.absent.contains(&to) {
-                        self.peers[to].handle_packet(self.now, from, &bytes);
+                        let now = self.clock_of(to);
+                        self.peers[to].handle_packet(now, from, &bytes);
                     }
                 }
             }
@@ -253,14 +269,8 @@ fn ids_after_a_revert(has_written: bool, wake: impl Fn(&mut Peer, u64)) -> [drif
 #[test]
 fn a_reverted_peer_uses_new_ids_after_a_sign_or_if_it_had_begun_no_stream() {
     for has_written in [false, true] {
-        let [first, second] = ids_after_a_revert(has_written, |peer, life| peer.guard_ids(life << 32, has_written));
+        let [first, second] =
+            ids_after_a_revert(has_written, |peer, life| peer.guard_ids(peer.env.now, life << 32, has_written));
         assert_ne!(first, second);
     }
-}
-
-#[test]
-#[should_panic(expected = "the same ids")]
-fn known_issue_a_revert_that_leaves_no_sign_uses_ids_twice() {
-    let [first, second] = ids_after_a_revert(true, |peer, life| peer.guard_ids(life << 32, false));
-    assert_ne!(first, second, "two edits have the same ids");
 }

@@ -11,7 +11,7 @@
 //! crash between two of them costs only another claim. [`Recovery::advance`] takes steps 3 and 4.
 //!
 //! The other files are for when that is not enough: `refresh` and `merge` while the council is silent, and `reconstruct`,
-//! `order`, `rename` and `unfinished` after damage to a disk.
+//! `order`, `rename` and `unfinished` after damage to a disk. `revert` is for a machine that has gone back, memory and all.
 
 mod claim_timer;
 mod claims;
@@ -25,6 +25,7 @@ mod reconstruct;
 mod refresh;
 mod reissue;
 mod rename;
+mod revert;
 mod strand;
 mod unfinished;
 mod withdraw;

@@ -20,7 +20,7 @@ pub(super) fn read_renames(env: &mut Env, documents: &mut Documents, ledger: &Le
     }
 }
 
-fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: DocId, renaming: &Renaming) {
+pub(super) fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: DocId, renaming: &Renaming) {
     let mut changes = stranded::changes(&mut env.store, doc);
     if !changes.iter().flat_map(|change| &change.edits).any(|edit| renaming.touches(edit)) {
         return;

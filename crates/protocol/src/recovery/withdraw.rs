@@ -24,6 +24,11 @@ pub(super) struct Doomed {
 }
 
 impl Doomed {
+    /// Changes in no cut that this peer takes back by itself.
+    pub(super) fn only(ids: Version) -> Doomed {
+        Doomed { ids, shut_out: Version::default() }
+    }
+
     /// What has died since the ledger was last read, if anything.
     pub(super) fn find(documents: &mut Documents, ledger: &Ledger, claimed: Version) -> Option<Doomed> {
         documents.inventory.note_cut(&ledger.newest().cut);

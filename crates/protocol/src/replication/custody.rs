@@ -33,6 +33,10 @@ impl Custody {
         self.taken.covers(ids)
     }
 
+    pub fn taken(&self) -> &Version {
+        &self.taken
+    }
+
     /// The neighbour says that it holds these ids, of which only this peer's own are remembered.
     pub fn hear(&mut self, me: Option<PeerId>, ids: &Version) {
         self.taken.merge(&written_by(me, ids));

@@ -19,7 +19,7 @@ use crate::ledger::{Denial, Ledger, Position, Standing};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
 
 /// A link as the network announces it.
@@ -229,6 +229,11 @@ impl Link {
     pub(super) fn start_over(&mut self) {
         self.intake.reset();
         self.feed.iter_mut().for_each(Feed::reread);
+    }
+
+    /// The edits made here that the neighbour has said it holds.
+    pub fn taken(&self) -> &Version {
+        self.custody.taken()
     }
 
     /// Only the parent is told, since most edits come from that side.

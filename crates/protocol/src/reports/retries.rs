@@ -1,6 +1,7 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
 use super::losses::is_kept;
+use super::receipts::Receipt;
 use super::state::Reports;
 use super::stubs::{DocHash, RequestHash, Stub};
 use crate::api::Lost;
@@ -9,7 +10,8 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::store::Damaged;
-use driftline_text::{Span, Version};
+use driftline_text::{Renaming, Span, Version};
+use std::collections::BTreeSet;
 
 impl Reports {
     /// At a start, after the receipts.
@@ -54,6 +56,18 @@ impl Reports {
         let found = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
         let same = found.into_iter().filter(|stub| request.is_none_or(|request| request == stub.request));
         same.map(|stub| stub.ids).find(|&ids| is_kept(documents, Some(doc), ids))
+    }
+
+    /// These edits of its own have other ids from now on, and their old ones may be another edit's.
+    pub fn rename_receipts(&mut self, env: &mut Env, documents: &Documents, renaming: &Renaming) {
+        let receipts = self.receipts.of(&mut env.store, renaming.ids());
+        for doc in BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.doc)) {
+            self.receipts.cancel(&mut env.store, doc, renaming.ids());
+            self.stubs.cancel(&mut env.store, documents.name(doc), renaming.ids());
+        }
+        for Receipt { id, doc, ids, revision, .. } in receipts {
+            self.receipts.file(&mut env.store, env.now, id, doc, renaming.span(ids), revision);
+        }
     }
 
     /// Whether this peer may have saved an edit in the last day of which it has no receipt.

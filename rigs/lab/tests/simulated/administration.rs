@@ -340,11 +340,10 @@ fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
     fleet.assert_promises_kept();
 }
 
-/// Each takes the parent's link from the other before a round trip is over. Whether they fall into that step depends on
+/// Each could take the parent's link from the other before a round trip is over. Whether they fall into that step depends on
 /// the moment at which the copy starts, so this tries many.
 #[test]
-#[should_panic(expected = "the dispute is not marked")]
-fn known_issue_two_copies_take_a_slow_link_from_each_other_before_either_can_use_it() {
+fn two_copies_take_turns_at_a_slow_link() {
     let is_late = |&(latency, pause): &(u64, u64)| {
         let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 0, 1], "ice");
         fleet.weather.latency = Duration::from_millis(latency);
@@ -363,7 +362,7 @@ fn known_issue_two_copies_take_a_slow_link_from_each_other_before_either_can_use
         fleet.assert_promises_kept();
         is_late
     };
-    let timings = [700, 1000].into_iter().flat_map(|latency| (5..25).map(move |pause| (latency, pause)));
+    let timings = [700, 1000, 1500, 2500].into_iter().flat_map(|latency| (5..25).map(move |pause| (latency, pause)));
     let late: Vec<_> = timings.filter(is_late).collect();
     assert!(late.is_empty(), "the dispute is not marked after five minutes: {late:?}");
 }

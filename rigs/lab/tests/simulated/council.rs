@@ -296,10 +296,9 @@ fn a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_
     }
 }
 
-/// They have no seat in their first ledger, and so pass for new voters, which do not wait for removed peers.
+/// They have no seat in their first ledger, and must not pass for new voters, which do not wait for removed peers.
 #[test]
-#[should_panic = "the empty disks have decided"]
-fn known_issue_empty_disks_that_regain_their_seats_with_a_second_ledger_skip_a_removed_peer() {
+fn empty_disks_that_regain_their_seats_with_a_second_ledger_wait_for_a_removed_peer() {
     let (mut fleet, [oldest, stale, base, camp, ship]) = Fleet::with_text([0, 1, 2, 3, 4], "wind");
     fleet.agree(stale, Order::SetVoters(vec![stale]));
     fleet.settle();

@@ -148,6 +148,65 @@ fn a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported() {
 }
 
 #[test]
+fn a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited() {
+    for (text, is_edited) in [(FUEL, false), ("!", false), (FUEL, true)] {
+        let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+        let backup = fleet.backup(ship);
+        fleet.append_as(ship, "reading-1", text);
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.restore_copy(ship, &backup);
+        fleet.start(ship);
+        fleet.append_as(ship, "reading-1", text);
+        if is_edited {
+            fleet.insert_after(ship, "20", "5");
+        }
+        fleet.heal();
+        fleet.settle();
+        let expected = if is_edited { 2 * text.len() + 1 } else { text.len() };
+        assert_eq!([base, ship].map(|peer| fleet.text(peer).len()), ["wind".len() + expected; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the keystroke stands twice")]
+fn known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk() {
+    let (mut fleet, [_, _, _, _, ship]) = shore_and_ship();
+    let patches = vec![Splice { position: 0, deleted: 0, inserted: "!".into() }];
+    let key = Request::Edit { doc: Fleet::LOG.into(), id: "key".into(), base: None, patches };
+    fleet.ask(ship, &key);
+    fleet.settle();
+    fleet.restore(ship, &Backup::default());
+    fleet.start(ship);
+    fleet.settle();
+    fleet.ask(ship, &key);
+    assert_eq!(fleet.text(ship), "!wind", "the keystroke stands twice");
+}
+
+#[test]
+fn copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes() {
+    let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
+    let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));
+    fleet.append(ship, " 40 kn");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    backups.iter().for_each(|(voter, backup)| fleet.restore_copy(*voter, backup));
+    backups.iter().for_each(|(voter, _)| fleet.start(*voter));
+    fleet.append(base, "!");
+    fleet.run_for(10 * A_MINUTE);
+    fleet.weather.latency = Duration::from_millis(700);
+    fleet.heal();
+    for _ in 0..1200 {
+        fleet.run_for(Duration::from_millis(100));
+        for voter in [base, camp, hut] {
+            let has_met_them = fleet.inspect(voter, |peer| peer.network().contact().len() > 3) == Some(true);
+            assert!(!has_met_them || reading(&mut fleet, voter).is_none_or(|(text, _)| text.contains(" 40 kn")));
+        }
+    }
+    assert!(reading(&mut fleet, base).is_some());
+}
+
+#[test]
 fn a_retry_that_left_no_stub_is_told_that_the_peer_cannot_know() {
     let (mut fleet, [_, _, _, _, ship]) = shore_and_ship();
     let edit = |id: &str, base| {

@@ -312,6 +312,7 @@ impl Fleet {
                 have,
                 read,
                 held: replica.held,
+                may_be_old: false,
                 lacks_in_vain: false,
                 is_damaged: false,
                 remnants_cut: None,

@@ -24,6 +24,22 @@ fn a_lost_leader_is_replaced_within_half_a_minute_even_if_the_tree_does_not_noti
     }
 }
 
+/// The oracle fails if two ledgers ever differ at one index.
+#[test]
+fn a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term() {
+    for seed in 0..20 {
+        let [mut snapshot, mut fleet] = [seed; 2].map(|seed| Fleet::led(seed, &[3]));
+        [&mut snapshot, &mut fleet].into_iter().for_each(|fleet| fleet.run(MINUTE * 10));
+        let leader = fleet.leader();
+        assert_eq!(fleet.ask(leader, trivial()), Ok(()));
+        fleet.run(SECOND * 3);
+        fleet.peers[leader] = snapshot.peers.remove(leader);
+        fleet.submit(leader, leader, Motion::SetVoters(vec![id(0), id(1), id(2)]));
+        fleet.run(MINUTE * 3);
+        assert!(fleet.peers.iter().all(|peer| peer.ledger() == Some(fleet.ledger())));
+    }
+}
+
 #[test]
 fn an_overloaded_council_keeps_its_leader_and_makes_checkpoints() {
     let mut fleet = Fleet::led(1, &[3, 3, 3]);
@@ -159,6 +175,7 @@ fn garbage_never_panics_a_voter() {
                     have,
                     read,
                     held: read,
+                    may_be_old: false,
                     lacks_in_vain: false,
                     is_damaged: false,
                     remnants_cut: None,

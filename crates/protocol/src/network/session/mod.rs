@@ -317,6 +317,11 @@ impl Session {
         }
     }
 
+    /// Whether the other end has heard more than this one has said. The session can then never get back into step.
+    pub fn is_outrun_by(&self, segment: &Segment<'_>) -> bool {
+        self.outbox.is_outrun_by(&segment.ack)
+    }
+
     pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let was_stalled = self.liveness.is_stalled();
         let resumes = self.liveness.hear(now);

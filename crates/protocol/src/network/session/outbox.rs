@@ -184,6 +184,12 @@ impl Outbox {
         self.pings.insert(self.pings.partition_point(|&(other, _)| other < number), (number, sent_at));
     }
 
+    /// Whether it names what was never sent, as far as this memory knows.
+    pub fn is_outrun_by(&self, ack: &Ack) -> bool {
+        let mut held = self.streams.iter().zip([&ack.live].into_iter().chain(&ack.bulk));
+        ack.number > self.last_number || held.any(|(stream, held)| held.through > stream.fresh_offset())
+    }
+
     /// `None` if it names no newer packet than those before it.
     pub fn acknowledge(&mut self, ack: &Ack, rtt: Duration) -> Option<Feedback> {
         let held = || [&ack.live].into_iter().chain(&ack.bulk);

@@ -50,7 +50,7 @@ impl Issue {
 impl Fleet {
     pub(super) fn note_issues(&mut self, peer: usize, outputs: &[Output]) {
         let Machine { host, client, .. } = &mut self.machines[peer];
-        for output in outputs {
+        for output in std::mem::take(&mut host.late_outputs).iter().chain(outputs) {
             let Output::Observation(observation) = output else { continue };
             let (doc, change, read, kind) = match observation {
                 Observation::Issued { doc, change, read, stranded: false } => (doc, change, read, IssueKind::Live),

@@ -47,6 +47,9 @@ impl Host {
         let Some(landed) = (!doubts.is_empty()).then(|| self.inspect(landed)).flatten() else { return };
         for ((at, observation), _) in self.doubts.drain(..).zip(landed).filter(|&(_, landed)| landed) {
             self.record.observe(&self.setup.fleet_record, at, &observation);
+            if matches!(observation, Observation::Reissued { .. }) {
+                self.late_outputs.push(Output::Observation(observation));
+            }
         }
         self.note_epoch();
     }

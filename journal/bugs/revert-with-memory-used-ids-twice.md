@@ -8,8 +8,8 @@
 **How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good. With that prevented, the case
 still failed 2 runs of 41: the reverted peer said that all were in contact, and nothing passed either way.
 
-**Cause.** The next id was in memory, and so was the generator of new streams. So was each link's session. An acknowledgement of what had never been sent was ignored, and
-yet counted as a sign of life, so such a link stayed up and useless.
+**Cause.** The next id was in memory, and so was the generator of new streams. So was each link's session. An acknowledgement of what had never been sent was ignored, as was one that took back what had been acknowledged, and
+yet each counted as a sign of life, so such a link stayed up and useless.
 
 **Fix.** New streams are drawn from the system, and a standstill, a sleep or a jump of a clock ends the old ones. The hardware clock has not been tried on a virtual machine.
 With no such sign, [the fleet proves the revert](../../docs/protocol.md#a-revert-with-memory): the link ends, the peer's newest edits are stranded under new ids, and those that

@@ -323,6 +323,10 @@ impl Session {
     }
 
     pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
+        // The other end was reverted with its memory, and would wait for those bytes for ever.
+        if self.outbox.is_taken_back_by(&segment.ack) {
+            return Err(Garbled);
+        }
         let was_stalled = self.liveness.is_stalled();
         let resumes = self.liveness.hear(now);
         if let Some(feedback) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {

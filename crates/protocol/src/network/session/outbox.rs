@@ -190,6 +190,12 @@ impl Outbox {
         ack.number > self.last_number || held.any(|(stream, held)| held.through > stream.fresh_offset())
     }
 
+    /// Whether it is newer than any before, and yet takes back bytes that were acknowledged. Those are gone from here.
+    pub fn is_taken_back_by(&self, ack: &Ack) -> bool {
+        let mut held = self.streams.iter().zip([&ack.live].into_iter().chain(&ack.bulk));
+        ack.number > self.acknowledged_number && held.any(|(stream, held)| held.through < stream.undelivered().start)
+    }
+
     /// `None` if it names no newer packet than those before it.
     pub fn acknowledge(&mut self, ack: &Ack, rtt: Duration) -> Option<Feedback> {
         let held = || [&ack.live].into_iter().chain(&ack.bulk);

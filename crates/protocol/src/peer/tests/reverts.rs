@@ -111,6 +111,16 @@ fn a_reverted_peer_gets_its_link_back() {
 }
 
 #[test]
+fn a_reverted_peer_that_had_only_listened_gets_its_link_back() {
+    let first_life = |site: &mut Site| {
+        site.append(0, "log", " OPEN");
+        site.run_for(Duration::from_millis(500));
+    };
+    let mut site = Site::reverted(0, VM, day_two, first_life);
+    assert_eq!(site.agreed("log"), "ice Day 2. OPEN");
+}
+
+#[test]
 fn a_clock_that_shows_the_revert_only_after_an_edit_keeps_both_texts() {
     let mut site = Site::reverted(0, VM, day_two, valve_open);
     site.forget_links(VM);

@@ -366,6 +366,15 @@ pub enum Lost {
     Doubled([Span; 2]),
 }
 
+/// What a machine's clocks show if it has been reverted to a snapshot with its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RevertSign {
+    /// The process has slept or stood still.
+    Standstill,
+    /// A clock has been put right, perhaps only after an edit. The peer must then be closed, and opened again.
+    Jump,
+}
+
 /// One line of the list of documents.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {

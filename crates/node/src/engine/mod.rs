@@ -31,7 +31,7 @@ use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
-use driftline_protocol::api::{Output, Request, State};
+use driftline_protocol::api::{Output, Request, RevertSign, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{PeerId, Profile};
@@ -238,14 +238,18 @@ impl Engine {
         if self.clock.has_lost_time() | (is_asked && self.clock.has_lost_time_by_the_hardware()) {
             // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
             tracing::warn!("a clock has jumped ahead, so this peer starts afresh from its disk");
-            self.supervisor.reopen(now);
+            self.supervisor.reopen(now, &self.clock);
         }
         let has_slept = self.clock.has_slept();
         let has_stood_still = self.clock.is_long_past(self.wake_by) || has_slept;
         if let Ok(peer) = self.supervisor.working()
             && (is_asked || has_stood_still)
         {
-            peer.guard_ids(self.clock.now(), u64::from_le_bytes(random()), has_stood_still);
+            peer.guard_ids(
+                self.clock.now(),
+                u64::from_le_bytes(random()),
+                has_stood_still.then_some(RevertSign::Standstill),
+            );
         }
         if has_slept {
             tracing::info!("this machine has slept");

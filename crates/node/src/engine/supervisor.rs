@@ -11,7 +11,7 @@ use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
 use crate::random;
 use anyhow::{Result, bail};
-use driftline_protocol::api::{Output, Request, RequestId};
+use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
@@ -167,11 +167,12 @@ impl Supervisor {
     }
 
     /// Drops the peer after a jump of a clock, for the next [`Supervisor::retry`] to open again.
-    pub fn reopen(&mut self, now: Instant) {
+    pub fn reopen(&mut self, now: Instant, clock: &Clock) {
         let error = DiskError::Failed("it is not open yet".into());
         let closed = Mode::Troubled { error, retry: now, stand_in: None };
-        if let Mode::Working(peer) = std::mem::replace(&mut self.mode, closed) {
-            let _or_the_next_start_meets_the_error = peer.close_after_a_jump();
+        if let Mode::Working(mut peer) = std::mem::replace(&mut self.mode, closed) {
+            peer.guard_ids(clock.now(), u64::from_le_bytes(random()), Some(RevertSign::Jump));
+            let _or_the_next_start_meets_the_error = peer.close();
         }
     }
 

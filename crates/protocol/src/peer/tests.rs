@@ -5,7 +5,7 @@ mod replica;
 mod reverts;
 
 use super::*;
-use crate::api::{Request, RequestId};
+use crate::api::{Request, RequestId, RevertSign};
 use crate::identity::{Invitation, PeerId};
 use crate::ledger::tests::{profile, remove, revoke};
 use crate::ledger::{Founder, Motion, Policy, Position};
@@ -269,8 +269,9 @@ fn ids_after_a_revert(has_written: bool, wake: impl Fn(&mut Peer, u64)) -> [drif
 #[test]
 fn a_reverted_peer_uses_new_ids_after_a_sign_or_if_it_had_begun_no_stream() {
     for has_written in [false, true] {
-        let [first, second] =
-            ids_after_a_revert(has_written, |peer, life| peer.guard_ids(peer.env.now, life << 32, has_written));
+        let [first, second] = ids_after_a_revert(has_written, |peer, life| {
+            peer.guard_ids(peer.env.now, life << 32, has_written.then_some(RevertSign::Standstill))
+        });
         assert_ne!(first, second);
     }
 }

@@ -105,7 +105,7 @@ fn known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one() {
 fn a_reverted_peer_gets_its_link_back() {
     let mut site = Site::reverted(0, VM, day_two, valve_open);
     let now = site.clock_of(VM);
-    site.peers[VM].guard_ids(now, 1, true);
+    site.peers[VM].guard_ids(now, 1, Some(RevertSign::Standstill));
     site.append(VM, "log", " SHUT");
     assert!(is_either(&site.agreed("log"), "ice Day 2.", [" OPEN", " SHUT"]));
 }
@@ -126,9 +126,10 @@ fn a_clock_that_shows_the_revert_only_after_an_edit_keeps_both_texts() {
     site.forget_links(VM);
     site.absent = vec![0, 1];
     site.append(VM, "log", " SHUT");
-    let peer = site.peers.remove(VM);
+    let mut peer = site.peers.remove(VM);
     let config = peer.config.clone();
-    peer.close_after_a_jump().unwrap();
+    peer.guard_ids(site.clock_of(VM), 1, Some(RevertSign::Jump));
+    peer.close().unwrap();
     let disk = Box::new(site.disks[VM].clone());
     site.peers.push(Peer::open(config, disk, 77, site.clock_of(VM), Wall::default()).unwrap());
     assert!(is_either(&site.agreed("log"), "ice Day 2.", [" OPEN", " SHUT"]));
@@ -153,7 +154,7 @@ fn the_only_voter_forks_in_plain_sight_after_a_standstill() {
     site.forget_links(VM);
     site.absent = vec![0, 1];
     let now = site.clock_of(VM);
-    site.peers[VM].guard_ids(now, 7, true);
+    site.peers[VM].guard_ids(now, 7, Some(RevertSign::Standstill));
     decide(&mut site, Motion::SetPolicy(Policy::default()));
     site.absent.clear();
     site.run_for(5 * MINUTE);

@@ -22,6 +22,8 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 |---|---|
 | The fuzzer takes a follower's `moved` only if a change that it hangs on was issued again after it was typed, and had a reason to move. If a refresh had shown that move already, the passage must have lost more text since. | Stricter: it asks this on top of what it asked before. |
 | The provisional `exact` of the peer that is kept away does not refute a follower's `moved`. | The rule above must hold, and the same edit is judged again when that peer is back. |
+| The judge from outside wants a reason of an anchor whose author cannot report. | Stricter. It still cannot ask when an anchor moved. |
+| It no longer lets an edit leave a peer's text because that gets a report, unless the peer is retired or revoked. | Stricter. |
 | The checker excuses another's delete beside an `exact` only if that peer is of the same site, or one of the two has moved. | Stricter. |
 | It takes `unchecked`, with no id, from a disk that replaced the one on which the edit was saved. | A new reason: that disk cannot know the first version. |
 | It takes `refused` for an edit in no cut whose document was given up. It no longer takes a loss of kind `edit` or `text` on a sound disk for a give-up. | A new reason, and stricter on losses. |

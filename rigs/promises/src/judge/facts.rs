@@ -2,7 +2,7 @@
 
 use super::Verdict;
 use crate::layout::{DOCS, name};
-use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Text};
+use crate::record::{self, DocNo, Edit, Event, Exit, Moment, PeerNo, Text};
 use rustc_hash::FxHashMap;
 use std::mem::replace;
 use std::ops::Range;
@@ -343,10 +343,11 @@ impl<'r> Facts<'r> {
         })
     }
 
-    /// An edit that is issued again is first taken back out, wherever it had got to. But its author goes on seeing it,
-    /// and it is back on every member by the last look.
+    /// Whoever has shown an edit goes on showing it while it is issued again, unless that peer is out for good, and would wait
+    /// for ever. What a lost disk wrote may go with others' disks, but is on every member by the last look if it is on one.
     pub fn may_be_withdrawn(&self, fate: &Fate, peer: PeerNo, at: Moment) -> bool {
-        (!fate.outcomes.is_empty() || self.lost_its_disk(fate))
+        let is_out = |event: &&Event| matches!(event, Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } if peers.contains(&peer));
+        (self.lost_its_disk(fate) || !fate.outcomes.is_empty() && self.events[..at].iter().any(is_out))
             && fate.edit.peer != peer
             && (self.settled.is_none_or(|settled| at < settled) || self.revoked.contains(&peer))
     }

@@ -1,7 +1,7 @@
 //! Reports are complete and true.
 
 use super::Verdict;
-use super::facts::{Facts, Fate, View};
+use super::facts::{CharNo, Facts, Fate};
 use super::order::was_reordered;
 use crate::layout::{DOCS, name};
 use crate::record::{Event, Exit, Moment, PeerNo, Report};
@@ -94,22 +94,6 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         numbers.sort_unstable();
         numbers
     };
-    let was_gone = |&old: &usize| facts.characters[old].deleters.len() > 1 || facts.may_be_void(facts.origin(old));
-    let follows_the_lost = |view: &View| {
-        view.text.windows(2).any(|pair| {
-            fate.inserted.contains(&pair[1])
-                && !fate.inserted.contains(&pair[0])
-                && (facts.may_be_gone(pair[0], at) || may_have_moved(facts, facts.origin(pair[0])))
-        })
-    };
-    // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
-    // something that a later patch of the same edit deleted. Or it was issued again, `exact`, and that version died too.
-    let lost_a_neighbour = || {
-        let mut earlier = facts.views.iter().take_while(|view| Some(view.at) < fate.first_reported);
-        edit.patches.len() > 1 && fate.deleted.iter().any(|it| was_gone(it) || may_have_moved(facts, facts.origin(*it)))
-            || fate.made.is_none_or(|view| follows_the_lost(&facts.views[view]))
-            || fate.outcomes[0] == "exact" && earlier.any(follows_the_lost)
-    };
     if report.doc != DOCS[edit.doc].0 {
         return Some("names another document");
     }
@@ -121,18 +105,52 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         "moved" | "already-gone" | "unchecked" if was_final => Some("takes back an `exact` that was not provisional"),
         "exact" => (was_final && report.provisional).then_some("is provisional, and was final"),
         "unchecked" => (!may_lack_evidence(facts, fate, at)).then_some("says unchecked, and the markers were there"),
-        "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate))
-            .then_some("says moved, and it kept its neighbour and its order"),
-        "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
+        "moved" => {
+            (!has_reason_to_move(facts, fate, at)).then_some("says moved, and it kept its neighbour and its order")
+        }
+        "already-gone" => {
+            (!fate.deleted.iter().any(|&it| was_gone(facts, it))).then_some("says gone, and nobody else deleted that")
+        }
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),
     }
 }
 
-/// It is reported as moved, or its author can no longer say: its disk is lost, or it is retired or revoked.
-fn may_have_moved(facts: &Facts, fate: &Fate) -> bool {
+fn was_gone(facts: &Facts, character: CharNo) -> bool {
+    facts.characters[character].deleters.len() > 1 || facts.may_be_void(facts.origin(character))
+}
+
+/// It lost a neighbour, changed sides with something, or hangs on an edit that is reported as moved. If that edit's author can
+/// no longer say, it must have such a reason itself.
+fn has_reason_to_move(facts: &Facts, fate: &Fate, at: Moment) -> bool {
+    let (mut passage, mut done) = (vec![fate], 0);
+    while let Some(&fate) = passage.get(done) {
+        done += 1;
+        let Some(made) = fate.made else { return true };
+        // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
+        // something that a later patch of the same edit deleted. Or it was issued again, `exact`, and that version died too.
+        let was_exact = fate.outcomes.first() == Some(&"exact");
+        let earlier = facts.views.iter().take_while(|view| was_exact && Some(view.at) < fate.first_reported);
+        let pairs = earlier.chain([&facts.views[made]]).flat_map(|view| view.text.windows(2));
+        let leads_in = |pair: &&[CharNo]| fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]);
+        let neighbours = pairs.filter(leads_in).map(|pair| (pair[0], facts.may_be_gone(pair[0], at)));
+        let deleted = fate.deleted.iter().filter(|_| fate.edit.patches.len() > 1).map(|&it| (it, was_gone(facts, it)));
+        for (neighbour, is_gone) in deleted.chain(neighbours) {
+            let origin = facts.origin(neighbour);
+            if is_gone || origin.was("moved") {
+                return true;
+            } else if !passage.iter().any(|it| std::ptr::eq(*it, origin)) && cannot_say(facts, origin) {
+                passage.push(origin);
+            }
+        }
+    }
+    passage.iter().any(|fate| was_reordered(facts, fate))
+}
+
+/// Its author's disk is lost, or it is retired or revoked.
+fn cannot_say(facts: &Facts, fate: &Fate) -> bool {
     let expels = |event: &&Event| matches!(event, Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } if peers.contains(&fate.edit.peer));
-    fate.was("moved") || facts.lost_its_disk(fate) || facts.events[fate.sent..].iter().any(expels)
+    facts.lost_its_disk(fate) || facts.events[fate.sent..].iter().any(expels)
 }
 
 /// Its author cannot catch up, or has lost a disk. Or the edit names what its own side deleted, and cleanup has passed that.

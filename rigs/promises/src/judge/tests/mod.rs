@@ -123,11 +123,13 @@ fn concurrent_inserts_have_one_order() {
 }
 
 #[test]
-fn a_reported_edit_may_be_out_for_a_while_but_not_on_its_author() {
+fn a_reported_edit_may_be_out_for_a_while_only_on_a_peer_that_is_out_for_good() {
     let report =
         json!({"id": "e0", "doc": "log.md", "outcome": "exact", "text": "abc", "position": 0, "stretches": [[0, 3]]});
     let story = || Story::new().then(json!({"is": "reports", "peer": 0, "reports": [report]})).shows(1, "abc");
-    story().shows(1, "").shows(1, "abc").breaks(&[]);
+    let retires = json!({"is": "removal-asked", "by": 0, "peers": [1], "reason": "sold", "exit": "retire"});
+    story().then(retires).shows(1, "").shows(1, "abc").breaks(&[]);
+    story().shows(1, "").shows(1, "abc").breaks(&["nothing-lost"]);
     story().shows(0, "").breaks(&["nothing-lost"]);
     story().settles().shows(1, "").breaks(&["nothing-lost"]);
     Story::new().shows(1, "abc").shows(1, "").shows(1, "abc").breaks(&["nothing-lost"]);
@@ -309,6 +311,21 @@ fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() 
     story().then(report("exact")).then(report("moved")).breaks(&["reports-true"]);
     story().saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
     story().reports(1, "e1", "exact", "x").saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
+}
+
+#[test]
+fn an_edit_goes_along_with_the_text_of_a_lost_disk_only_if_that_had_reason_to_move() {
+    let follows = |story: Story, peer: usize, text: &str| {
+        let got = json!({"text": text, "version": "v", "confirmed": true, "markers": 0});
+        story.then(json!({"is": "read", "peer": peer, "doc": 0, "asked": 0, "is_live": true, "got": got}))
+    };
+    let made = |peer: usize, id: &str, at: usize, text: &str| json!({"is": "changed", "peer": peer, "doc": 0, "version": "w", "patches": [[at, 0, text]], "id": id});
+    let story = || {
+        let story = follows(Story::new(), 2, "abc").saves(2, "e1", "a[x]b", "").then(made(2, "e1", 1, "x"));
+        follows(story, 1, "axbc").saves(1, "e2", "ax[y]b", "").then(made(1, "e2", 2, "y")).loses_disk(2)
+    };
+    story().saves(0, "e3", "", "a").reports(1, "e2", "moved", "y").breaks(&[]);
+    story().reports(1, "e2", "moved", "y").breaks(&["reports-true"]);
 }
 
 #[test]

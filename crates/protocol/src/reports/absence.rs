@@ -97,12 +97,14 @@ pub(super) fn drop_forerunners<'a>(
     changes: impl IntoIterator<Item = &'a Change>,
     cut: &Version,
 ) {
+    let may_be_one = |delete: &Edit| !documents.is_ours(delete.span()) && cut.covers(delete.span());
+    if !own_side.deletes().any(may_be_one) {
+        return;
+    }
     let is_to_come = |span: Span| documents.is_ours(span) && !cut.covers(span);
     let to_come = changes.into_iter().filter(|change| is_to_come(change.span()));
     let named = Version::from(Vec::from_iter(to_come.flat_map(|change| &change.edits).flat_map(Edit::names)));
-    own_side.retain(|delete| {
-        documents.is_ours(delete.span()) || !cut.covers(delete.span()) || !delete.names().any(|it| named.touches(it))
-    });
+    own_side.retain(|delete| !may_be_one(delete) || !delete.names().any(|it| named.touches(it)));
 }
 
 fn leaves_of_shipmates(ledger: &Ledger, me: PeerId) -> Vec<Leave> {

@@ -45,7 +45,7 @@ impl Reports {
             Outcome::Exact => Outcome::Unchecked,
             conflict => conflict,
         };
-        let ids = changes.iter().map(Change::span).collect();
+        let ids = changes.iter().map(Change::span).filter(|&span| cut.covers(span)).collect();
         let outcomes = Vec::from_iter(changes.iter().map(|change| outcome(change.span())));
         self.log.write(
             &mut env.store,

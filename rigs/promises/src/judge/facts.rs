@@ -69,6 +69,7 @@ pub struct Facts<'r> {
     pub edit_by_id: FxHashMap<&'r str, EditNo>,
     by_glyph: FxHashMap<char, CharNo>,
     pub revoked: Vec<PeerNo>,
+    expulsions: Vec<(PeerNo, Moment)>,
     /// When a peer lost what, as `(peer, back_to, at)`.
     losses: Vec<(PeerNo, Moment, Moment)>,
     /// Who was apart when, and is owed reports for that time.
@@ -102,6 +103,7 @@ impl<'r> Facts<'r> {
             revoked,
             losses,
             absences,
+            expulsions: Vec::new(),
             recoveries: Vec::new(),
             settled,
         };
@@ -180,6 +182,9 @@ impl<'r> Facts<'r> {
                 let names = epochs.iter().filter(|epoch| epoch.event == "revoked").flat_map(|epoch| &epoch.names);
                 self.revoked.extend(names.filter_map(|name| crate::fleet::number_of(&name.as_str().into())));
                 self.revoked.dedup();
+            }
+            Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } => {
+                self.expulsions.extend(peers.iter().map(|&peer| (peer, at)));
             }
             Event::AreOwedReports { peers, since } => self.absences.push((peers, *since..at)),
             Event::DiskLost { peer, back_to } => self.losses.push((*peer, *back_to, at)),
@@ -343,11 +348,15 @@ impl<'r> Facts<'r> {
         })
     }
 
+    /// Whether an operator asked in that time to retire or revoke it.
+    pub fn is_expelled(&self, who: PeerNo, during: Range<Moment>) -> bool {
+        self.expulsions.iter().any(|(peer, at)| *peer == who && during.contains(at))
+    }
+
     /// Whoever has shown an edit goes on showing it while it is issued again, unless that peer is out for good, and would wait
     /// for ever. What a lost disk wrote may go with others' disks, but is on every member by the last look if it is on one.
     pub fn may_be_withdrawn(&self, fate: &Fate, peer: PeerNo, at: Moment) -> bool {
-        let is_out = |event: &&Event| matches!(event, Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } if peers.contains(&peer));
-        (self.lost_its_disk(fate) || !fate.outcomes.is_empty() && self.events[..at].iter().any(is_out))
+        (self.lost_its_disk(fate) || !fate.outcomes.is_empty() && self.is_expelled(peer, 0..at))
             && fate.edit.peer != peer
             && (self.settled.is_none_or(|settled| at < settled) || self.revoked.contains(&peer))
     }

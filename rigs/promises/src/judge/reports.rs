@@ -9,6 +9,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
     let mut last = FxHashMap::<PeerNo, (Moment, &[Report])>::default();
+    // The same reports are read again and again, and a reason to move does not lapse.
+    let mut movable = FxHashSet::default();
     for (at, &event) in facts.events.iter().enumerate() {
         let Event::Reports { peer, reports } = event else { continue };
         last.insert(*peer, (at, reports));
@@ -21,7 +23,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
                 _ if report.author.is_some() => find_flaw_of_dropped(facts, report),
                 Some(fate) if fate.edit.peer != *peer || fate.is_rejected => Some("is of no edit that it saved"),
                 Some(fate) if !seen.insert(&fate.edit.id) => Some("comes twice"),
-                Some(fate) => find_flaw(facts, fate, report, at),
+                Some(fate) => find_flaw(facts, fate, report, at, &mut movable),
                 None if facts.lost_a_disk_after(*peer, 0) => None,
                 None => Some("is of no known edit"),
             };
@@ -88,7 +90,13 @@ fn fate_of<'f>(facts: &'f Facts, report: &Report) -> Option<&'f Fate<'f>> {
     Some(&facts.edits[*facts.edit_by_id.get(report.id.as_deref()?)?])
 }
 
-fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<&'static str> {
+fn find_flaw(
+    facts: &Facts,
+    fate: &Fate,
+    report: &Report,
+    at: Moment,
+    movable: &mut FxHashSet<Moment>,
+) -> Option<&'static str> {
     let edit = fate.edit;
     let sorted = |mut numbers: Vec<_>| {
         numbers.sort_unstable();
@@ -105,9 +113,11 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         "moved" | "already-gone" | "unchecked" if was_final => Some("takes back an `exact` that was not provisional"),
         "exact" => (was_final && report.provisional).then_some("is provisional, and was final"),
         "unchecked" => (!may_lack_evidence(facts, fate, at)).then_some("says unchecked, and the markers were there"),
-        "moved" => {
-            (!has_reason_to_move(facts, fate, at)).then_some("says moved, and it kept its neighbour and its order")
+        "moved" if movable.contains(&fate.sent) || has_reason_to_move(facts, fate, at) => {
+            movable.insert(fate.sent);
+            None
         }
+        "moved" => Some("says moved, and it kept its neighbour and its order"),
         "already-gone" => {
             (!fate.deleted.iter().any(|&it| was_gone(facts, it))).then_some("says gone, and nobody else deleted that")
         }
@@ -123,7 +133,7 @@ fn was_gone(facts: &Facts, character: CharNo) -> bool {
 /// It lost a neighbour, changed sides with something, or hangs on an edit that is reported as moved. If that edit's author can
 /// no longer say, it must have such a reason itself.
 fn has_reason_to_move(facts: &Facts, fate: &Fate, at: Moment) -> bool {
-    let (mut passage, mut done) = (vec![fate], 0);
+    let (mut passage, mut met, mut done) = (vec![fate], FxHashSet::from_iter([fate.sent]), 0);
     while let Some(&fate) = passage.get(done) {
         done += 1;
         let Some(made) = fate.made else { return true };
@@ -139,7 +149,7 @@ fn has_reason_to_move(facts: &Facts, fate: &Fate, at: Moment) -> bool {
             let origin = facts.origin(neighbour);
             if is_gone || origin.was("moved") {
                 return true;
-            } else if !passage.iter().any(|it| std::ptr::eq(*it, origin)) && cannot_say(facts, origin) {
+            } else if cannot_say(facts, origin) && met.insert(origin.sent) {
                 passage.push(origin);
             }
         }
@@ -149,8 +159,7 @@ fn has_reason_to_move(facts: &Facts, fate: &Fate, at: Moment) -> bool {
 
 /// Its author's disk is lost, or it is retired or revoked.
 fn cannot_say(facts: &Facts, fate: &Fate) -> bool {
-    let expels = |event: &&Event| matches!(event, Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } if peers.contains(&fate.edit.peer));
-    facts.lost_its_disk(fate) || facts.events[fate.sent..].iter().any(expels)
+    facts.lost_its_disk(fate) || facts.is_expelled(fate.edit.peer, fate.sent..Moment::MAX)
 }
 
 /// Its author cannot catch up, or has lost a disk. Or the edit names what its own side deleted, and cleanup has passed that.

@@ -24,4 +24,5 @@ came home. And no cut has had it without the edit, which would show that its aut
 seen it. Its user has seen that happen, as one does with any concurrent edit, and the docs say that a crew's deletes do not count.
 
 **Tried.** Only a change that says what its author had seen could tell this from a mate who deletes the text later. That is a field in every delete, in three codings, and was not built.
-To count every shipmate's delete as a rival would call each keystroke of a sentence `moved` that a mate has later struck out.
+A rule that needs no format was built and taken out again: a shipmate's delete of the anchor counts unless the insert's own text is deleted too. In 600 seeds of `fuzz --voyages` it turned 226 of 14,792 `exact`
+into `moved`, and broke no promise. But it says `moved` of the rest of every sentence in which a mate has mended a letter, which happens far more often than the fault.

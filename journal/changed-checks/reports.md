@@ -20,7 +20,7 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 
 | What changed | Why it is as strict |
 |---|---|
-| The fuzzer takes a follower's `moved` only if a change that it hangs on was issued again after it was typed, and had a reason to move. If a refresh had shown that move already, the passage must have lost more text since. | Stricter: it asks this on top of what it asked before. |
+| The fuzzer takes a follower's `moved` only if a change that it hangs on was issued again after it was typed, and had a reason to move. If a refresh had shown that move already, the passage must have lost more text since. | Stricter: before, any neighbour that was called `moved` would do. Now it is the change with the reason that must be called so. One in between may be `exact`, if its own author had seen the move. |
 | The provisional `exact` of the peer that is kept away does not refute a follower's `moved`. | The rule above must hold, and the same edit is judged again when that peer is back. |
 | The judge from outside wants a reason of an anchor whose author cannot report. | Stricter. It still cannot ask when an anchor moved. |
 | It no longer lets an edit leave a peer's text because that gets a report, unless the peer is retired or revoked. | Stricter. |

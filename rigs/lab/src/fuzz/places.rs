@@ -126,7 +126,10 @@ impl Places {
                 anchors.iter().any(|&it| is_gone(it))
                     || has_a_reason(&Report { ids: *ids, text: text.clone(), ..report.clone() })
             };
-            (excused.contains(&pair.left) || unheard.contains(pair.left)) && leaders.iter().any(has_led)
+            // Those in between may be `exact`, if their authors had been shown the move, and this one had not.
+            let is_told =
+                |leader: &&Leader| leader.text.chars().any(|it| excused.contains(&it) || unheard.contains(it));
+            leaders.iter().filter(is_told).any(has_led)
         };
         // Only a client that was answered knows what its edit stood next to.
         let idle = moved.iter().filter(|report| {

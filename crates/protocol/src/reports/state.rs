@@ -40,8 +40,9 @@ pub struct Reports {
 pub(super) struct DoneSinceStart {
     /// The checkpoint that was held when the stranded changes were last judged.
     pub(super) judged_at: Index,
-    /// For a peer that can never return: its ids in a cut, and those outside, that it has reported.
+    /// For a peer that is out of the fleet: its ids in a cut, that it has kept for a look.
     pub(super) delivered: Version,
+    /// For one that can never return: its ids outside the cut, that it has reported.
     pub(super) refused: FxHashMap<DocId, Version>,
 }
 

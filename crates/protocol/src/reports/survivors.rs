@@ -31,15 +31,17 @@ impl Reports {
         self.judge_stranded(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
-        if me.standing.is_final() {
-            // Its shipmates may still bring some of its changes into a cut.
+        if !me.is_member() {
+            // Others may still bring some of its changes into a cut, and the next base may lack the markers.
             let ours: Version = ledger.newest().cut.spans().filter(|&span| documents.is_ours(span)).collect();
-            let new = ours.without(&self.done.delivered);
+            let held = self.absence.first_removal.as_ref().map(|removal| removal.held.clone()).unwrap_or_default();
+            let new = ours.without(&self.done.delivered).without(&held);
             self.done.delivered = ours;
             if !new.is_empty() {
                 self.keep_all_survivors(&mut env.store, documents, |span| new.covers(span));
             }
-        } else if me.admitted > admitted {
+        }
+        if !me.standing.is_final() && me.admitted > admitted {
             self.keep_all_survivors(&mut env.store, documents, |_| true);
             self.absence.first_removal.take_if(|_| me.is_member());
         }

@@ -1,5 +1,6 @@
 //! An `exact` needs evidence, and a final report stays as it is.
 
+use crate::damage::restart;
 use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
@@ -304,4 +305,36 @@ fn known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_see
     call_ashore(&mut fleet, ship);
     fleet.settle();
     assert_ne!(told(&mut fleet, ship), [(Exact, false)], "a final `exact` beside a deleted anchor");
+}
+
+/// The ship's delete gets ashore just before its removal, and just after the base's. It holds a cut with both while it is removed, and
+/// then gets a base without their markers from its mate, who was removed later.
+#[test]
+fn a_removed_peer_looks_at_a_cut_that_has_its_edit_before_a_newer_base_takes_the_markers() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.delete(base, " Fog.");
+    fleet.delete(ship, " Fog.");
+    fleet.run_for(Duration::from_secs(3));
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    hear_from(&mut fleet, camp, &[ship]);
+    fleet.isolate(&[ship]);
+    // It forgets that the ship has asked to return.
+    restart(&mut fleet, camp);
+    fleet.connect(&[0, 1, 2, mate, camp]);
+    for _ in 0..40 {
+        fleet.splice(base, 0..0, &"x".repeat(3000));
+        fleet.run_for(Duration::from_secs(1));
+    }
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.agree(base, Order::Remove(vec![mate]));
+    fleet.settle();
+    hear_from(&mut fleet, camp, &[ship, mate]);
+    assert!(fleet.run_until(|fleet| fleet.text(ship).starts_with('x')));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(told(&mut fleet, ship), [(AlreadyGone, false)]);
+    fleet.assert_promises_kept();
 }

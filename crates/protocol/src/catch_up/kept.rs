@@ -6,7 +6,7 @@
 //! Cleanup does not wait for a removed peer, so it can pass a base that is on its way to one. The next would be whole again,
 //! and be passed in its turn. So the ids in a slow whole base are kept too, and a delta can then name those that have gone.
 
-use super::net_change::{Form, NetChange};
+use super::net_change::{Form, NetChange, Shipment};
 use super::parts::MOST_PARTS;
 use super::resume::Fingerprint;
 use crate::change::Index;
@@ -27,9 +27,11 @@ const MOST_LISTS_OF_IDS: usize = 32;
 /// What is kept.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum What {
-    /// A [`NetChange`].
+    /// A [`Shipment`].
     Base,
-    /// The ids in the copy that it led to.
+    /// One that mends a document.
+    Repair,
+    /// The ids in the copy that one leads to.
     Ids,
 }
 
@@ -50,7 +52,7 @@ pub struct Kept {
 }
 
 /// What a slot has before the base's bytes.
-type Heading = ([Checkpoint; 3], Form);
+type Heading = ([Checkpoint; 3], Form, usize);
 
 /// Oldest first.
 pub struct KeptBases(Vec<Kept>);
@@ -67,10 +69,17 @@ impl KeptBases {
     }
 
     /// Returns what it is known by.
-    pub fn keep(&mut self, store: &mut Store, to: PeerId, doc: &str, change: &NetChange) -> Fingerprint {
-        let heading: Heading = ([&change.since, &change.at, &change.purged].map(Checkpoint::clone), change.form);
+    pub fn keep(
+        &mut self,
+        store: &mut Store,
+        to: PeerId,
+        doc: &str,
+        Shipment { change, stub_bytes, mends }: &Shipment,
+    ) -> Fingerprint {
+        let heading: Heading =
+            ([&change.since, &change.at, &change.purged].map(Checkpoint::clone), change.form, *stub_bytes);
         let bytes = [&store::encode(&heading)[..], &change.bytes].concat();
-        self.add(store, (to, doc, change.at.index), What::Base, bytes)
+        self.add(store, (to, doc, change.at.index), if *mends { What::Repair } else { What::Base }, bytes)
     }
 
     /// Of the earlier ones for this document, only that of `since` stays: its receiver may never get to `at`.
@@ -111,7 +120,7 @@ impl KeptBases {
             number
         });
         self.0.retain(|it| (it.to, &*it.doc, it.at, it.fingerprint) != (to, doc, at, fingerprint));
-        let most = if what == What::Base { MOST_PARTS } else { MOST_LISTS_OF_IDS };
+        let most = if what == What::Ids { MOST_LISTS_OF_IDS } else { MOST_PARTS };
         if let Some(oldest) =
             (0..self.0.len()).rev().filter(|&place| (self.0[place].to, self.0[place].what) == (to, what)).nth(most - 1)
         {
@@ -129,12 +138,18 @@ impl KeptBases {
         to: PeerId,
         doc: &str,
         suits: impl Fn(&NetChange) -> bool,
-    ) -> Option<NetChange> {
-        let decode = |slot: &[u8]| {
-            let (([since, at, purged], form), bytes): (Heading, _) = postcard::take_from_bytes(slot).ok()?;
-            Some(NetChange { since, at, purged, form, bytes: bytes.to_vec().into() })
+    ) -> Option<Shipment> {
+        let decode = |slot: &[u8], mends| {
+            let (([since, at, purged], form, stub_bytes), bytes): (Heading, _) =
+                postcard::take_from_bytes(slot).ok()?;
+            Some(Shipment {
+                change: NetChange { since, at, purged, form, bytes: bytes.to_vec().into() },
+                stub_bytes,
+                mends,
+            })
         };
-        self.listed(to, doc, What::Base).filter_map(|kept| decode(&read(store, kept)?)).find(suits)
+        let listed = self.listed(to, doc, What::Base).chain(self.listed(to, doc, What::Repair));
+        listed.filter_map(|kept| decode(&read(store, kept)?, kept.what == What::Repair)).find(|it| suits(&it.change))
     }
 
     /// Lets go of those that nobody needs any longer.

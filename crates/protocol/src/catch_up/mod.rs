@@ -21,7 +21,7 @@ mod thin;
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
 pub use kept::What;
-pub use net_change::{Form, NetChange, Priority, Recipient};
+pub use net_change::{Form, NetChange, Priority, Recipient, Shipment};
 pub use parts::{Brings, Label, NamedPart, PartId};
 pub use remnant::{Remnant, Remnants};
 pub use resume::{Fingerprint, Prefix};
@@ -68,7 +68,9 @@ impl NetChanges {
     /// Forgets the transfers that the ledger shows will never go on.
     pub fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger) {
         let is_out = |peer| ledger.roster().get(peer).is_none_or(|peer| peer.standing.is_final());
-        self.kept.delete_if(&mut env.store, |kept| is_out(kept.to) || ledger.row(kept.to) > kept.at);
+        self.kept.delete_if(&mut env.store, |kept| {
+            is_out(kept.to) || (kept.what != What::Repair && ledger.row(kept.to) > kept.at)
+        });
         self.parts.delete_if(&mut env.store, |label| is_out(label.from));
     }
 

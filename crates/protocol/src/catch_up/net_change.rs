@@ -37,6 +37,23 @@ impl NetChange {
     }
 }
 
+/// A net change on its way.
+#[derive(Clone)]
+pub struct Shipment {
+    /// Its bytes are all that is sent.
+    pub change: NetChange,
+    /// How many of the last of those are not its own, but stubs.
+    pub stub_bytes: usize,
+    /// It is for a copy that only a whole base will do for. Its receiver may acknowledge checkpoints without it.
+    pub mends: bool,
+}
+
+impl From<NetChange> for Shipment {
+    fn from(change: NetChange) -> Shipment {
+        Shipment { change, stub_bytes: 0, mends: false }
+    }
+}
+
 /// How a [`NetChange`] is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Form {

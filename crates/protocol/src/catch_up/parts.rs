@@ -31,6 +31,8 @@ pub struct Label {
     pub doc: String,
     /// Once the document has that, the part goes.
     pub brings: Brings,
+    /// The document was damaged, and so lacks that whichever checkpoint it is said to hold.
+    pub mends: bool,
 }
 
 /// A part, as a subscription names it.
@@ -79,6 +81,11 @@ impl Parts {
             }
         }
         Parts { next: all.last().map_or(0, |part| part.id.0.wrapping_add(1)), all }
+    }
+
+    /// The documents that were damaged when these began.
+    pub fn mending(&self) -> impl Iterator<Item = &str> {
+        self.all.iter().filter(|part| part.label.mends).map(|part| &*part.label.doc)
     }
 
     /// Those from this neighbour, and the newest of the rest: another sender may have the very same bytes.
@@ -143,7 +150,9 @@ impl Label {
         let Some(doc) = documents.catalog.find(&self.doc) else { return false };
         let meta = &documents.catalog[doc];
         match self.brings {
-            Brings::Base(at) if meta.is_damaged() || meta.fetch == Fetch::WholeBase => at < meta.least_base(),
+            Brings::Base(at) if self.mends || meta.is_damaged() || meta.fetch == Fetch::WholeBase => {
+                at < meta.least_base()
+            }
             Brings::Base(at) => at <= documents.level(doc).index,
             Brings::Change(ids) => documents.holds(doc, ids),
         }

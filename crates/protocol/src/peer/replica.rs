@@ -5,7 +5,7 @@
 
 use crate::api::Observation;
 use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::clients::edit;
 use crate::config::Config;
@@ -39,6 +39,12 @@ impl Replica {
         let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
         repair::load(env, &mut documents, &mut reports);
+        // A damaged base is noticed only when it is read, and its repair should go on at once.
+        for doc in Vec::from_iter(net_changes.parts.mending().filter_map(|name| documents.catalog.find(name))) {
+            if documents.catalog[doc].base.at > Index(0) {
+                documents.read_base(env, doc, |_| Some(()));
+            }
+        }
         Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
     }
 

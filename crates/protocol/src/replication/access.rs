@@ -6,7 +6,7 @@
 
 use crate::catch_up::{
     Brings, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient, Remnant,
-    Unfit, What, raise_level,
+    Shipment, Unfit, What, raise_level,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -188,11 +188,11 @@ impl DocAccess<'_> {
         id.into_iter().for_each(|id| self.net_changes.parts.delete(&mut self.env.store, id));
     }
 
-    pub(super) fn keep_base(&mut self, to: PeerId, doc: DocId, change: &NetChange) -> Fingerprint {
-        if change.since.index == Index(0) {
-            self.keep_ids(to, doc, change);
+    pub(super) fn keep_base(&mut self, to: PeerId, doc: DocId, shipment: &Shipment) -> Fingerprint {
+        if shipment.change.since.index == Index(0) {
+            self.keep_ids(to, doc, &shipment.change);
         }
-        self.net_changes.kept.keep(&mut self.env.store, to, self.documents.name(doc), change)
+        self.net_changes.kept.keep(&mut self.env.store, to, self.documents.name(doc), shipment)
     }
 
     /// Those that its receiver will have, unless some have been purged here already.
@@ -217,12 +217,7 @@ impl DocAccess<'_> {
     }
 
     /// One that `suits` the neighbour, and that the ledger has not voided since.
-    pub(super) fn kept_base(
-        &mut self,
-        to: PeerId,
-        doc: DocId,
-        suits: impl Fn(&NetChange) -> bool,
-    ) -> Option<NetChange> {
+    pub(super) fn kept_base(&mut self, to: PeerId, doc: DocId, suits: impl Fn(&NetChange) -> bool) -> Option<Shipment> {
         let (meta, progress) = (&self.documents.catalog[doc], &self.documents.progress);
         let stands = |at: &Checkpoint| {
             meta.given_up < at.index
@@ -242,7 +237,7 @@ impl DocAccess<'_> {
     pub(super) fn let_go_of_bases(&mut self, to: PeerId, named: &[NamedPart]) {
         let is_named = |doc: &str, at| named.iter().any(|part| part.doc == doc && part.brings == Brings::Base(at));
         self.net_changes.kept.delete_if(&mut self.env.store, |kept| {
-            (kept.to, kept.what) == (to, What::Base) && !is_named(&kept.doc, kept.at)
+            kept.to == to && kept.what != What::Ids && !is_named(&kept.doc, kept.at)
         });
     }
 }

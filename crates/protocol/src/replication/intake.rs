@@ -45,8 +45,8 @@ pub struct Intake {
     pub ask_at: Time,
     /// How many bases in a row did not fit.
     refusals: u32,
-    /// By lane, and by channel.
-    pub(super) bases: [Option<Arriving<NetChange>>; 2],
+    /// By lane, each with its bytes of stubs; and by channel.
+    pub(super) bases: [Option<Arriving<(NetChange, usize)>>; 2],
     pub(super) changes: [Option<ArrivingChange>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,

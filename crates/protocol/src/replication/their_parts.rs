@@ -2,7 +2,7 @@
 
 use super::context::LinkContext;
 use super::message::TransferLane;
-use crate::catch_up::{Brings, Fingerprint, NamedPart, NetChange, Prefix};
+use crate::catch_up::{Brings, Fingerprint, NamedPart, Prefix, Shipment};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::identity::PeerId;
@@ -46,7 +46,7 @@ impl TheirParts {
 struct BaseInFlight {
     lane: TransferLane,
     doc: DocId,
-    change: NetChange,
+    shipment: Shipment,
     keep_at: Time,
     kept: Option<Fingerprint>,
     /// Where it ends on its channel, once all of it has been handed to the link.
@@ -63,8 +63,8 @@ pub struct BasesInFlight {
 }
 
 impl BasesInFlight {
-    pub fn begin(&mut self, lane: TransferLane, doc: DocId, change: NetChange, keep_at: Time) {
-        self.all.push(BaseInFlight { lane, doc, change, keep_at, kept: None, end: None });
+    pub fn begin(&mut self, lane: TransferLane, doc: DocId, shipment: Shipment, keep_at: Time) {
+        self.all.push(BaseInFlight { lane, doc, shipment, keep_at, kept: None, end: None });
     }
 
     /// This lane's base has all been handed to the link.
@@ -88,7 +88,7 @@ impl BasesInFlight {
             // Nothing has arrived of those behind it.
             let first = self.all.iter_mut().find(|base| base.lane == lane);
             if let Some(base) = first.filter(|base| base.kept.is_none() && base.keep_at <= cx.now) {
-                base.kept = Some(cx.docs.keep_base(to, base.doc, &base.change));
+                base.kept = Some(cx.docs.keep_base(to, base.doc, &base.shipment));
             }
         }
     }

@@ -254,3 +254,37 @@ fn a_ship_that_is_removed_between_all_its_contacts_hands_in_a_long_paste() {
     assert!(arrives(&mut fleet, SHORE, &text, 8, removed_again));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
+    let mut fleet = shore_and_ships(1, 4, 4, 0);
+    for line in 0..6000 {
+        fleet.append_as(SHIP, &format!("line {line}"), ".");
+    }
+    assert!(fleet.run_until(|fleet| fleet.text(SHORE) == fleet.text(SHIP)));
+    fleet.settle();
+    fleet.restore(SHIP, &Backup::default());
+    write_ashore(&mut fleet, " End.");
+    assert!(arrives(&mut fleet, SHIP, " End.", 6, |fleet| fleet.stop(SHIP)));
+    fleet.settle();
+    assert!(fleet.append_as(SHIP, "line 5000", ".").is_some());
+    assert!(fleet.text(SHIP).ends_with(" End."), "a retry took effect again");
+}
+
+#[test]
+fn a_long_base_mends_a_damaged_ship_that_goes_on_acknowledging() {
+    let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
+    write_ashore(&mut fleet, &text);
+    fleet.settle();
+    fleet.stop(SHIP);
+    fleet.damage_base(SHIP, 0);
+    let night = |fleet: &mut Fleet| {
+        fleet.stop(SHIP);
+        let weather = fleet.read(SHORE, WEATHER).unwrap();
+        fleet.append_to(SHORE, &weather, " Gale.");
+        fleet.run_for(NIGHT);
+    };
+    assert!(arrives(&mut fleet, SHIP, &text, 6, night), "{:?}", fleet.counts());
+    assert!(count(&mut fleet, "base resumed") > 0);
+    fleet.assert_promises_kept();
+}

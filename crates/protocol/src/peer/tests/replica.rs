@@ -699,7 +699,7 @@ fn old_copies_share_a_cut_that_is_full_of_holes() {
 fn a_base_of_any_length_is_taken() {
     let (mut env, mut replica) = open(MemoryDisk::new(), 0, Wall::default());
     let (label, docs) = (
-        Label { from: OTHER, doc: "log".into(), brings: Brings::Base(Default::default()) },
+        Label { from: OTHER, doc: "log".into(), brings: Brings::Base(Default::default()), mends: false },
         &mut replica.access(&mut env),
     );
     let mut arriving = Arriving::begin(LOG, (), label, 5 << 30, None, docs);

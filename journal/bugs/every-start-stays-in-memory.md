@@ -2,10 +2,10 @@
 
 - Class: promise
 - State: open
-- Cases: `every_start_stays_in_memory`, `wire-worn-camp`
+- Cases: `every_start_stays_in_memory`
 - Test: the cases, which `rigs/cases/open.txt` expects to fail
 
-**How it showed.** Each takes 210 bytes or more. After 2,000 starts, cleanup on 2 kbit/s did not end in time, and status misnamed the wait. After 6,000, a camp's keystrokes took two hours (both simulated).
+**How it showed.** Each takes 210 bytes or more. After 2,000 starts, cleanup on 2 kbit/s did not end in time, and status misnamed the wait. After 6,000, a camp's keystrokes took two hours (both simulated), which [is mended](transfers-begin-again.md).
 
 **Cause.** Streams are never retired.
 

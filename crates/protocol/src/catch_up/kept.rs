@@ -59,11 +59,12 @@ pub struct KeptBases(Vec<Kept>);
 
 impl KeptBases {
     pub(super) fn load(store: &mut Store) -> KeptBases {
-        let list = store.try_load(LIST);
-        if list.is_err() {
-            store.delete(LIST);
+        let mut kept = KeptBases(store.try_load(LIST).ok().flatten().unwrap_or_default());
+        for number in store.numbers(Kind::Kept) {
+            if store.try_read(Kind::Kept.slot(number)).is_err() {
+                kept.note_damaged(store, number);
+            }
         }
-        let kept = KeptBases(list.ok().flatten().unwrap_or_default());
         kept.delete_unlisted(store);
         kept
     }

@@ -9,6 +9,7 @@
 //! journalled change loses a marker that it names. A net change that would is refused as [`Unfit`].
 
 pub mod cost;
+mod cut_log;
 mod encoder;
 mod install;
 mod kept;
@@ -18,6 +19,7 @@ mod remnant;
 mod resume;
 mod thin;
 
+pub use cut_log::CutLog;
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
 pub use kept::What;
@@ -47,8 +49,9 @@ pub struct NetChanges {
 }
 
 impl NetChanges {
-    /// Only the kept bases and the parts survive a restart.
+    /// Only what lets a transfer go on survives a restart.
     pub fn open(env: &mut Env) -> NetChanges {
+        cut_log::forget_damaged(&mut env.store);
         NetChanges {
             encoder: Encoder::default(),
             kept: KeptBases::load(&mut env.store),
@@ -72,6 +75,7 @@ impl NetChanges {
             is_out(kept.to) || (kept.what != What::Repair && ledger.row(kept.to) > kept.at)
         });
         self.parts.delete_if(&mut env.store, |label| is_out(label.from));
+        cut_log::forget_expelled(&mut env.store, ledger.roster());
     }
 
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.

@@ -35,6 +35,11 @@ impl VersionEncoder {
         VersionEncoder::default()
     }
 
+    /// The decoder must be told the same, at the same point.
+    pub fn know(&mut self, version: Arc<Version>) {
+        self.0.remember(version);
+    }
+
     /// The other end must decode these in the same order.
     pub fn encode(&mut self, version: &Arc<Version>) -> Vec<u8> {
         let recent = &self.0.versions;
@@ -61,6 +66,11 @@ impl VersionDecoder {
     /// For a new link.
     pub fn new() -> VersionDecoder {
         VersionDecoder::default()
+    }
+
+    /// See [`VersionEncoder::know`].
+    pub fn know(&mut self, version: Arc<Version>) {
+        self.0.remember(version);
     }
 
     /// A repeat comes back as the very same `Arc`.

@@ -5,8 +5,8 @@
 //! neighbour's word that a checkpoint is held.
 
 use crate::catch_up::{
-    Brings, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient, Remnant,
-    Shipment, Unfit, What, raise_level,
+    Brings, CutLog, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
+    Remnant, Shipment, Unfit, What, raise_level,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -15,12 +15,13 @@ use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
-use crate::identity::PeerId;
+use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
 use crate::reports::{Reports, Stub};
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
+use std::sync::Arc;
 
 /// A loan of the documents to one link, for one call.
 pub struct DocAccess<'a> {
@@ -170,6 +171,30 @@ impl DocAccess<'_> {
 
 /// Transfers that outlast a link.
 impl DocAccess<'_> {
+    pub(super) fn cut_log(&mut self, with: Key) -> CutLog {
+        CutLog::load(&mut self.env.store, with)
+    }
+
+    /// See [`CutLog::follow`].
+    pub(super) fn follow_cut(
+        &mut self,
+        with: Key,
+        cut: &Arc<Version>,
+        near_bytes: usize,
+    ) -> (CutLog, Vec<Arc<Version>>) {
+        let mut log = self.cut_log(with);
+        let cuts = log.follow(&mut self.env.store, cut, near_bytes);
+        (log, cuts)
+    }
+
+    pub(super) fn clear_cut_log(&mut self, log: &mut CutLog) {
+        log.clear(&mut self.env.store);
+    }
+
+    pub(super) fn add_to_cut_log(&mut self, log: &mut CutLog, bytes: &[u8]) {
+        log.append(&mut self.env.store, bytes);
+    }
+
     pub(super) fn parts_to_name(&self, neighbour: Option<PeerId>, of_the_rest: usize) -> Vec<NamedPart> {
         self.net_changes.parts.to_name(neighbour, of_the_rest)
     }

@@ -19,7 +19,9 @@ use crate::ledger::Checkpoint;
 use crate::network::{Channel, LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
+use driftline_text::Version;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
@@ -312,11 +314,16 @@ impl Batcher {
         if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
             CheckpointRef::Shared(checkpoint.index)
         } else {
-            CheckpointRef::Coded(checkpoint.index, self.live.cuts.encode(&checkpoint.cut))
+            CheckpointRef::Coded(checkpoint.index, self.code_cut(&checkpoint.cut))
         }
     }
 
-    /// The same for either channel. Bulk may be overtaken by any number of ledger updates, so it counts on none.
+    /// For the live channel, likewise.
+    pub fn code_cut(&mut self, cut: &Arc<Version>) -> Vec<u8> {
+        self.live.cuts.encode(cut)
+    }
+
+    /// How to name one on either channel. Bulk may be overtaken by any number of ledger updates, so it counts on none.
     pub fn mention_on(&mut self, channel: Channel, checkpoint: &Checkpoint, network: &mut Network) -> CheckpointRef {
         match channel {
             Channel::Live => self.mention(checkpoint),
@@ -324,6 +331,11 @@ impl Batcher {
                 CheckpointRef::Coded(checkpoint.index, self.writer(channel, network).cuts.encode(&checkpoint.cut))
             }
         }
+    }
+
+    /// The neighbour comes to know these at this point of the live channel.
+    pub fn know_cuts(&mut self, cuts: &[Arc<Version>]) {
+        cuts.iter().for_each(|cut| self.live.cuts.know(cut.clone()));
     }
 
     /// A ledger update has carried this checkpoint, in either direction.

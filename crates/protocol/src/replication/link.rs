@@ -12,6 +12,7 @@ use super::intake::Intake;
 use super::message::{Message, Wish};
 use super::presumption::Presumption;
 use super::trust::Trust;
+use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
 use crate::config::Config;
 use crate::identity::{Key, PeerId};
@@ -21,6 +22,7 @@ use crate::time::Time;
 use crate::wait::Cause;
 use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// A link as the network announces it.
 pub struct NewLink {
@@ -28,6 +30,25 @@ pub struct NewLink {
     pub key: Key,
     pub local: bool,
     pub upward: bool,
+}
+
+/// How far a link has got in [agreeing on cuts](super::common_cuts).
+#[derive(Default)]
+pub(super) enum CommonCuts {
+    #[default]
+    Undecided,
+    /// The parent's steps.
+    Offered,
+    Answered(Prefix),
+    Sent(Vec<Arc<Version>>),
+    /// The child's. The log is complete at that length.
+    Asked(CutLog),
+    Awaited(CutLog),
+    Arriving(CutLog, usize),
+    Arrived(Vec<Arc<Version>>),
+    Agreed,
+    /// The cuts are short, or else it is for the other end to offer.
+    Needless,
 }
 
 /// Replication's state for one of the network's links: the feed each way, and what is known of the neighbour.
@@ -70,6 +91,7 @@ pub struct Link {
     /// None while no bulk is on its way here.
     pub(super) bulk: Option<Box<ChannelReader>>,
     pub(super) presumption: Presumption,
+    pub(super) common_cuts: CommonCuts,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
 }
@@ -101,6 +123,7 @@ impl Link {
             live: ChannelReader::new(&cx.docs),
             bulk: None,
             presumption: Presumption::default(),
+            common_cuts: CommonCuts::default(),
             backlog: Backlog::default(),
         };
         link.send(&Message::Hello { read: cx.docs.progress.read(), term }, cx);

@@ -45,6 +45,8 @@ pub enum Kind {
     Lapse,
     /// A base that a neighbour has a part of.
     Kept,
+    /// The cuts that a neighbour keeps too.
+    CutLog,
 }
 
 /// The name of one thing in the store.

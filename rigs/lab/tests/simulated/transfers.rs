@@ -259,7 +259,7 @@ fn a_ship_that_is_removed_between_all_its_contacts_hands_in_a_long_paste() {
 fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
     let mut fleet = shore_and_ships(1, 4, 4, 0);
     for line in 0..6000 {
-        fleet.append_as(SHIP, &format!("line {line}"), ".");
+        fleet.append_as(SHIP, &format!("line {line}"), " Checked.");
     }
     assert!(fleet.run_until(|fleet| fleet.text(SHORE) == fleet.text(SHIP)));
     fleet.settle();
@@ -267,8 +267,8 @@ fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
     write_ashore(&mut fleet, " End.");
     assert!(arrives(&mut fleet, SHIP, " End.", 6, |fleet| fleet.stop(SHIP)));
     fleet.settle();
-    assert!(fleet.append_as(SHIP, "line 5000", ".").is_some());
-    assert!(fleet.text(SHIP).ends_with(" End."), "a retry took effect again");
+    assert!(fleet.append_as(SHIP, "line 5000", " Checked.").is_some());
+    assert!(fleet.text(SHIP).ends_with(" End."), "a retry took effect again: {:?}", fleet.counts());
 }
 
 #[test]
@@ -287,4 +287,49 @@ fn a_long_base_mends_a_damaged_ship_that_goes_on_acknowledging() {
     assert!(arrives(&mut fleet, SHIP, &text, 6, night), "{:?}", fleet.counts());
     assert!(count(&mut fleet, "base resumed") > 0);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_cut_that_outlasts_a_contact_crosses_once() {
+    let laptop = 2;
+    let plan = Plan { site_kbit: vec![50_000, 2], audit_chance: 0.0, ..Plan::new(&[0, 1, 0], "Day 1.") };
+    let mut fleet = Fleet::new(plan);
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.settle();
+    fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
+    for (starts, contacts) in [(1500, 8), (150, 1)] {
+        fleet.stop(SHIP);
+        // Each start that writes adds ten bytes to every later cut.
+        for _ in 0..starts {
+            fleet.crash(laptop, Crash::Kill);
+            fleet.start(laptop);
+            let now = fleet.read(laptop, Fleet::LOG).unwrap();
+            fleet.edit(laptop, &now, Vec::new());
+        }
+        let news = format!(" After {starts}.");
+        write_ashore(&mut fleet, &news);
+        let night = |fleet: &mut Fleet| [SHIP, SHORE].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
+        assert!(arrives(&mut fleet, SHIP, &news, contacts, night), "{starts} starts: {:?}", fleet.counts());
+    }
+    fleet.stop(SHIP);
+    fleet.start(SHIP);
+    fleet.append(SHIP, " Ice.");
+    assert!(arrives(&mut fleet, SHORE, " Ice.", 1, |_| ()));
+}
+
+#[test]
+#[should_panic(expected = "it gets no further")]
+fn known_issue_a_subscription_that_outlasts_each_contact_never_crosses() {
+    let mut fleet = shore_and_ships(1, 2, 2, 0);
+    fleet.stop(SHIP);
+    (0..300).for_each(|number| fleet.create(SHORE, &format!("{number:x>250}")));
+    write_ashore(&mut fleet, " Night.");
+    fleet.restore(SHIP, &Backup::default());
+    for _ in 0..40 {
+        fleet.start(SHIP);
+        fleet.run_for(CONTACT);
+        fleet.stop(SHIP);
+    }
+    fleet.start(SHIP);
+    assert!(fleet.inspect(SHIP, |inspector| inspector.health().documents) > Some(300), "it gets no further");
 }

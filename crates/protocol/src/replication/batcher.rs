@@ -11,8 +11,9 @@ use super::dates::{CLOSELY, ROUGHLY};
 use super::large_change::LargeChange;
 use super::low_priority::{LowPriorityQueue, Place};
 use super::message::{CheckpointRef, Message};
+use super::shared::SharedCheckpoints;
 use super::their_parts::TheirParts;
-use crate::change::{Change, DocId, Index};
+use crate::change::{Change, DocId};
 use crate::codec::Coding;
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
@@ -23,10 +24,6 @@ use driftline_text::Version;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
-const SHARED_KEPT: usize = 8;
-const SHARED_MENTIONED: usize = 3;
 
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
@@ -95,7 +92,7 @@ pub struct Batcher {
     pub long_bytes: usize,
     /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
     holds: VecDeque<(Place, Checkpoint)>,
-    shared: VecDeque<Checkpoint>,
+    pub shared: SharedCheckpoints,
     warning: BacklogWarning,
     /// The later entries of the low-priority queue may rest on the live batch.
     batch_began: Place,
@@ -118,7 +115,7 @@ impl Batcher {
             their_parts: TheirParts::default(),
             long_bytes: usize::MAX,
             holds: VecDeque::new(),
-            shared: VecDeque::new(),
+            shared: SharedCheckpoints::default(),
             warning: BacklogWarning::default(),
             batch_began: Place::default(),
             last_batch: Time::default(),
@@ -311,7 +308,7 @@ impl Batcher {
 
     /// How to name a checkpoint to the neighbour. These must be sent in the order that they are made.
     pub fn mention(&mut self, checkpoint: &Checkpoint) -> CheckpointRef {
-        if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
+        if self.shared.may_name(checkpoint.index) {
             CheckpointRef::Shared(checkpoint.index)
         } else {
             CheckpointRef::Coded(checkpoint.index, self.code_cut(&checkpoint.cut))
@@ -336,18 +333,6 @@ impl Batcher {
     /// The neighbour comes to know these at this point of the live channel.
     pub fn know_cuts(&mut self, cuts: &[Arc<Version>]) {
         cuts.iter().for_each(|cut| self.live.cuts.know(cut.clone()));
-    }
-
-    /// A ledger update has carried this checkpoint, in either direction.
-    pub fn share(&mut self, checkpoint: &Checkpoint) {
-        if self.shared(checkpoint.index).is_none() {
-            self.shared.push_back(checkpoint.clone());
-            self.shared.drain(..self.shared.len().saturating_sub(SHARED_KEPT));
-        }
-    }
-
-    pub fn shared(&self, index: Index) -> Option<&Checkpoint> {
-        self.shared.iter().find(|shared| shared.index == index)
     }
 }
 

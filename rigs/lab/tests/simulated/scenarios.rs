@@ -34,6 +34,13 @@ fn a_member_in_good_standing_is_not_reanchored_however_long_it_is_away() {
 }
 
 #[test]
+fn a_sound_link_with_brief_contacts_is_not_dropped_as_garbage() {
+    let report = run(include_str!("../../../cases/wire-honest-garbage.toml"), 1);
+    assert!(report.passed, "{report}");
+    assert!(report.notes["counts"]["garbage on a link"].is_null());
+}
+
+#[test]
 fn a_busy_vessel_returns_with_few_claims() {
     let report = run(include_str!("../../../../scenarios/vessel-returns.toml"), 1);
     assert!(report.passed, "{report}");

@@ -1,0 +1,15 @@
+# Sound peers dropped their link as garbage
+
+- Class: promise
+- State: mended
+- Cases: none
+- Test: `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` in `rigs/lab/tests/simulated/scenarios.rs`
+
+**How it showed.** With three seconds of contact in every 23, a parent ended a sound link, and with it whatever was crossing. 26 of 1,265 random fleets had that.
+
+**Cause.** A child named a checkpoint by its index alone, and the parent had queued eight more by the time that arrived, and forgotten it.
+
+**Fix.** After every fourth, each end says which it will name no longer, and the other keeps the rest (`replication/shared.rs`, with a test of its own). It keeps 256 at most:
+a message that is on its way for two hours, while updates go on flowing the other way, still ends the link.
+
+**Cost.** A message of a few bytes each way, about every two minutes while edits flow. The wire format changes.

@@ -1,12 +1,15 @@
-# Along a long chain of slow links, cleanup stops
+# Along a long chain of slow links, cleanup stopped
 
 - Class: promise
-- State: open
+- State: mended
 - Cases: `wire-long-chain`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it` in `rigs/lab/tests/simulated/elections.rs`
 
 **How it showed.** 24 laptops in a chain, at 1.5 s a link, made two checkpoints in three hours (simulated).
 
-**Cause.** Suspected: a campaign lasts less than the round trip between voters.
+**Cause.** The council's waits assumed that voters are a few links apart. A candidate began its next campaign before the votes of the last could come.
 
-**Tried.** Nothing yet. A campaign's time could go on doubling.
+**Fix.** A routed message says how many links it has crossed, and each wait grows by 2 s for each beyond six to the farthest voter (`Turn::detour`). For links that are slower than that,
+a campaign's time goes on doubling after every eight failures, to six minutes.
+
+**Cost.** In a deep tree, a leader that is silent and seems in contact is replaced that much later.

@@ -1,12 +1,16 @@
-# One voter that keeps restarting stops cleanup
+# One voter that kept restarting stopped cleanup
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `restarting_voter_stops_cleanup`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `markers_go_while_one_voter_keeps_restarting` in `rigs/lab/tests/simulated/elections.rs`
 
 **How it showed.** With one voter of five dying every 7 s, no checkpoint came in 8 minutes, and status could not say why.
 
-**Cause.** Each start's fence deposes the leader, and a new one waits 10 s before its first poll.
+**Cause.** Each start's fence deposes the leader. Between sites an election alone takes about as long, and a new leader waits 10 s before its first poll.
 
-**Tried.** Nothing yet. A new leader could poll at once, and unseat a voter that keeps restarting.
+**Fix.** After three starts that each followed the last within a minute, the others do not answer a voter's request for a fence until it has run for a minute, as long as they
+make a majority without it (`council/presence.rs`). An answer may always be lost, so safety does not depend on this. Nor does that voter hold up the seating of a steadier member.
+`council/tests/habits.rs` has lives of 5 to 70 s, the change of seat, and a council that needs the voter.
+
+**Cost.** Such a voter is of no use to the council for a minute after its last start.

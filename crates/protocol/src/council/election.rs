@@ -32,6 +32,9 @@ const RANK_GAP: Duration = Duration::from_secs(2);
 /// Two round trips on a slow link. It doubles with each failure.
 const CAMPAIGN: Duration = Duration::from_secs(6);
 const MAX_DOUBLINGS: u32 = 2;
+/// After that it still doubles now and then, since links that this voter cannot see may be slower than it thinks.
+const FAILURES_PER_LATE_DOUBLING: u32 = 8;
+const MAX_LATE_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -72,7 +75,9 @@ impl Election {
 
     /// Leaves another candidate time to win.
     pub fn stand_back(&mut self, turn: &mut Turn) {
-        self.stand_at = Some(self.slot(turn) + turn.patience(CAMPAIGN * (1 << self.failures.min(MAX_DOUBLINGS))));
+        let late = (self.failures / FAILURES_PER_LATE_DOUBLING).min(MAX_LATE_DOUBLINGS);
+        let campaign = CAMPAIGN * (1 << (self.failures.min(MAX_DOUBLINGS) + late));
+        self.stand_at = Some(self.slot(turn) + turn.patience(campaign));
     }
 
     /// Whether to campaign now.
@@ -115,6 +120,6 @@ impl Election {
         let alone = turn.ledger.voters().len() == 1;
         let jitter = if alone { 0 } else { turn.rng.random_range(100..500 << self.failures.min(MAX_DOUBLINGS)) };
         let gap = RANK_GAP * (1 << self.failures.min(MAX_DOUBLINGS));
-        turn.now + (gap + turn.cx.lag) * rank + Duration::from_millis(jitter)
+        turn.now + (gap + turn.cx.lag + turn.detour() / 2) * rank + Duration::from_millis(jitter)
     }
 }

@@ -6,7 +6,7 @@ use crate::identity::PeerId;
 use crate::ledger::{MotionBatch, Position, Row, Uptime};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Messages beyond this many in one turn are dropped. Everything is repeated until it has had its effect.
 const MAX_UNREAD: usize = 4096;
@@ -147,9 +147,19 @@ pub(super) struct WaitingCut {
 pub(super) struct Mailbox {
     unread: VecDeque<(PeerId, Index, Message)>,
     unsent: VecDeque<(PeerId, Vec<u8>)>,
+    /// How many links each peer's last message had crossed.
+    hops: BTreeMap<PeerId, u8>,
 }
 
 impl Mailbox {
+    pub fn note_hops(&mut self, from: PeerId, hops: u8) {
+        self.hops.insert(from, hops);
+    }
+
+    pub fn hops_from(&self, peer: PeerId) -> u8 {
+        self.hops.get(&peer).copied().unwrap_or(0)
+    }
+
     pub fn receive(&mut self, from: PeerId, bytes: &[u8], restored: Index) -> Option<()> {
         let (theirs, message): (Index, Message) = postcard::from_bytes(bytes).ok()?;
         (theirs == restored && self.unread.len() < MAX_UNREAD).then(|| self.keep(from, message, restored))

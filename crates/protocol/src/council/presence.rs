@@ -27,6 +27,20 @@ const FIRST_REPEAT: Duration = Duration::from_secs(10);
 /// The wall clock gains this much on the steady one only while the machine is suspended, or if it is set.
 const SLEEP: Duration = Duration::from_secs(600);
 
+/// Each start of a voter deposes the leader. After this many, each within [`CALM`] of the last, it must first run that long.
+const QUICK_STARTS: u32 = 3;
+/// Enough for an election and a checkpoint.
+const CALM: Duration = Duration::from_secs(60);
+
+/// A voter's newest request for a fence.
+#[derive(Clone, Copy)]
+struct Start {
+    nonce: u64,
+    calm_at: Time,
+    /// How many there were before it, with no calm between.
+    earlier: u32,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Sighting {
     /// Since when it has been in contact, or out of it.
@@ -34,6 +48,7 @@ struct Sighting {
     lapsed_until: Time,
     /// What it last said, and until when that holds.
     uptime: (Uptime, Time),
+    start: Option<Start>,
 }
 
 /// Every voter keeps this, so a new leader need not start over.
@@ -69,6 +84,25 @@ impl Presence {
         if let Some(seen) = self.seen.get_mut(usize::from(peer.0)) {
             seen.uptime = (uptime, now + 3 * REPEAT);
         }
+    }
+
+    /// That voter asks for a fence, as it does with another nonce after each start.
+    pub fn note_start(&mut self, turn: &Turn, peer: PeerId, nonce: u64) {
+        let Some(Sighting { start, .. }) = self.seen.get_mut(usize::from(peer.0)) else { return };
+        if start.is_none_or(|last| last.nonce != nonce) {
+            let earlier = start.filter(|last| turn.now < last.calm_at).map_or(0, |last| last.earlier.saturating_add(1));
+            *start = Some(Start { nonce, calm_at: turn.now + turn.patience(CALM), earlier });
+        }
+    }
+
+    /// Whether that voter keeps restarting, and the others make a majority without it.
+    pub fn is_kept_waiting(&self, turn: &Turn, peer: PeerId) -> bool {
+        let is_restless = |peer: PeerId| {
+            let start = self.seen.get(usize::from(peer.0)).and_then(|seen| seen.start);
+            start.is_some_and(|start| start.earlier >= QUICK_STARTS && turn.now < start.calm_at)
+        };
+        let steady = turn.ledger.voters().iter().filter(|&&voter| turn.reaches(voter) && !is_restless(voter));
+        is_restless(peer) && steady.count() >= turn.majority()
     }
 
     /// Since when a majority of the voters has been in contact.

@@ -50,7 +50,8 @@ impl Reconfiguration<'_> {
         if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming)) {
             next.retain(|&other| other != voter);
         } else {
-            let all_answer = voters.iter().all(|voter| self.able.contains(voter) || !self.turn.reaches(*voter));
+            let is_excused = |voter| !self.turn.reaches(voter) || self.presence.is_kept_waiting(self.turn, voter);
+            let all_answer = voters.iter().all(|&voter| self.able.contains(&voter) || is_excused(voter));
             next.push(incoming.filter(|_| self.is_settled && all_answer && self.able.len() >= majority(voters.len()))?);
         }
         next.sort_by_key(|voter| wanted.iter().position(|peer| peer == voter).unwrap_or(usize::MAX));

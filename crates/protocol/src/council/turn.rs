@@ -14,6 +14,9 @@ use std::time::Duration;
 
 /// How many links a message between two voters usually crosses.
 const HOPS: u32 = 3;
+/// The usual waits cover so many. Each further one is given a slow link's round trip.
+const HOPS_COVERED: u32 = 6;
+const TIME_PER_HOP: Duration = Duration::from_secs(2);
 /// In a vote or a checkpoint, if its stream is new.
 const BYTES_PER_SPAN: usize = 12;
 /// No link that is any use is thinner.
@@ -101,7 +104,14 @@ impl Turn<'_, '_> {
     /// How long to wait for an answer that usually comes within this time. If a slow leader were taken for a dead one,
     /// an overloaded fleet would hold elections instead of making checkpoints.
     pub fn patience(&self, usual: Duration) -> Duration {
-        usual + HOPS * self.cx.lag
+        usual + HOPS * self.cx.lag + self.detour()
+    }
+
+    /// How much longer than usual the way to the farthest voter and back may take, as along a chain.
+    pub fn detour(&self) -> Duration {
+        let hops = self.ledger.voters().iter().map(|&voter| self.mail.hops_from(voter)).max().unwrap_or(0);
+        let beyond = |usual| u32::from(hops).saturating_sub(usual);
+        TIME_PER_HOP * beyond(HOPS_COVERED) + self.cx.lag * beyond(HOPS)
     }
 
     /// How long this much takes to cross the thinnest link of this peer's or of a voter's.

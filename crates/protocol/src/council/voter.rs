@@ -236,7 +236,13 @@ impl Voter {
     }
 
     fn answer_confirmation(&mut self, turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
+        if ask.fence.is_some() {
+            self.presence.note_start(turn, from, ask.nonce);
+        }
         match ask.fence {
+            Some(_) if self.presence.is_kept_waiting(turn, from) => {
+                return turn.counts.bump("restless voter kept waiting");
+            }
             None => self.election.forget(from),
             Some(fence) if (self.consensus.log().term + 1..Position::LIMIT).contains(&fence) => {
                 self.consensus.rewrite(|log| log.enter(fence));

@@ -40,6 +40,8 @@ pub enum Event {
     Routed {
         /// By its own word.
         from: PeerId,
+        /// How many links it has crossed.
+        hops: u8,
         /// As they were sent.
         bytes: Vec<u8>,
     },

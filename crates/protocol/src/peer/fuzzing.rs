@@ -47,7 +47,9 @@ impl Peer {
         let member = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).map(|member| member.id);
         match (kind, member) {
             (Heard::OnLink(channel), _) => self.handle_event(Event::Message { link, channel, bytes: bytes.to_vec() }),
-            (Heard::FromCouncil, Some(from)) => self.handle_event(Event::Routed { from, bytes: bytes.to_vec() }),
+            (Heard::FromCouncil, Some(from)) => {
+                self.handle_event(Event::Routed { from, hops: 1, bytes: bytes.to_vec() })
+            }
             (Heard::FromCouncil, None) => {}
         }
     }

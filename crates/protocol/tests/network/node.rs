@@ -155,7 +155,7 @@ impl Node {
                     self.delays.push(now - sent_at);
                 }
             }
-            Event::Routed { from, bytes } => self.routed.push((from, bytes)),
+            Event::Routed { from, bytes, .. } => self.routed.push((from, bytes)),
             Event::Forked { .. } => unreachable!("these peers have no ledgers"),
             Event::Reverted => unreachable!("these peers keep their memory"),
         }

@@ -156,3 +156,44 @@ fn a_restarted_voter_gets_to_hear_an_entry_that_takes_minutes_to_cross() {
     fleet.append(follower, ", ice");
     assert!(fleet.run_until(|fleet| fleet.state(sledge) == Some(State::Member)));
 }
+
+#[test]
+fn voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it() {
+    for (peers, voters, latency_millis) in [(25, 3, 1000), (33, 5, 1500), (17, 3, 3000)] {
+        let line = Vec::from_iter(0..peers);
+        let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&line, "wind 40 kn") });
+        fleet.agree(0, Order::SetVoters(Vec::from_iter((0..voters).map(|seat| seat * (peers - 1) / (voters - 1)))));
+        fleet.settle();
+        fleet.weather.latency = Duration::from_millis(latency_millis);
+        line.iter().for_each(|&peer| fleet.isolate(&[peer]));
+        line.windows(2).for_each(|two| fleet.connect(two));
+        fleet.stop(0);
+        fleet.start(0);
+        fleet.run_for(60 * MINUTE);
+        let elections = count(&mut fleet, "leader-elected");
+        for _ in 0..20 {
+            fleet.append(2, ", ice");
+            fleet.run_for(MINUTE);
+        }
+        fleet.delete(1, "40");
+        fleet.run_for(20 * MINUTE);
+        assert_eq!((fleet.markers(0), count(&mut fleet, "leader-elected")), (0, elections), "{peers} peers");
+    }
+}
+
+#[test]
+fn markers_go_while_one_voter_keeps_restarting() {
+    for restless in 0..3 {
+        let mut fleet = Fleet::new(Plan::new(&[0, 1, 2], "wind 40 kn"));
+        fleet.agree(0, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        let steady = (restless + 1) % 3;
+        for life in 0..40 {
+            fleet.crash(restless, Crash::Kill);
+            fleet.start(restless);
+            fleet.run_for(Duration::from_secs(7));
+            (life == 2).then(|| fleet.delete(steady, "40"));
+        }
+        assert_eq!(fleet.markers(steady), 0);
+    }
+}

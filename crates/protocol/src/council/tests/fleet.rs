@@ -214,7 +214,7 @@ impl Fleet {
             let (from, to, bytes) = packet.remove();
             let is_reachable = self.peers[from].side == self.peers[to].side;
             if let Some(running) = self.peers[to].running.as_mut().filter(|_| is_reachable) {
-                running.council.handle(self.now, id(from), &bytes);
+                running.council.handle(self.now, id(from), 1, &bytes);
             }
         }
         let is_round = self.round_at.take_if(|at| *at <= self.now).is_some();

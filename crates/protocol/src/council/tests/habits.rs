@@ -125,3 +125,43 @@ fn a_leader_that_cannot_acknowledge_the_cut_removes_nobody_for_not_doing_so() {
     fleet.run(HOUR);
     assert_eq!((fleet.ledger().silence().blockers().len(), fleet.ledger().epoch()), (4, 1));
 }
+
+#[test]
+fn cleanup_goes_on_while_one_voter_keeps_restarting() {
+    for (voters, life) in [3, 5].into_iter().flat_map(|voters| [5, 7, 12, 20, 45, 70].map(|life| (voters, life))) {
+        for restless in [0, voters - 1] {
+            let mut fleet = Fleet::led(7, &vec![1; voters]);
+            for _ in 0..3 {
+                let edit = fleet.edit(1).unwrap();
+                for _ in 0..300 / life {
+                    fleet.start(restless);
+                    fleet.run(SECOND * life);
+                }
+                assert!(fleet.ledger().stable().cut.contains(edit), "{restless} of {voters}, every {life} s");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_voter_that_keeps_restarting_yields_its_seat_to_a_steady_member() {
+    let mut fleet = Fleet::led(8, &[1; 6]);
+    let restless = fleet.voters()[0];
+    for _ in 0..100 {
+        fleet.start(restless);
+        fleet.run(SECOND * 7);
+    }
+    assert!(fleet.voters().len() == 5 && !fleet.voters().contains(&restless), "{:?}", fleet.voters());
+}
+
+#[test]
+fn a_voter_that_has_kept_restarting_is_not_kept_waiting_when_the_council_needs_it() {
+    let mut fleet = Fleet::led(9, &[1; 2]);
+    for _ in 0..10 {
+        fleet.start(1);
+        fleet.run(SECOND * 7);
+    }
+    let term = fleet.ledger().position().term;
+    fleet.start(1);
+    fleet.within(SECOND * 30, |fleet| fleet.ledger().position().term > term);
+}

@@ -164,7 +164,7 @@ fn garbage_never_panics_a_voter() {
             // Small numbers, so that most of it decodes, and lands near the real terms and indices.
             let mut bytes: Vec<u8> = (0..16).map(|_| fleet.rng.random_range(0..8)).collect();
             bytes[..2].copy_from_slice(&[0, if fleet.rng.random() { 2 } else { fleet.rng.random_range(0..11) }]);
-            running.council.handle(now, id(fleet.rng.random_range(0..4)), &bytes);
+            running.council.handle(now, id(fleet.rng.random_range(0..4)), 1, &bytes);
             let (store, have, contact) = (&mut running.store, &Default::default(), &(0..3).map(id).collect());
             let (wall, read) = (ledger.wall(), ledger.index());
             running.council.advance(

@@ -1,12 +1,15 @@
-# With short contacts, a ship never leaves a dead parent
+# With short contacts, a ship never left a dead parent
 
 - Class: hang
-- State: open
+- State: mended
 - Cases: `ship_never_leaves_a_dead_parent`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` in `crates/protocol/tests/network/tree.rs`
 
 **How it showed.** Its hub died in a transfer. In twelve contacts of a minute with a sound hub, a line never left the ship.
 
-**Cause.** Another's offer must stand unbroken for up to 90 s (`network/overlay/offers.rs`).
+**Cause.** Another's offer had to stand unbroken for up to 90 s (`network/overlay/offers.rs`).
 
-**Tried.** Nothing yet. The time in which others answered and the parent did not could add up across lapses.
+**Fix.** The time in which any offer could have been taken adds up, until the parent answers again. Only the few seconds that an offer waits for its own flaws must be unbroken.
+`a_ship_with_short_contacts_keeps_a_sound_hub_through_a_transfer` shows the other side.
+
+**Cost.** None.

@@ -404,8 +404,7 @@ impl Engine {
             self.history.note_contact(&self.clock, &peer);
         }
         if period_ended {
-            let stalled = peer.network().links(self.clock.now()).into_iter().filter(|link| !link.alive);
-            self.wire.transport.note_stalled(now, &stalled.map(|link| link.key).collect::<Vec<_>>());
+            self.wire.transport.note_stalled(now, &peer.network().unanswering());
             self.history.record(now, self.clock.wall(), &peer.health(), self.wire.traffic);
             self.history.waits.observe(self.clock.now(), &all_waits(&peer, disk_has_failed));
             heap::trim();

@@ -28,6 +28,7 @@ mod routing;
 mod session;
 mod traffic;
 mod twins;
+mod unanswered;
 mod upkeep;
 mod watch;
 mod wire;
@@ -381,6 +382,13 @@ impl Network {
             received_bytes: link.session.received_bytes(),
         };
         self.neighbours.links.iter().map(status).collect()
+    }
+
+    /// The keys that do not seem to get what this peer sends them, whether or not it hears from them.
+    pub fn unanswering(&self) -> Vec<Key> {
+        let stalled = self.neighbours.links.iter().filter(|link| link.session.is_stalled()).map(|link| link.key);
+        let unlinked = self.neighbours.unanswered.deaf().filter(|key| self.neighbours.links.by_key(key).is_none());
+        stalled.chain(unlinked).collect()
     }
 
     /// What has been sent to other sites.

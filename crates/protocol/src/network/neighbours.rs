@@ -9,6 +9,7 @@ use super::overlay::{Advice, Branch, NewsHeard, NewsSent, Parent, Place, Survey,
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
 use super::traffic::Traffic;
+use super::unanswered::Unanswered;
 use super::wire::{Control, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::counts::Counts;
@@ -41,6 +42,7 @@ pub struct Neighbours {
     pub is_wary: bool,
     pub links: Links,
     pub branch: Branch,
+    pub unanswered: Unanswered,
     /// Edits would wait at this peer, until it has caught up.
     pub is_behind: bool,
     parent: Option<LinkId>,
@@ -70,6 +72,7 @@ impl Neighbours {
             trail: Trail::default(),
             is_wary: false,
             links: Links::new(config.profile.caps()[0]),
+            unanswered: Unanswered::default(),
             is_behind: false,
             parent: None,
             is_reshaped: true,
@@ -231,6 +234,7 @@ impl Neighbours {
             let children = children.map(|link| (&link.beneath, !link.session.is_local()));
             self.branch.update(now, &self.topology, parent, children);
             let contact = self.branch.contact();
+            self.unanswered.retain(|key| self.topology.member(key).is_some_and(|it| !contact.contains(it.id)));
             let is_replaced = |link: &&Link| {
                 let is_long_silent = link.session.is_stalled() && now - link.session.heard_at() > CONTACT_LAGS_BY;
                 !link.upward && is_long_silent && link.beneath.iter().any(|peer| contact.contains(peer))

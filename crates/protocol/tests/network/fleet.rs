@@ -78,6 +78,8 @@ pub struct Fleet {
     pub jitter: Duration,
     /// Local addresses can be dialled from every site, as in a VPN.
     pub is_one_network: bool,
+    /// Callers, and whom they cannot dial whatever the roster says.
+    pub cannot_dial: Vec<(usize, usize)>,
     pub packets: u64,
     load: Load,
     /// Peers from this one on are not in the roster.
@@ -137,6 +139,7 @@ impl Fleet {
             nodes: (0..members).map(|_| None).collect(),
             jitter: Duration::ZERO,
             is_one_network: false,
+            cannot_dial: Vec::new(),
             packets: 0,
             load,
             members,
@@ -226,9 +229,10 @@ impl Fleet {
     }
 
     pub fn can_dial(&self, from: usize, to: usize) -> bool {
-        self.is_one_network
+        let has_way = self.is_one_network
             || self.configs[to].profile.address.is_some()
-            || self.fabric.site_of(from) == self.fabric.site_of(to)
+            || self.fabric.site_of(from) == self.fabric.site_of(to);
+        has_way && !self.cannot_dial.contains(&(from, to))
     }
 
     fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {

@@ -294,3 +294,61 @@ fn a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile() {
         );
     }
 }
+
+#[test]
+fn a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), BASE.of(1), SHIP.of(1)], Load::Idle);
+    let hub = fleet.parent(2).unwrap();
+    let (link, now) = (*fleet.node(hub).neighbours.iter().find(|it| it.1.key == key(2)).unwrap().0, fleet.now);
+    fleet.node_mut(hub).send(now, link, 30_000_000);
+    fleet.run(secs(400));
+    fleet.kill(hub..hub + 1);
+    for _ in 0..12 {
+        fleet.fabric.cut(2);
+        fleet.run(secs(600));
+        fleet.fabric.restore(2);
+        fleet.run(secs(30));
+    }
+    assert!(fleet.is_one_tree());
+}
+
+#[test]
+fn a_ship_with_short_contacts_keeps_a_sound_hub_through_a_transfer() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), BASE.of(1), SHIP.of(1)], Load::Idle);
+    let hub = fleet.parent(2).unwrap();
+    let (link, now) = (*fleet.node(hub).neighbours.iter().find(|it| it.1.key == key(2)).unwrap().0, fleet.now);
+    fleet.node_mut(hub).send(now, link, 30_000_000);
+    fleet.run(secs(100));
+    let before = fleet.node(2).parents_taken;
+    for _ in 0..100 {
+        fleet.fabric.cut(2);
+        fleet.run(secs(60));
+        fleet.fabric.restore(2);
+        fleet.run(secs(5));
+    }
+    assert_eq!(fleet.node(2).parents_taken, before);
+}
+
+#[test]
+fn any_member_finds_a_station_that_only_it_can_dial() {
+    let mut fleet = Fleet::stopped(1, &[BASE.of(1), STATION.of(1), STATION.of(1)], Load::Idle);
+    fleet.cannot_dial = vec![(2, 0), (2, 1), (0, 2)];
+    (0..2).for_each(|peer| fleet.start(peer));
+    fleet.run(secs(3600));
+    fleet.start(2);
+    fleet.run_until(secs(660), Fleet::is_one_tree);
+}
+
+#[test]
+fn a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does() {
+    for (deaf, talker) in [(0, 2), (2, 0)] {
+        let mut fleet = Fleet::stopped(1, &[BASE.of(1), STATION.of(1), STATION.of(1)], Load::Idle);
+        fleet.fabric.partition(&[1], Some(&[2]), false);
+        let one_way = fleet.fabric.partition(&[talker], Some(&[deaf]), true);
+        (0..3).for_each(|peer| fleet.start(peer));
+        let is_named = |fleet: &Fleet| fleet.node(talker).network.unanswering().contains(&key(deaf));
+        fleet.run_until(secs(60), is_named);
+        fleet.fabric.heal(one_way);
+        fleet.run_until(secs(60), |fleet| fleet.is_one_tree() && !is_named(fleet));
+    }
+}

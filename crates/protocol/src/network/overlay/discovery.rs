@@ -287,13 +287,14 @@ impl Discovery {
         let is_root = !place.branch.has_ancestors() || (is_in_doubt && place.branch.minority_since().is_none());
         let backoff = if place.branch.minority_since().is_none() {
             // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.
-            // The larger the fleet, the less likely that this peer is their only way.
+            // The larger the fleet, the less likely that this peer is their only way, and less still if it has an address.
             let scale = (topology.members().len() as u64 / 16).max(1);
-            if topology.me().is_none() || (topology.has_address() && !is_root) {
+            if topology.me().is_none() {
                 return;
             }
+            let soonest = if topology.has_address() && !is_root { 300_000 } else { 5000 } * scale;
             let since = if is_root || scale == 1 { since.max(place.branch.lost_contact_at()) } else { since };
-            backoff(since, 5000 * scale, 5000 * scale, if is_root { 60_000 } else { 600_000 } * scale)
+            backoff(since, soonest, soonest, if is_root { 60_000 } else { 600_000 } * scale)
         } else if place.branch.contact().len() > topology.mates().len() + 1 || place.branch.spans_sites() {
             // The site's link works, so the fleet is split.
             if is_root { backoff(since, 3000, 1000, 10_000) } else { backoff(since, 10_000, 2000, 30_000) }
@@ -306,8 +307,7 @@ impl Discovery {
         };
         let is_absent =
             |member: &&RankedMember| !place.branch.contact().contains(member.id) && topology.can_dial(member);
-        let members = topology.members();
-        let removed = if is_root || place.branch.minority_since().is_some() { topology.removed() } else { &[] };
+        let (members, removed) = (topology.members(), topology.removed());
         let is_anyone_absent = place.branch.contact().len() != members.len()
             || topology.strange_contacts().next().is_some()
             || !removed.is_empty();

@@ -4,12 +4,14 @@
 //! the better ones have had time to arrive. So the plan is followed while it can be, and any parent beats none.
 //!
 //! A transfer that is under way is lost with its link. So a peer does not leave a useful parent in the middle of one,
-//! and waits longer for a doubtful parent the more time it stands to lose, and has lost already.
+//! and waits longer for a doubtful parent the more time it stands to lose, and has lost already. That wait adds up
+//! over any number of short contacts.
 
 use super::{Parent, Place};
 use crate::identity::{Key, PeerId};
 use crate::network::offer::{ON_TIME, Offer};
 use crate::time::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 const MAX_OFFERS: usize = 32;
@@ -64,6 +66,10 @@ pub struct Offers {
     parent_epoch: u64,
     /// The time spent on transfers that were cut short, since one last got through.
     wasted: Duration,
+    /// For how long, in all, some offer could have been taken since this peer was orphaned.
+    stood: Duration,
+    /// When that was last added up, and until when those offers stand.
+    standing: Range<Time>,
 }
 
 impl Offers {
@@ -95,6 +101,7 @@ impl Offers {
     pub fn note_attached(&mut self, now: Time, parent: Option<PeerId>, parent_epoch: u64) {
         (self.attached_at, self.lost, self.parent_epoch) = (now, parent, parent_epoch);
         self.heard.clear();
+        (self.stood, self.standing) = Default::default();
     }
 
     /// The link to the parent has ended, this far into a transfer.
@@ -134,6 +141,13 @@ impl Offers {
         if self.has_waited(now) && place.parent.is_some_and(|parent| parent.session.time_in_transfer().is_zero()) {
             self.wasted = Duration::ZERO;
         }
+        (self.stood, self.standing) = match self.orphaned_since {
+            Some(_) => {
+                let until = self.usable(now, place).map(|(heard, _)| heard.lapses_at).max().unwrap_or(now);
+                (self.stood + (now.min(self.standing.end) - self.standing.start), now..until)
+            }
+            None => Default::default(),
+        };
     }
 
     pub fn attached_at(&self) -> Time {
@@ -152,19 +166,23 @@ impl Offers {
         })
     }
 
-    /// The best offer, and when it may be taken if it still stands.
-    pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&HeardOffer, Time)> {
+    /// The offers that would be an improvement, and how long each must stand for its flaws.
+    fn usable(&self, now: Time, place: &Place<'_>) -> impl Iterator<Item = (&HeardOffer, Duration)> {
         let open = self.heard.iter().filter(|heard| {
             !heard.offer.lineage.is_cycle_for(place.topology.me())
                 && place.topology.may_attach(&heard.key, heard.offer.epoch)
                 && place.parent.is_none_or(|parent| parent.key != heard.key)
                 && self.ignored.iter().all(|&(key, _)| key != heard.key)
         });
+        open.filter_map(move |heard| Some((heard, self.wait(now, place, heard)?)))
+    }
+
+    /// The best offer, and when it may be taken if it still stands. Call [`Self::note_place`] first.
+    pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&HeardOffer, Time)> {
         // Of equals the oldest is best. Only the best is asked after, so if they took turns, each would lapse.
-        let (heard, wait) =
-            open.filter_map(|heard| Some((heard, self.wait(now, place, heard)?))).min_by_key(|&(heard, wait)| {
-                (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len(), heard.first_at)
-            })?;
+        let (heard, wait) = self.usable(now, place).min_by_key(|&(heard, wait)| {
+            (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len(), heard.first_at)
+        })?;
         // A site cannot tell whose link has failed. The answer shows that its own worked when it solicited, so the parent
         // gets as long as its probes from then on would take. The join's own round trip counts towards that, because a
         // welcome is turned down if the parent has answered by then.
@@ -174,8 +192,9 @@ impl Offers {
             }
             _ => Duration::ZERO,
         };
-        let wait = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
-        Some((heard, heard.first_at.max(self.orphaned_since.unwrap_or_default()) + wait))
+        let in_all = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
+        let since = heard.first_at.max(self.orphaned_since.unwrap_or_default());
+        Some((heard, (since + wait).max(now + in_all.saturating_sub(self.stood.max(now - since)))))
     }
 
     /// `None` if the offer is no improvement.

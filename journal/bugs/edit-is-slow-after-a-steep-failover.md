@@ -1,14 +1,17 @@
-# After a steep failover during an import, an edit can take longer than the minute that its test allows
+# After a steep failover during an import, an edit could take over a minute
 
 - Class: promise
-- State: open
+- State: mended
 - Cases: none
-- Test: `known_issue_after_a_steep_failover_at_some_moments_an_edit_takes_over_a_minute` in `rigs/lab/tests/simulated/priority.rs`
+- Test: `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` in `rigs/lab/tests/simulated/priority.rs`
 
 **How it showed.** `an_edit_passes_what_had_set_out_before_a_steep_failover` failed when commits got their second sync, and passed again when
-[the simulated disk changed](../changed-checks/disks.md). An independent reader then moved the fall from 352 to 2 kbit/s over twenty moments.
-At three, an edit to an open document took over 60 s, and at worst 81 s. Every edit arrived.
+[the simulated disk changed](../changed-checks/disks.md). With the fall from 352 to 2 kbit/s moved over forty moments, an edit to an open document took over 60 s at eleven, and at worst 116 s.
 
-**Cause.** Not found. The disk is idle by then, so its model only chooses the history. Any change to the protocol may so fail that test.
+**Cause.** After a cut in its rate, a session pauses until its own packets have left the modem's queue, and takes the delay that remains for another sender's. It counted only the data in flight.
+But that queue was full of its probes and acknowledgements, and of data that it had presumed lost. So it took its own ten seconds of queue for a TCP transfer's, and competed with
+that: for minutes it sent two or three times what the link carried, and each lost keystroke cost another round of the queue.
 
-**Tried.** Only that measurement. We did not measure whether it was so before the second sync.
+**Fix.** The pause counts all that was sent since the newest packet that is known to have arrived (`Feedback::later_bytes`). The test was the expected failure, at the same limit.
+
+**Cost.** None that `awkward_links` shows.

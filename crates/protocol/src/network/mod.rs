@@ -378,7 +378,7 @@ impl Network {
             rtt: link.session.rtt(),
             rate_kbit: self.rate_kbit(link.id),
             queued_bytes: link.session.queued_bytes(),
-            sent_bytes: link.session.sent_bytes,
+            sent_bytes: link.session.sent_bytes(),
             received_bytes: link.session.received_bytes(),
         };
         self.neighbours.links.iter().map(status).collect()

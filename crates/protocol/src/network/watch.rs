@@ -58,8 +58,10 @@ impl LoadMeter {
     /// Since the last call. Headers and parities are included.
     fn take_bytes(&mut self, links: &Links) -> u64 {
         let children = links.iter().filter(|link| link.is_remote_branch());
-        let before =
-            std::mem::replace(&mut self.sent_bytes, children.map(|link| (link.id, link.session.sent_bytes)).collect());
+        let before = std::mem::replace(
+            &mut self.sent_bytes,
+            children.map(|link| (link.id, link.session.sent_bytes())).collect(),
+        );
         let mut sent = Vec::from_iter(self.sent_bytes.iter().filter_map(|(id, sent)| Some(sent - before.get(id)?)));
         sent.sort_unstable();
         let typical = sent.get(sent.len().saturating_sub(1) / 2).copied().unwrap_or(0);

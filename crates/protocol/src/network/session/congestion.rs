@@ -240,15 +240,8 @@ impl Congestion {
         }
     }
 
-    /// Takes in an acknowledgement, after which `flight_bytes` are still under way.
-    pub fn observe(
-        &mut self,
-        now: Time,
-        feedback: &Feedback,
-        arrival: Arrival,
-        rtt: Option<Duration>,
-        flight_bytes: u64,
-    ) {
+    /// Takes in an acknowledgement.
+    pub fn observe(&mut self, now: Time, feedback: &Feedback, arrival: Arrival, rtt: Option<Duration>) {
         let Some(sent_at) = feedback.sent_at else { return };
         let sample = self.path.observe(sent_at, arrival, rtt);
         self.first_window_bytes = self.first_window_bytes.saturating_add(feedback.delivered_bytes);
@@ -262,7 +255,7 @@ impl Congestion {
         } else if let Some((signal, since, delivery_rate)) = self.find_signal(&sample, feedback) {
             self.reduce(now, signal, since, delivery_rate);
         }
-        self.drain(now, flight_bytes);
+        self.drain(now, feedback.later_bytes);
         let first = *self.round.first.get_or_insert(sample);
         if sent_at >= self.round.began && now - self.round.began >= SHORTEST_ROUND {
             self.last_round = LastRound {
@@ -335,7 +328,7 @@ impl Congestion {
         (self.trial, self.growth, self.queued_since) = (None, Growth::CAUTIOUS, None);
     }
 
-    /// Pauses until a little less is in flight than an empty link holds.
+    /// Pauses until a little less is in flight than an empty link holds. Whatever of ours is left would be taken for others'.
     fn drain(&mut self, now: Time, flight_bytes: u64) {
         if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.has_resumed)
             && let Some(rate) = trial.delivery_rate

@@ -78,8 +78,6 @@ pub struct Session {
     their_lag: Duration,
     /// When the sender began on something that takes many messages.
     pub transfer_since: Option<Time>,
-    /// Headers included.
-    pub sent_bytes: u64,
 }
 
 impl Session {
@@ -100,7 +98,6 @@ impl Session {
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
             transfer_since: None,
-            sent_bytes: 0,
         };
         session.size_window(0);
         session
@@ -192,6 +189,11 @@ impl Session {
 
     pub fn bytes_per_second(&self) -> u64 {
         self.congestion.pacer.bytes_per_second()
+    }
+
+    /// Headers included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.outbox.sent_bytes
     }
 
     /// Headers included.
@@ -336,7 +338,7 @@ impl Session {
             rtt.into_iter().for_each(|rtt| self.rtt.sample(now, rtt));
             // Nor does what the outage swallowed say anything about the link's rate.
             let measured = if was_stalled { Feedback { lost_packets: 0, ..feedback } } else { feedback };
-            self.congestion.observe(now, &measured, segment.ack.arrival, rtt, self.outbox.flight_bytes());
+            self.congestion.observe(now, &measured, segment.ack.arrival, rtt);
             if self.mtu.observe(now, &feedback) {
                 self.congestion.forget_losses(now);
             }
@@ -417,7 +419,7 @@ impl Session {
         let traffic = if self.local { unmetered } else { traffic };
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
         let cost = packet.len() + OVERHEAD_BYTES;
-        self.sent_bytes += cost as u64;
+        self.outbox.sent_bytes += cost as u64;
         self.credit.iter_mut().for_each(|credit| credit.spend(cost));
         self.congestion.pacer.charge(now, cost, self.congestion.turn);
         if !self.local {

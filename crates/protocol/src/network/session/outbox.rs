@@ -26,6 +26,8 @@ struct Sent {
     channel: Channel,
     bytes: Range<u64>,
     packet_bytes: usize,
+    /// [`Outbox::sent_bytes`], once it had left.
+    sent_bytes: u64,
 }
 
 /// What one acknowledgement taught us.
@@ -33,6 +35,8 @@ struct Sent {
 pub struct Feedback {
     /// When the newest packet that it names was sent, if we remember.
     pub sent_at: Option<Time>,
+    /// All that has been sent since that packet. Pings, acknowledgements and what was presumed lost fill a queue too.
+    pub later_bytes: u64,
     /// As the link counts them, with headers.
     pub delivered_bytes: u64,
     pub delivered_packets: u32,
@@ -45,6 +49,8 @@ pub struct Feedback {
 #[derive(Default)]
 pub struct Outbox {
     streams: [Outgoing; 2],
+    /// In packets of any kind, headers included.
+    pub sent_bytes: u64,
     /// Where the live stream ended when the last bulk was queued.
     bulk_after: u64,
     /// Since when bulk has been waiting for its next packet.
@@ -54,8 +60,11 @@ pub struct Outbox {
     acknowledged_number: u64,
     flight: VecDeque<Sent>,
     flight_bytes: u64,
-    /// When each was sent, by number. Packets that were presumed lost are among them, since they may only be late.
-    pings: VecDeque<(u64, Time)>,
+    /// The same with headers.
+    flight_packet_bytes: u64,
+    /// When each was sent and after how many bytes, by number. Packets that were presumed lost are among them, since they
+    /// may only be late.
+    pings: VecDeque<(u64, Time, u64)>,
     /// The largest packet that was presumed lost, until an acknowledgement shows whether it was.
     presumed: Option<Sent>,
 }
@@ -147,8 +156,10 @@ impl Outbox {
         stream.slices(bytes.start - repeated..bytes.end).into_iter().for_each(|bytes| packet.extend_from_slice(bytes));
         self.last_number += 1;
         self.flight_bytes += bytes.end - bytes.start;
-        let number = self.last_number;
-        self.flight.push_back(Sent { number, at: now, channel, bytes: bytes.clone(), packet_bytes: packet.len() });
+        let (number, packet_bytes) = (self.last_number, packet.len());
+        self.flight_packet_bytes += (packet_bytes + OVERHEAD_BYTES) as u64;
+        let sent_bytes = self.sent_bytes + (packet_bytes + OVERHEAD_BYTES) as u64;
+        self.flight.push_back(Sent { number, at: now, channel, bytes: bytes.clone(), packet_bytes, sent_bytes });
         bytes
     }
 
@@ -174,14 +185,14 @@ impl Outbox {
 
     pub fn record_ping(&mut self, now: Time) {
         self.last_number += 1;
-        self.remember(self.last_number, now);
+        self.remember(self.last_number, now, self.sent_bytes);
     }
 
-    fn remember(&mut self, number: u64, sent_at: Time) {
+    fn remember(&mut self, number: u64, sent_at: Time, sent_bytes: u64) {
         if self.pings.len() == REMEMBERED_PINGS {
             self.pings.pop_front();
         }
-        self.pings.insert(self.pings.partition_point(|&(other, _)| other < number), (number, sent_at));
+        self.pings.insert(self.pings.partition_point(|&(other, ..)| other < number), (number, sent_at, sent_bytes));
     }
 
     /// Whether it names what was never sent, as far as this memory knows.
@@ -207,14 +218,16 @@ impl Outbox {
         let is_news = std::mem::replace(&mut self.acknowledged_number, ack.number) < ack.number;
 
         let mut feedback = Feedback::default();
-        while let Some((number, at)) = self.pings.pop_front_if(|(number, _)| *number <= ack.number) {
+        while let Some((number, at, sent_bytes)) = self.pings.pop_front_if(|(number, ..)| *number <= ack.number) {
             feedback.sent_at = Some(at).filter(|_| number == ack.number);
+            feedback.later_bytes = self.sent_bytes - sent_bytes;
         }
         if self.pings.is_empty() {
             self.pings.shrink_to(8);
         }
         if let Ok(at) = self.flight.binary_search_by_key(&ack.number, |sent| sent.number) {
             feedback.sent_at = Some(self.flight[at].at);
+            feedback.later_bytes = self.sent_bytes - self.flight[at].sent_bytes;
         }
         let presumed = self.presumed.take_if(|sent| sent.number <= ack.number);
         feedback.largest_lost = presumed.filter(|sent| self.is_missing(sent)).map(|sent| (sent.packet_bytes, sent.at));
@@ -235,6 +248,9 @@ impl Outbox {
                 feedback.largest_lost = feedback.largest_lost.max(Some((sent.packet_bytes, sent.at)));
             }
         }
+        // The headers of the data in flight are left out, as they are from the window.
+        let headers = self.flight_packet_bytes - self.flight_bytes;
+        feedback.later_bytes = feedback.later_bytes.saturating_sub(headers).max(self.flight_bytes);
         is_news.then_some(feedback)
     }
 
@@ -243,13 +259,14 @@ impl Outbox {
         let keep = self.flight_bytes.saturating_sub(bytes);
         while let Some(sent) = self.flight.pop_front_if(|_| self.flight_bytes > keep) {
             self.land(&sent);
-            self.remember(sent.number, sent.at);
+            self.remember(sent.number, sent.at, sent.sent_bytes);
             self.presumed = self.presumed.take().into_iter().chain([sent]).max_by_key(|sent| sent.packet_bytes);
         }
     }
 
     /// Takes a packet out of flight. False if some of it has to be sent again.
     fn land(&mut self, sent: &Sent) -> bool {
+        self.flight_packet_bytes -= (sent.packet_bytes + OVERHEAD_BYTES) as u64;
         self.flight_bytes -= sent.bytes.end - sent.bytes.start;
         self.streams[sent.channel as usize].land(&sent.bytes)
     }

@@ -14,4 +14,4 @@ that: for minutes it sent two or three times what the link carried, and each los
 
 **Fix.** The pause counts all that was sent since the newest packet that is known to have arrived (`Feedback::later_bytes`). The test was the expected failure, at the same limit.
 
-**Cost.** None that `awkward_links` shows.
+**Cost.** After a fall to 2 kbit/s behind a queue of a minute, data may pause for longer.

@@ -18,6 +18,6 @@ into every update that the ship passed on. With the key planted as a voter, the 
 
 **Tried.** A forged name, site or address stays on that ship until its peer's line next changes, and so does a forged claim. The ship passes them on to peers that have read
 less than the forgery, newcomers included. `known_issue_a_profile_that_a_revoked_key_planted_on_a_ship_outlasts_the_news` shows it. On paper, each expulsion could
-bring the whole roster, some tens of kilobytes to every ship. But a claim that has been acted on cannot be taken back, so only signed entries would close this.
+bring the whole roster, some tens of kilobytes to every ship, and a camp with short calls on a thin link might then never read of it. And a claim that has been acted on cannot be taken back, so only signed entries would close this.
 
 **Independent reading.** By reading only, for an honest ledger that is refused. Every part is dated by the entry that changes it, and an update that is not newer returns before its dates are checked. Found nothing.

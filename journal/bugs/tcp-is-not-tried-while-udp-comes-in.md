@@ -11,5 +11,6 @@
 
 **Fix.** So does a member that stays out of contact and answers nothing, though it has been sent eight solicitations or offers over 20 s (`network/unanswered.rs`).
 Offers count because the end that can dial may be in the better tree, and have no reason to solicit. A caller that seems deaf is solicited in return, which clears one that is not.
+Only members are counted, so a removed peer that cannot dial is not looked for by TCP while its UDP comes in.
 
 **Cost.** One more solicitation in 20 s to a caller that keeps asking and does not join.

@@ -76,7 +76,8 @@ mod tests {
         let [mut parent, mut child] = [(); 2].map(|()| SharedCheckpoints::default());
         let mut on_their_way = VecDeque::new();
         for index in (1..1000).map(Index) {
-            [&mut parent, &mut child].map(|end| end.add(&Checkpoint { index, ..Checkpoint::default() }));
+            let checkpoint = Checkpoint { index, ..Checkpoint::default() };
+            [&mut parent, &mut child].into_iter().for_each(|end| end.add(&checkpoint));
             let oldest = (0..=index.0).map(Index).find(|&index| child.may_name(index)).unwrap();
             on_their_way.push_back((oldest, child.news()));
             if index.0 % 100 == 0 {

@@ -29,7 +29,9 @@ pub fn leaders(fleet: &Fleet, doc: &str, character: char, seen: &str) -> Vec<Lea
     let (follower, mut leaders, mut met, mut next) = (issues[typed].0, Vec::new(), vec![typed], anchors_of(&own));
     while let Some(anchor) = next.pop() {
         let versions = versions_of(anchor);
-        let Some(&last) = versions.iter().rfind(|&&at| issues[at].0.is_again()) else { continue };
+        // The newest claim's version wins, though a peer that has not read of it may issue another afterwards.
+        let again = versions.iter().filter(|&&at| issues[at].0.is_again());
+        let Some(&last) = again.max_by_key(|&&at| issues[at].0.read) else { continue };
         // A peer shows it where it was until it has read of the claim, and for as long as it has an old copy.
         let is_unaware = follower.read < issues[last].0.read || matches!(follower.kind, IssueKind::Stranded { .. });
         let is_in_time = last > typed || is_unaware;

@@ -12,6 +12,7 @@
 **Fix.** A warned member tells the leader while it is catching up, and [its silence counts from there](../../docs/council.md#silence). A ship that does stay away too long is still removed, but loses no progress:
 [its base goes on](transfers-begin-again.md), the sender keeps the ids in it, and a delta then names what has been purged since. A paste on its way ashore goes on after it is issued again.
 `a_ship_that_is_removed_between_all_its_contacts_gets_a_long_document_and_hands_in_its_edit` shows that.
+The first form recorded each answer by itself. Under a policy of 80 s, that filled a link of 2 kbit/s with ledger updates for good. Now one entry has them all, and is rare.
 
 **Cost.** Cleanup waits for as long as a member keeps catching up, also on a link that is too thin for it ever to finish, unless an operator removes it. A slow whole base has its sender load the document once more.
 The formats of the disk and the wire have changed.

@@ -12,9 +12,13 @@ use std::time::Duration;
 /// It says so at least this often, since a message may be lost and a contact may be short.
 const REPEAT: Duration = Duration::from_secs(30);
 
-/// The time between two records for one member.
+/// The leader keeps an answer to itself for no longer than this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// The time between two records, each of which has all who have answered. Every record crosses the very links that they
+/// are waiting for, ahead of their documents.
 pub(super) fn pause(policy: Policy) -> Duration {
-    policy.remove_after.unwrap_or_default() / 16
+    (policy.remove_after.unwrap_or_default() / 2).min(LONGEST_PAUSE)
 }
 
 /// A member's side of that.
@@ -28,10 +32,10 @@ pub(super) struct Answers {
 impl Answers {
     pub fn advance(&mut self, turn: &mut Turn) {
         self.is_catching_up = turn.cx.is_catching_up;
-        let is_warned = self.is_catching_up && turn.ledger.silence().awaits_answer(turn.me, turn.age, Duration::ZERO);
+        let is_warned = self.is_catching_up && turn.ledger.silence().awaits_answer(turn.me);
         let Some(leader) = turn.ledger.leader().filter(|&leader| is_warned && turn.reaches(leader)) else { return };
         if turn.is_due(self.repeat_at) {
-            self.repeat_at = turn.now + pause(turn.ledger.policy()).clamp(Duration::from_secs(1), REPEAT);
+            self.repeat_at = turn.now + (pause(turn.ledger.policy()) / 2).clamp(Duration::from_secs(1), REPEAT);
             turn.wake(self.repeat_at);
             turn.send(leader, Message::CatchingUp);
         }

@@ -51,6 +51,7 @@ pub(super) struct Leader {
     pub checkpoints: Checkpoints,
     /// The members that have said so, until that is proposed.
     pub catching_up: BTreeSet<PeerId>,
+    answers_at: Time,
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
     established: Option<Time>,
@@ -68,6 +69,7 @@ impl Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
             catching_up: BTreeSet::new(),
+            answers_at: turn.now,
             first: consensus.log().last().index,
             established: None,
             predecessor,
@@ -154,9 +156,13 @@ impl Leader {
     }
 
     fn propose_answers(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
-        let pause = answers::pause(turn.ledger.policy());
-        self.catching_up.retain(|&peer| turn.ledger.silence().awaits_answer(peer, turn.age, pause));
-        if !self.catching_up.is_empty() && !self.awaits(Subject::Answers) {
+        self.catching_up.retain(|&peer| turn.ledger.silence().awaits_answer(peer));
+        if self.catching_up.is_empty() || self.awaits(Subject::Answers) {
+            return;
+        }
+        let is_at_stake = turn.ledger.silence().to_remove(turn.age).iter().any(|peer| self.catching_up.contains(peer));
+        if is_at_stake || turn.is_due(self.answers_at) {
+            self.answers_at = turn.now + answers::pause(turn.ledger.policy());
             turn.counts.bump("policy-answer");
             let peers = std::mem::take(&mut self.catching_up).into_iter().collect();
             self.propose(turn, consensus, Subject::Answers, Record::CatchingUp(peers));

@@ -133,10 +133,9 @@ impl<'a> Silence<'a> {
         overdue.into_iter().map(|(peer, _)| peer).filter(|&peer| has_room(peer)).collect()
     }
 
-    /// Whether the policy has warned this member, may remove it, and has no word of it from the last `pause` before `age`.
-    pub(crate) fn awaits_answer(self, peer: PeerId, age: Age, pause: Duration) -> bool {
-        let is_unanswered = |warning: &Warning| warning.answered.is_none_or(|at| age.since(at) >= pause);
-        self.ledger.policy().remove_after.is_some() && self.warning(peer).is_some_and(is_unanswered)
+    /// Whether the policy has warned this member, and may remove it.
+    pub(crate) fn awaits_answer(self, peer: PeerId) -> bool {
+        self.ledger.policy().remove_after.is_some() && self.warning(peer).is_some()
     }
 
     /// Says of each member in turn whether the policy may remove it too at `age`. When much of the fleet falls silent, the

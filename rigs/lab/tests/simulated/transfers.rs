@@ -204,9 +204,12 @@ fn the_policy_does_not_remove_a_ship_that_is_catching_up_either_way() {
         let (mut fleet, text) = (under_a_policy(8, 3 * CONTACT), noise(10.0, 8));
         fleet.append(from, &text);
         fleet.append(SHORE, " News.");
+        let began = fleet.elapsed();
         assert!(fleet.run_until(|fleet| has(fleet, to, &text)));
+        let minutes = (fleet.elapsed() - began).as_secs() / 60;
         fleet.settle();
         assert_eq!(count(&mut fleet, "policy-removal"), 0, "from {from}");
+        assert!(count(&mut fleet, "policy-answer") <= minutes, "the answers crowd the link that they speak of");
         fleet.assert_promises_kept();
     }
 }

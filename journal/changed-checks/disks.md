@@ -11,3 +11,12 @@ An independent reader's verdicts.
 | eb2ea82 | The test of a cut-off peer's copy became one of a power cut and damage. The fuzzer keeps all damage to a log. | Stricter: the copy must now stand in for every commit, whatever the links do. |
 | 2085b42 | The format's number, and new arguments. | As strict. |
 | 03b3a0f, ae30fd0 | A function was split off. The fuzzer also tears a write before damage. A new test and a new case. | Stricter. |
+
+Not yet read by an independent reader:
+
+| What changed | Its author's view |
+|---|---|
+| A peer whose logs or name are hit runs on. What it then writes under a lost name must be handed back, and retries of that count as retries after damage. A peer that has lost a commit is no heir to the only voter. | Stricter: those histories were never drawn. |
+| No damage excuses all of a peer's reports. Loose text is excused by the character, not by the document. | Stricter. |
+| The tests of an old page, a lost branch and a remnant behind a damaged peer expect success. The first and the last try more kinds of damage. | Stricter. |
+| The test of another format names 8 and 7, for 7 and 6. | As strict. |

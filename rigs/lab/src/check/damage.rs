@@ -31,6 +31,8 @@ pub struct Aftermath {
     pub had: Version,
     /// A disk without its head reads its old logs too. The running peer writes a new head, and empties those.
     pub in_old_logs: Version,
+    /// Both copies of a document's name were hit.
+    pub lacks_a_name: bool,
 }
 
 impl Damage {

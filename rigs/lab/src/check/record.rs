@@ -325,9 +325,11 @@ impl Record {
     }
 
     /// Follows [`Record::damaged`] if the peer has not stopped.
-    pub fn runs_on_damaged(&mut self, in_old_logs: &Version) {
+    pub fn runs_on_damaged(&mut self, in_old_logs: &Version, lacks_a_name: bool) {
         let new = || Aftermath { had: self.entrusted.clone(), ..Aftermath::default() };
-        self.damage.aftermath.get_or_insert_with(new).in_old_logs.merge(in_old_logs);
+        let aftermath = self.damage.aftermath.get_or_insert_with(new);
+        aftermath.in_old_logs.merge(in_old_logs);
+        aftermath.lacks_a_name |= lacks_a_name;
     }
 
     /// For its next start.
@@ -346,12 +348,6 @@ impl Record {
         let Damage { blows, nameless, spoilt, .. } = &mut self.damage;
         blows.push((nameless.without(spoilt), next_loss));
         spoilt.merge(nameless);
-    }
-
-    /// Damage may have taken reports, or the peer's place in the ledger.
-    pub fn may_lack_reports(&mut self) {
-        self.damage.unreportable.merge(&self.saved);
-        (self.returns, self.withdrawn) = Default::default();
     }
 
     /// Damage has taken what the reports of these changes were to be made from.

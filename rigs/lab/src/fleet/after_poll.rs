@@ -6,7 +6,7 @@ use driftline_protocol::api::{Observation, Output, State};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Inspector, Transcript};
-use driftline_text::{Span, Version};
+use driftline_text::{Edit, Span, Version};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -171,7 +171,14 @@ impl Fleet {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
                     self.versions.add(doc, &change.edits, None);
                 }
-                Observation::Reissued { doc, change, claim } => self.versions.add(doc, &change.edits, Some(*claim)),
+                Observation::Reissued { doc, change, claim } => {
+                    self.versions.add(doc, &change.edits, Some(*claim));
+                    for edit in change.edits.iter().filter(|_| self.loosened.contains(&(peer, doc.clone()))) {
+                        if let Edit::Insert { text, .. } = edit {
+                            self.loose_text.extend(text.chars());
+                        }
+                    }
+                }
                 Observation::Grew { doc } | Observation::Discarded { doc, .. } => _ = changed.insert(doc),
                 Observation::Withdrawn { doc, ids } => {
                     changed.insert(doc);
@@ -191,7 +198,7 @@ impl Fleet {
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Observation::Loosened { doc } => _ = self.loosened.insert(doc.clone()),
+                Observation::Loosened { doc } => _ = self.loosened.insert((peer, doc.clone())),
                 Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }
         }

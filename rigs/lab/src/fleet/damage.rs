@@ -5,7 +5,7 @@ use super::{Crash, Fleet};
 use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
-use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
+use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store, StoreLoss};
 use driftline_protocol::{readable_changes, readable_reports};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 
 /// What can be read from a disk.
 struct Survey {
-    logs: [Vec<u8>; 2],
     /// Whether something has vanished that cannot be pinned on a slot.
     has_loss: bool,
     damaged: Vec<Kind>,
@@ -30,16 +29,13 @@ struct Survey {
     stranded: Version,
     /// The documents whose journals have a hole, and those whose stranded changes have one.
     holed: [Vec<String>; 2],
+    /// The documents that have changes kept for a report, each with those bytes if they can be read.
+    unreported: Vec<(String, Option<Vec<u8>>)>,
 }
 
 impl Survey {
     fn of(disk: &MemoryDisk) -> Survey {
-        let mut disk = disk.fork();
-        let logs = [0, 1].map(|log| {
-            disk.choose_log(log);
-            disk.read_log().unwrap_or_default()
-        });
-        let mut store = Store::open(Box::new(disk)).expect("no damage keeps a store from opening");
+        let mut store = Store::open(Box::new(disk.fork())).expect("no damage keeps a store from opening");
         let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
         let damaged = slots.iter().map(|slot| slot.kind).collect();
         let holed = [Kind::Journal, Kind::Stranded].map(|kind| {
@@ -57,7 +53,11 @@ impl Survey {
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
         let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
         let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses, reports, changes, stranded, holed }
+        let unreported = Vec::from_iter(store.numbers(Kind::Unreported).into_iter().filter_map(|number| {
+            let name = store.try_load(Kind::Metadata.slot(number)).ok()??;
+            Some((name, store.try_read(Kind::Unreported.slot(number)).ok().flatten().map(Vec::from)))
+        }));
+        Survey { unreported, has_loss, damaged, names, named, nameless, losses, reports, changes, stranded, holed }
     }
 
     fn next_loss(&self) -> u64 {
@@ -68,16 +68,10 @@ impl Survey {
         let matters = [Kind::Base, Kind::Losses, Kind::Progress, Kind::Ledger, Kind::Metadata];
         self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
     }
-
-    fn may_lack_reports(&self) -> bool {
-        let matters = [Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Metadata];
-        self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
-    }
 }
 
 impl Fleet {
-    /// Harms the disk in each of these places at once. If a log or a name is hit, the peer crashes too: only a start reads
-    /// those, and what it wrote until then would be spoilt unknown to the checker.
+    /// Harms the disk in each of these places at once. A peer that is running runs on.
     ///
     /// Says whether it did. It does not take every last blob, which would be an empty disk.
     pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Region]) -> bool {
@@ -93,9 +87,6 @@ impl Fleet {
             return false;
         }
         let after = Survey::of(&trial);
-        if after.logs != before.logs || after.names < before.names {
-            self.crash(peer, Crash::PowerLoss);
-        }
         self.say(format_args!(
             "{peer}'s disk is damaged: {harm:?} in {:?}, with loss: {}",
             after.damaged, after.has_loss
@@ -109,6 +100,8 @@ impl Fleet {
         self.machines[peer].client.has_lost_stubs |= after.has_loss || after.damaged.contains(&Kind::Stubs);
         self.harm_receipts(peer);
         let is_running = self.machines[peer].host.is_running();
+        let harmed = before.unreported.iter().filter(|&it| !after.unreported.contains(it));
+        let unreported = self.changes_to(&Vec::from_iter(harmed.map(|(doc, _)| doc.clone())));
         let record = &mut self.machines[peer].host.record;
         // The survey shares the peer's decoders. If they gave up at a hole, it would excuse all that follows.
         let own = before.changes.iter().filter(|&&ids| spoilt.covers(ids) && record.remembers(ids));
@@ -124,10 +117,8 @@ impl Fleet {
         if before.losses.iter().any(|loss| hands_back(loss) && !after.losses.contains(loss)) {
             record.lose_handed_back_text(next_loss);
         }
-        if after.may_lack_reports() {
-            record.may_lack_reports();
-        }
         record.may_lack_reports_of(&before.stranded.without(&after.stranded));
+        record.may_lack_reports_of(&unreported);
         if after.may_lack_text() {
             record.may_lack_text();
         }
@@ -138,7 +129,8 @@ impl Fleet {
         }
         record.damaged(&spoilt, &after.nameless, next_loss);
         if is_running {
-            record.runs_on_damaged(&if after.has_loss { after.named } else { Version::default() });
+            let in_old_logs = if after.has_loss { after.named } else { Version::default() };
+            record.runs_on_damaged(&in_old_logs, after.names < before.names);
         }
         true
     }
@@ -155,22 +147,29 @@ impl Fleet {
     /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
     pub(super) fn note_later_spoils(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;
-        let Some(Aftermath { had, in_old_logs }) = host.record.take_aftermath() else { return };
+        let Some(Aftermath { had, in_old_logs, lacks_a_name }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
         let mut at_risk = host.record.answers_for().without(&had).without(host.record.saved_ids());
         let emptied = if survey.has_loss { Version::default() } else { in_old_logs };
         at_risk.merge(&emptied);
-        let [journalled, stranded] = survey.holed.each_ref().map(|docs| {
-            Version::from_iter(docs.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten().copied())
-        });
+        let [journalled, stranded] = survey.holed.each_ref().map(|docs| self.changes_to(docs));
         // Only entries of a journal lean on earlier ones. A stranded change is at risk only for its own bytes.
         let mut spoilt = at_risk.intersection(&journalled);
         spoilt.merge(&emptied.intersection(&stranded));
-        let spoilt = spoilt.without(&survey.named);
-        if !spoilt.is_empty() {
-            host.record.damaged(&spoilt, &Version::default(), survey.next_loss());
-            self.say(format_args!("that has also spoilt [{}]", ids(&spoilt)));
+        // What it has since written to a document that has lost its name must be handed back like the rest.
+        let nameless = if lacks_a_name { survey.nameless.clone() } else { Version::default() };
+        let spoilt = spoilt.without(&survey.named).without(&nameless);
+        if !spoilt.is_empty() || !nameless.is_empty() {
+            self.machines[peer].host.record.damaged(&spoilt, &nameless, survey.next_loss());
+            self.say(format_args!("that has also spoilt [{}], and left nameless [{}]", ids(&spoilt), ids(&nameless)));
         }
+        if lacks_a_name {
+            self.harm_receipts(peer);
+        }
+    }
+
+    fn changes_to(&self, docs: &[String]) -> Version {
+        docs.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten().copied().collect()
     }
 
     /// Flips a bit in the base of the peer's document with this number, if that has reached the disk.
@@ -179,6 +178,12 @@ impl Fleet {
         self.machines[peer].is_damaged = true;
         self.machines[peer].host.record.may_lack_text();
         self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
+    }
+
+    /// Whether its next start would go back to before a lost commit.
+    pub fn has_lost_a_commit(&self, peer: usize) -> bool {
+        let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
+        store.is_ok_and(|store| store.loss() == Some(StoreLoss::Commit))
     }
 
     pub fn was_damaged(&self, peer: usize) -> bool {

@@ -135,8 +135,10 @@ pub struct Fleet {
     /// The changes that a peer has ceased to show.
     vanished: Version,
     give_ups: give_ups::GiveUps,
-    /// The documents in which damage has left changes with no true old copy.
-    pub loosened: BTreeSet<Arc<str>>,
+    /// Each peer and document in which damage has left changes with no true old copy.
+    pub loosened: BTreeSet<(usize, Arc<str>)>,
+    /// What those peers have issued again there.
+    pub loose_text: BTreeSet<char>,
     pub(crate) versions: versions::Versions,
     pub(crate) issues: Vec<Issue>,
     /// By any peer.
@@ -207,6 +209,7 @@ impl Fleet {
             loosened: BTreeSet::new(),
             issues: Vec::new(),
             ever_withdrawn: Version::default(),
+            loose_text: BTreeSet::new(),
             versions: versions::Versions::new(&setup.fleet_record),
             changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
             texts: BTreeMap::new(),

@@ -97,14 +97,19 @@ impl Places {
         let is_gone = |it| self.deleted.contains(&it) || !places.contains_key(&it);
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         let fleet = &*fleet;
-        // In such a document an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
+        // A loose edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         // Only damage is a reason for that, whatever the peers say.
         let is_any_damaged = fleet.peers().any(|peer| fleet.was_damaged(peer));
-        let is_loosened = |doc: &str| is_any_damaged && fleet.loosened.contains(doc);
+        let is_loosened = |it: char| is_any_damaged && fleet.loose_text.contains(&it);
         let has_a_reason = |report: &Report| {
             let Report { doc, ids, .. } = report;
             let is_overruled = overruled.as_ref().is_some_and(|overruled| overruled.touches(*ids));
-            if is_overruled || fleet.versions.has_lost_an_anchor(doc, *ids) || is_loosened(doc) {
+            // Its author judges by its own old copy, whoever has issued the edit again.
+            let is_judged_loosely = |&(author, it): &(usize, char)| {
+                is_any_damaged && report.text.contains(it) && fleet.loosened.contains(&(author, doc.as_str().into()))
+            };
+            let is_loose = report.text.chars().any(is_loosened) || self.typed.iter().any(is_judged_loosely);
+            if is_overruled || fleet.versions.has_lost_an_anchor(doc, *ids) || is_loose {
                 return true;
             }
             let mut texts = fleet.texts[&**doc].clone();
@@ -141,7 +146,7 @@ impl Places {
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         let is_anchored = |pair: &Pair| pair.leads_in && !self.unmoored.contains(&pair.right);
         for Pair { doc, author, left, right, .. } in
-            self.pairs.iter().filter(|it| is_anchored(it) || !is_loosened(&it.doc))
+            self.pairs.iter().filter(|it| is_anchored(it) || !is_loosened(it.left) && !is_loosened(it.right))
         {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {

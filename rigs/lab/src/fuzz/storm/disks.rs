@@ -92,10 +92,11 @@ impl Storm {
         true
     }
 
-    /// Whether another member has read as far as `peer`, and holds that checkpoint.
+    /// Whether another member has read as far as `peer`, and holds that checkpoint, on its disk too.
     fn has_an_heir(&mut self, peer: usize) -> bool {
         let read = self.fleet.holds_all_it_has_read(peer);
-        let others = self.fleet.in_good_standing().into_iter().filter(|&other| other != peer);
+        let mut others = self.fleet.in_good_standing();
+        others.retain(|&other| other != peer && !self.fleet.has_lost_a_commit(other));
         read.is_some() && others.into_iter().any(|other| self.fleet.holds_all_it_has_read(other) == read)
     }
 

@@ -11,6 +11,6 @@ Old and new in turns, three times each, on 32 idle cores. The two runs went side
 The load is large pastes and deletes in open documents, on a fleet that falls behind. In a profile, over half of the time goes to reading journals and applying them,
 as when a [trimmed view](bugs/views-outgrow-their-text.md) is built again.
 
-[The second sync](bugs/second-sync-slows-a-shared-disk.md) makes `peak-short` fail on real processes that share one disk, and
+[The second sync](bugs/second-sync-slows-a-shared-disk.md) takes `save_p99` from under 80 ms to over 200 where 600 real peers share one disk, and
 [stubs](bugs/stubs-cost-over-four-bytes.md) take an edit from 3.5 bytes to 4.3. The page's keystrokes, search and `import` were not timed.
 Each bug's file has its cost in formats and availability.

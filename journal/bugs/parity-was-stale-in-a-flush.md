@@ -11,12 +11,12 @@ if a long paste had been cleaned away before.
 **Cause.** Parity was written after the pages, so it was wrong for each stripe that a flush had touched. And redb shortens its file after a
 commit's last sync, which changed the parity only in memory.
 
-**Fix.** The parity file has two sides, each with a checksum over all of it and a copy of the header. Writes gather in memory, at most 2 MB.
+**Fix.** The parity file has two sides, each with a checksum over all of it and a copy of the header. Writes gather in memory, at most 12 MB.
 Then one side is synced without those pages, then the pages, and then the other side with them. Pages leave the parity in the same way
 before they are cut off. We chose this over a journal of the pages themselves, which would write everything twice and need room on a full
 disk.
 
-**Cost.** A commit of the table takes six syncs in place of four, and three more for each further 2 MB, mostly in the background. The parity
+**Cost.** A commit of the table takes six syncs in place of four, and three more for each further 12 MB, mostly in the background. The parity
 takes 512 kB of disk in place of 250, and a flush writes it twice. The files' format is 6.
 
 **Independent reading.** Each of the 1,437 writes and syncs of a start, a flush and a compaction was failed in turn: once, twice and for good.

@@ -186,6 +186,23 @@ fn fail_writes(data: &Path, first: usize, count: usize) -> ([Fault; 2], Arc<Atom
 }
 
 #[test]
+fn a_usual_flush_writes_little_parity() {
+    let (_folder, data, _) = filled(&mut SmallRng::seed_from_u64(3));
+    let (mut disk, writes) = (FileDisk::open(&data).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let mut flush = |byte| disk.blobs.write((100..300).map(|key| (key, Some(vec![byte; 50_000].into()))).collect());
+    // Each growth of the file is a round too.
+    [1, 2].into_iter().try_for_each(&mut flush).unwrap();
+    let counted = writes.clone();
+    let _counter = Fault::before_each_write(&data.join("blobs.parity"), move || {
+        counted.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    });
+    flush(3).unwrap();
+    let parity_bytes = writes.load(Ordering::Relaxed) * PAGE_BYTES;
+    assert!(parity_bytes < 1 << 20, "{parity_bytes} bytes of parity for ten million");
+}
+
+#[test]
 fn writes_that_fail_in_a_start_a_flush_or_a_compaction_lose_nothing() {
     let (_folder, data, before) = filled(&mut SmallRng::seed_from_u64(3));
     let (backup, mut after) = (Backup::of(&data), before.clone());

@@ -14,7 +14,7 @@ three restored voters. With members in contact, a restored disk served its old t
 are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact,
 or was in the last half minute: without that, `old_disk` 579007050 and 579007052 got an old answer as the tree was formed anew.
 Its four minutes begin again with each member that it meets. Before, copies of the voters that had waited them out went on answering for half a minute after a ship had come with everything
-(`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`).
+(`backups_of_three_days` 767530332; `copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes`). In three more runs, every old answer came before the ship did.
 
 **Cost.** A crew that has all restarted at sea stays `confirmed: false` until its link is back, and so does a restored laptop there. If no confirmed peer is in contact, but
 others are, a restored laptop answers reads with 503 for four minutes after it first meets each. Edits and the page do not wait. The formats of the disk and the wire change.

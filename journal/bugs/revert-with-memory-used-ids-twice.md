@@ -3,7 +3,7 @@
 - Class: lost
 - State: partly mended
 - Cases: `snapshot_with_memory`
-- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_reverted_peer_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good. With that prevented, the case
 still failed 2 runs of 41: the reverted peer said that all were in contact, and nothing passed either way.
@@ -20,6 +20,6 @@ The case then held in 60 runs of 60.
 After a revert, its newest edits wait for a claim. The last edit from before the snapshot stands twice if part of it has been deleted since, as in 19 of 300 dense random histories, of which none lost a character.
 So can all that no cut had, if the peer crashes during the comparison.
 
-**Tried.** Nothing proves the revert if all of these hold: the old links are gone, the first life acknowledged no checkpoint, and it wrote no more than the second.
+**Tried.** Nothing proves the revert if all of these hold: the first life acknowledged no checkpoint, it wrote no more than the second, and the old links are gone or it sent no more on them than the second does before it hears.
 Nor if the second life's edit has reached a shipmate or a cut first. Ids cannot show it then, since an edit that arrived unacknowledged looks the same. It would take a hash of the contents in every version
 and cut, which a base cannot give once its markers are gone.

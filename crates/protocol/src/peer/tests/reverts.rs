@@ -101,6 +101,18 @@ fn known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one() {
     site.agreed("log");
 }
 
+/// The first life has used as many ids, and more bytes.
+#[test]
+fn a_link_alone_can_prove_a_revert() {
+    let first_life = |site: &mut Site| {
+        site.append(VM, "log", " 阀门已开");
+        site.run_for(Duration::from_millis(500));
+    };
+    let mut site = Site::reverted(0, VM, day_two, first_life);
+    site.append(VM, "log", " SHUT");
+    assert!(is_either(&site.agreed("log"), "ice Day 2.", [" 阀门已开", " SHUT"]));
+}
+
 #[test]
 fn a_reverted_peer_gets_its_link_back() {
     let mut site = Site::reverted(0, VM, day_two, valve_open);

@@ -24,4 +24,4 @@ The rest touch no text.
 | The report and losses pages skip a reload, and the report ignores `provisional`. | Mended: [the one](bugs/new-report-not-announced.md) and [the other](bugs/page-hid-provisional.md). |
 | A preview that is first asked for while the peer is down is blank. | It says that it cannot be made. |
 | Search keeps 16 bytes for each accented letter. | True, while it reads that document. Left as it is. |
-| A leader that runs with `--clock-scale` ages the fleet. | True. Among five real peers, a leader at twenty times the speed removed a stopped one after 61 s, under a policy of 20 minutes. It returned, and caught up. That is what the flag is for, and its help and [the limits](../docs/limits.md#trust) now say so. To keep peers of different speeds apart would end the tests that mix them on purpose. |
+| A leader that runs with `--clock-scale` ages the fleet. | True, and a [known issue](bugs/fast-leader-removes-members-early.md). |

@@ -28,3 +28,5 @@ On a port below 1024 no other user can be the impostor.
 
 **Independent reading.** Read for lost typing after a restart, with no finding: a signed-out tab keeps its drafts, and says what to run.
 `known issue: a page that was loaded from an impostor learns nothing of a later sign-in`, in the same file, now shows what is left.
+
+A second reading found the argument sound for the page. But only some systems, as Linux does, keep ports below 1024 from other users. A port that the service manager holds between runs was not tried.

@@ -15,6 +15,9 @@ A leaf at rest leaves the gap between its counters out, so the table takes 3.6 t
 **Cost.** A patch to a text that was replaced over two minutes ago can get `base-too-old` while the document is open, as it could while it was not. A leaf takes two bytes more. The store's format is 15.
 
 **Left.** Letters that were each typed at a random place take 7 times their text, so `steady_churn` still breaks C4 when it draws its 2 kB document.
-No packing gets that under three. Each letter has an id that a later edit may name, and to say which 2,000 of 40,000 ids those are, in order, takes 15 bits each.
-With the text that is 2.9 times, before anything to find them by. Only giving the letters new ids would help, and every peer's late edits would then need translating.
+Hardly any packing would get that under three. Each letter has an id that a later edit may name, and to say which 2,000 those are, in order, takes about 12 bits each, since most are recent.
+With the text that is 2.5 times, which leaves 1 kB for all else, and for anything to find them by. Only giving the letters new ids would help, and every peer's late edits would then need translating.
 The multiple that always holds is [16](../../docs/text.md#in-memory).
+
+**Independent reading.** 50,000 random leaves came back from packing as they were, and 360,000 forged snapshots were refused or worked. By reading, no typing is lost or doubled with the history: a retry
+finds its receipt first, the page then places its typing by id, `import` merges again, and no other command sends a `base`. "Left" had counted 15 bits a letter, as if all ids were as likely to stay, and called that a proof.

@@ -24,3 +24,10 @@ with a corrected column, and none more of those with times. In 570 merges from t
 *after* the import follows characters, which can stay with only one of the two lines, and no command is running that could name it. To type the lines anew
 would misplace it in both stories. See `known_issue_a_step_with_a_label_leaves_its_characters_to_its_twin`. Nor does a file show which of two neighbours that read the
 same was dropped.
+
+**Independent reading.** In 120,000 lists both sides added, dropped and changed steps, and renumbered. No new wording was lost and none was made up. Without `rivals.rs`, 813 of the 40,000 with
+"Step 3:" lost one. Where no two steps read the same, none went wrong in silence, but 7 in 10 had lines twice, with a warning, as they had before. With twins, 1,730 of 80,000 differed in silence from what
+was drawn. The ten that were read had another reading that fits the same files, mostly as to which twin had gone.
+
+The cost is higher where values toggle. In 20,000 tables of 4 to 13 tanks that are open or shut, the file switched three in ten, and a colleague changed another word of one row. That row stood twice in 5,849,
+where it had in 852, always with a warning. In 1,848 of them the file had not touched it: see `known_issue_a_row_that_only_a_colleague_changed_is_doubled_among_values_that_toggle`.

@@ -24,3 +24,5 @@ The very same addition still counts once, and is named, if it was written on thi
 `known_issue_an_entry_that_is_all_that_two_people_added_on_one_laptop_counts_once`. No program can get both of these right. Two people with a copy each, and one person who
 imports two copies, leave the same bytes in the folders and on the peer. And two who add the same missing step to a manual are promised that it stands once,
 which in the middle of a text looks no different from two entries. Only text typed on this laptop at the end could still be told from an import's, and the peer does not record which was which.
+
+**Independent reading.** Read, with no finding. The two stories do leave the same bytes. A log whose newest entry is at the top falls under "before the end".

@@ -20,3 +20,5 @@ before, are now sometimes paired by their old numbers. Two changes to such a row
 paired as that. Such rows are now [contested](import-changed-a-steps-twin.md), so no change of a colleague's goes to one unnamed: see
 `a_note_among_readings_that_have_all_shifted_by_a_row_is_named`. An edit that arrives after the import still follows the reading and not the label. That cannot be
 mended: "Tank 1: 20, Tank 2: 30" and a rolling forecast's "Day 1: 20, Day 2: 30" change in the same way, and want opposite answers.
+
+**Independent reading.** The claim holds: the two tables differ only in a word, whose meaning the merge cannot know. Three random tables of 100,000 rows that toggle merged in a second.

@@ -17,3 +17,5 @@ deletes among tabs that take each other for dead. It now demands that each is ma
 
 **Cost.** The user deletes the text again by hand, and the list may name typing that the other tab never got to save. To delete it by id the tab
 would have to guess how the other had cut the draft into edits.
+
+**Independent reading.** Read, with no finding. By reading only: a tab learns of the takeover from the browser's storage, so a key that comes before the other tab's write has got to it is still not listed.

@@ -20,3 +20,14 @@ the dropped entry, are in `an_entry_that_two_people_wrote_is_kept_twice_and_name
 Two known issues demanded one reading of a file that has two: that a change follows a renumbered "Step 3:", and that a note stays with "Tank 3". The same files with other words demand the
 opposite, so no merge could pass both. Their successors have the same texts. `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` asserts the whole result and the
 line that is named, and `a_note_among_readings_that_have_all_shifted_by_a_row_is_named` that the rows are whole and the note is named.
+
+An independent reader's verdicts on these and the later changes:
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| be38cb2 | The two known issues above became tests that both wordings stay and the line is named. | They ask less than the old ones wished for, but as much as is promised where lines cannot be told apart. Each pins every line of the text, and the one that is named. |
+| be38cb2 | The new `a_change_to_a_row_that_has_moved_to_another_label_follows_it_or_is_named`. | Any warning excused any result. It now also demands that the new word or note is there, and that a line at or before it is named. |
+| be38cb2 | The known issue of a swap across an unchanged row became a test, and that of one entry got a longer name. | As strict: the bodies are the same. |
+| 768d170 | The known issue of the undone delete became a test. | Stricter: the same assertion, the refusal, and the export after a catch-up. |
+| 7d10936 | The known issue of taken-back typing became a test, and `takeovers.test.ts` judges deletes. | Stricter: the exact list, and one excuse less. |
+| 30acd6a | A round of parity has 3,072 pages, but still 512 in the unit tests. | As strict for those. A real peer now seldom takes several rounds, so a unit test crashes such a flush. |

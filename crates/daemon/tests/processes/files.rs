@@ -520,3 +520,42 @@ async fn nor_does_it_bring_in_a_line_that_came_and_went_between_two_exports() {
     put_the_copy_back(&mut ada).await;
     ada.refuses("export backup", "text that was deleted");
 }
+
+#[tokio::test]
+async fn nor_after_the_file_was_edited_and_imported_on_the_old_disk() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Day 1.\nSouth is safe.\n").await;
+    keep_a_copy(&mut ada).await;
+    delete_without_a_trace(&ada).await;
+    ada.says("export backup");
+    bo.stop();
+    put_the_copy_back(&mut ada).await;
+    put_file(&ada, "backup/log", "Log\nDay 1.\n");
+    ada.says("import backup");
+    ada.refuses("export backup", "text that was deleted");
+    bo.start().await;
+    ada.shows("Log\nDay 1.\n").await;
+    until("it exports", async || ada.output("export backup", "").status.success().then_some(())).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted line is back")]
+async fn known_issue_an_export_from_an_old_disk_undoes_a_delete_after_its_council_was_restored() {
+    let [mut ada] = fleet(["ada"], "Day 1.\nSouth is safe.\n").await;
+    let checkpoint = async |ada: &Station| {
+        ada.client().post::<Compared>("/v1/docs/log/compare", &json!({})).await.unwrap().edition.held
+    };
+    keep_a_copy(&mut ada).await;
+    delete_without_a_trace(&ada).await;
+    ada.says("export backup");
+    let exported = checkpoint(&ada).await;
+    put_the_copy_back(&mut ada).await;
+    let restores = async || ada.output("restore-council --reason restored --yes", "").status.success().then_some(());
+    until("it has a council", restores).await;
+    until("it has as many checkpoints again", async || {
+        write(&ada, "route", "North.\n").await;
+        (checkpoint(&ada).await >= exported).then_some(())
+    })
+    .await;
+    ada.output("export backup", "");
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1.\n", "the deleted line is back");
+}

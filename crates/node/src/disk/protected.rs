@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
 /// A round writes all of the parity twice, so a usual flush should fit into one.
-const MOST_WAITING_PAGES: usize = 3072;
+pub const MOST_WAITING_PAGES: usize = 3072;
 const PAGES_PER_WRITE: usize = 16;
 
 /// A handle: clones are the same file. Only one thread at a time may write.

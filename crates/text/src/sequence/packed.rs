@@ -180,3 +180,26 @@ fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Fields, Gap), 
     }
     Ok((rows, widths, bases, Gap { after: reader.varint()?, len: reader.varint()? }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    #[test]
+    fn runs_come_back_as_they_were_wherever_their_counters_lie() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let below_a_power = |rng: &mut SmallRng, most: u32| rng.random::<u64>() >> rng.random_range(64 - most..64);
+        for _ in 0..50_000 {
+            let clusters = Vec::from_iter((0..rng.random_range(1..5)).map(|_| below_a_power(rng, run::COUNTER_BITS)));
+            let spread = rng.random_range(1..run::COUNTER_BITS);
+            let runs = Vec::from_iter((0..rng.random_range(0..80)).map(|_| {
+                let counter = clusters[rng.random_range(0..clusters.len())] + below_a_power(rng, spread);
+                let name = run::name(rng.random_range(0..3), counter.min(run::COUNTER_LIMIT - 1));
+                Run { name, len: 1 + below_a_power(rng, 10), key: LOWEST, deleted_by: LIVE }
+            }));
+            let read = PackedRuns::read(&mut Reader(PackedRuns::new(&runs).bytes())).unwrap();
+            assert_eq!(Vec::from_iter(read.runs()), runs);
+        }
+    }
+}

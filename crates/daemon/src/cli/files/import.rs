@@ -134,10 +134,11 @@ impl Importer<'_> {
         }
         self.require_edits(&held)?;
         ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
-        // The file still has what the peer lacks.
+        // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
             Edition { ids: if held.discarded { base.edition.ids } else { held.lacks.clone() }, ..base.edition };
-        self.bring_in(&base.text, text, held, Some(missed).filter(|it| !it.ids.is_empty()), sent).await
+        let missed = Some(missed).filter(|it| !it.ids.is_empty() || it.held > held.edition.held);
+        self.bring_in(&base.text, text, held, missed, sent).await
     }
 
     /// For a file that has no base.

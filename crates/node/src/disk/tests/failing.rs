@@ -5,6 +5,7 @@ use super::drive::Fault;
 use super::*;
 use crate::disk::pages::PAGE_BYTES;
 use crate::disk::parity_file::parity_of;
+use crate::disk::protected::MOST_WAITING_PAGES;
 use crate::folder::{Folder, Settings};
 use driftline_protocol::store::{Slot, StoreLoss};
 use rand::seq::IndexedRandom;
@@ -156,6 +157,19 @@ fn a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing() {
         disk.blobs.write((0..8).map(|key| (key, after.get(&key).cloned())).collect()).unwrap();
     });
     assert!(crashes.len() > 10);
+    outlives_a_bad_sector(&data, &crashes, [&before, &after]);
+}
+
+#[test]
+fn nor_does_one_in_a_flush_of_several_rounds() {
+    let (_folder, data, before) = large();
+    let mut after = before.clone();
+    let batch = Vec::from_iter((110..150).map(|key| (key, Blob::from(format!("({key})").repeat(22_000).as_bytes()))));
+    assert!(batch.iter().map(|(_, blob)| blob.len()).sum::<usize>() > 2 * MOST_WAITING_PAGES * PAGE_BYTES);
+    after.extend(batch.clone());
+    let crashes = crashes_during(&data, |disk| {
+        disk.blobs.write(batch.into_iter().map(|(key, blob)| (key, Some(blob))).collect()).unwrap();
+    });
     outlives_a_bad_sector(&data, &crashes, [&before, &after]);
 }
 

@@ -241,6 +241,17 @@ fn a_renumbered_step_is_not_taken_for_the_one_that_has_its_number() {
     assert_eq!(merged(base, theirs, ours), (format!("{theirs}1. Close valve A.\n"), vec![2]));
 }
 
+/// Were they steps, we would have put one first and dropped the last.
+#[test]
+#[should_panic(expected = "tank 2 stands twice")]
+fn known_issue_a_row_that_only_a_colleague_changed_is_doubled_among_values_that_toggle() {
+    let tanks = |states: [&str; 4]| String::from_iter((1..).zip(states).map(|(n, it)| format!("Tank {n}: {it}\n")));
+    let [base, theirs] = ["open", "iced"].map(|second| tanks(["open", second, "shut", "open"]));
+    let (text, conflicts) = merged(&base, &theirs, &tanks(["shut", "open", "open", "shut"]));
+    assert!(text.contains("Tank 2: iced") && conflicts == [2]);
+    assert_eq!(text.matches("Tank 2").count(), 1, "tank 2 stands twice");
+}
+
 #[test]
 fn two_changes_to_a_time_make_no_third() {
     assert_eq!(merged("At 12:30\n", "At 13:30\n", "At 12:45\n"), ("At 13:30\nAt 12:45\n".into(), vec![1]));
@@ -499,7 +510,9 @@ fn a_change_to_a_row_that_has_moved_to_another_label_follows_it_or_is_named() {
         let above = row.checked_sub(1).map_or(Some(0), |row| Some(1 + sources.iter().position(|&it| it == Some(row))?));
         let keeps_the_other = |at: usize| text == moved[..at].concat() + "NOTE\n" + &moved[at..].concat();
         let is_right = text == changed(&moved, place) || label == 3 && above.is_some_and(keeps_the_other);
-        assert!(is_right || !conflicts.is_empty(), "{story}");
+        let place_of_change = text.lines().position(|line| line.contains(["iced", "", "NOTE"][change])).expect(&story);
+        let is_named = conflicts.first().is_some_and(|&line| change == 1 || line <= place_of_change + 1);
+        assert!(is_right || is_named, "{story}");
         // No line is made that neither side has, but for the one that is meant.
         let written = sides.concat() + &changed(&moved, place);
         assert!(text.lines().all(|line| written.lines().any(|it| it == line)), "{story}");

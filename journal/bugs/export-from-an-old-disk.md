@@ -1,7 +1,7 @@
 # `export` wrote an old disk's text over the only copy of saved edits
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Cases: `export_from_an_old_disk`
 - Test: `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest`, `an_export_from_an_old_disk_does_not_undo_a_delete_that_cleanup_has_passed` in `crates/daemon/tests/processes/files.rs`
 
@@ -25,6 +25,5 @@ shipmates or an earlier run added to its document before the first export from t
 **Independent reading.** An `import` of the edited file on the old disk gave its base the old checkpoint, so the next export put the deleted line back. The base now keeps the later
 one: see `nor_after_the_file_was_edited_and_imported_on_the_old_disk`. A write-off or a give-up in between was only read: both set `discarded`, which is looked at first.
 
-**Left.** After `restore-council` on the old disk, which a fleet of one needs, its checkpoints pass the base's without ever having had the delete. The text is then back in the document for good,
-and the next export writes it into the file with no warning: see `known_issue_an_export_from_an_old_disk_undoes_a_delete_after_its_council_was_restored`.
-To refuse after every restoration would stop the backup of each document that has grown, in any fleet, until `--replace`. A base would have to name its checkpoint's history. That was not tried.
+That reader also found that after `restore-council` on the old disk, which a fleet of one needs, its checkpoints passed the base's without ever having had the delete. The next export
+wrote the text back into the file. An edition now names its checkpoint's term, and one that the ledger rules out counts as not passed: see `nor_after_its_council_was_restored`. The bases' format is 3.

@@ -23,4 +23,4 @@ takes 512 kB of disk in place of 250, and a flush writes it twice. The files' fo
 Nothing was lost, also with a zeroed page afterwards. A sample is kept as `writes_that_fail_in_a_start_a_flush_or_a_compaction_lose_nothing`.
 In 7 of the 4,311 trials the doctor then found pages to mend, though none was damaged. Both cases of power cuts in `make test-drive` held.
 
-No test crashed a flush of several rounds. `nor_does_one_in_a_flush_of_several_rounds` now does, with the tests' rounds of 2 MB, and nothing was lost.
+No test crashed a flush of several rounds. `nor_does_one_in_a_flush_of_several_rounds` now does, and nothing was lost.

@@ -30,4 +30,4 @@ An independent reader's verdicts on these and the later changes:
 | be38cb2 | The known issue of a swap across an unchanged row became a test, and that of one entry got a longer name. | As strict: the bodies are the same. |
 | 768d170 | The known issue of the undone delete became a test. | Stricter: the same assertion, the refusal, and the export after a catch-up. |
 | 7d10936 | The known issue of taken-back typing became a test, and `takeovers.test.ts` judges deletes. | Stricter: the exact list, and one excuse less. |
-| 30acd6a | A round of parity has 3,072 pages, but still 512 in the unit tests. | As strict for those. A real peer now seldom takes several rounds, so a unit test crashes such a flush. |
+| 30acd6a | A round of parity has 3,072 pages. | A peer now seldom takes several rounds, so a unit test crashes such a flush. |

@@ -397,6 +397,8 @@ pub struct Edition {
     pub read: Index,
     /// The newest checkpoint that the text held.
     pub held: Index,
+    /// The term in which that was agreed. It tells it from a checkpoint of the same number in another history.
+    pub term: u64,
 }
 
 /// A document's text, and what it misses of an earlier edition.
@@ -412,8 +414,8 @@ pub struct Comparison {
     pub lacks: Vec<Span>,
     /// The fleet has since given the document up, or written off some of those edits.
     pub discarded: bool,
-    /// If this copy is from an older checkpoint: its text without what has been typed here since the start. What that
-    /// has and the earlier text has not may have been deleted, for cleanup leaves no id of a delete to be missed.
+    /// If this copy has not passed the earlier checkpoint: its text without what has been typed here since the start. What
+    /// that has and the earlier text has not may have been deleted, for cleanup leaves no id of a delete to be missed.
     pub older_text: Option<String>,
 }
 

@@ -137,6 +137,7 @@ export interface Edition {
   held: number;
   ids: Ids[];
   read: number;
+  term: number;
 }
 
 export interface Compared {

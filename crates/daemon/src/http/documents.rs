@@ -89,6 +89,8 @@ pub struct Edition {
     pub read: u64,
     /// The newest checkpoint that the text held.
     pub held: u64,
+    /// The term in which that was agreed. It tells it from a checkpoint of the same number in another history.
+    pub term: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -107,7 +109,7 @@ pub struct Compared {
     pub lacks: Vec<Ids>,
     /// The fleet has since given the document up, or written off some of those edits.
     pub discarded: bool,
-    /// If this copy is from an older checkpoint than that edition: its text without what was typed here since the start.
+    /// If this copy has not passed that edition's checkpoint: its text without what was typed here since the start.
     pub older_text: Option<String>,
 }
 
@@ -121,16 +123,17 @@ pub(super) async fn compare(
     Path(Named { name }): Path<Named>,
     Body(Compare { earlier }): Body<Compare>,
 ) -> Answer<Compared> {
-    let earlier = earlier.map(|Edition { ids, read, held }| api::Edition {
+    let earlier = earlier.map(|Edition { ids, read, held, term }| api::Edition {
         ids: ids.into_iter().map(|ids| ids.0).collect(),
         read: Index(read),
         held: Index(held),
+        term,
     });
     let compared = app.engine.inspect(move |node| {
         let Comparison { text, revision, edition, lacks, discarded, older_text } =
             node.peer.compare(&name, earlier.as_ref())?;
         let [ids, lacks] = [edition.ids, lacks].map(|spans| spans.into_iter().map(Ids).collect());
-        let edition = Edition { ids, read: edition.read.0, held: edition.held.0 };
+        let edition = Edition { ids, read: edition.read.0, held: edition.held.0, term: edition.term };
         let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
         Ok(Compared { text, version: RevisionTag(revision), confirmed, fresh, edition, lacks, discarded, older_text })
     });

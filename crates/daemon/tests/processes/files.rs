@@ -538,8 +538,7 @@ async fn nor_after_the_file_was_edited_and_imported_on_the_old_disk() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted line is back")]
-async fn known_issue_an_export_from_an_old_disk_undoes_a_delete_after_its_council_was_restored() {
+async fn nor_after_its_council_was_restored() {
     let [mut ada] = fleet(["ada"], "Day 1.\nSouth is safe.\n").await;
     let checkpoint = async |ada: &Station| {
         ada.client().post::<Compared>("/v1/docs/log/compare", &json!({})).await.unwrap().edition.held
@@ -556,6 +555,12 @@ async fn known_issue_an_export_from_an_old_disk_undoes_a_delete_after_its_counci
         (checkpoint(&ada).await >= exported).then_some(())
     })
     .await;
-    ada.output("export backup", "");
+    ada.refuses("export backup", "text that was deleted");
     assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1.\n", "the deleted line is back");
+    put_file(&ada, "backup/log", "Log\nDay 1.\n");
+    ada.says("import backup");
+    ada.refuses("export backup", "text that was deleted");
+    ada.says("import backup --replace");
+    write(&ada, "log", "Day 2.\n").await;
+    ada.says("export backup");
 }

@@ -5,7 +5,7 @@ use crate::change::{DocId, is_valid_name};
 use crate::documents::{Documents, Measurement, ViewState, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Position};
 use driftline_text::{Document, Span};
 
 /// The number of a document that exists.
@@ -81,11 +81,14 @@ pub fn compare(
         discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
         lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));
     }
-    let older_text = earlier.filter(|earlier| held < earlier.held).map(|_| {
+    let trail = ledger.map(Ledger::trail).unwrap_or_default();
+    let is_behind = |it: &&Edition| held < it.held || trail.rules_out(Position { term: it.term, index: it.held });
+    let older_text = earlier.filter(is_behind).map(|_| {
         let streams = authors.into_iter().flat_map(|(stream, len)| std::iter::repeat_n(stream, len));
         text.chars().zip(streams).filter(|&(_, stream)| !documents.streams.is_open(stream)).map(|(c, _)| c).collect()
     });
-    let edition = Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held };
+    let edition =
+        Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held, term: trail.term_at(held) };
     Ok(Comparison { text, revision: documents.catalog[doc].revision, edition, lacks, discarded, older_text })
 }
 

@@ -21,6 +21,11 @@ impl Trail {
         rules_out(&self.term_ends, self.last, other)
     }
 
+    /// The term of the entry at `index`, if this ledger has got that far.
+    pub fn term_at(&self, index: Index) -> u64 {
+        ends_from(&self.term_ends, index).first().unwrap_or(&self.last).term
+    }
+
     /// Whether this ledger is at `position`, or once was.
     pub fn has_passed(&self, position: Position) -> bool {
         position.index <= self.last.index && !self.rules_out(position)

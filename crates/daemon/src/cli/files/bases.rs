@@ -13,7 +13,7 @@ use std::path::Path;
 
 pub const BASES: &str = ".driftline-bases";
 /// Begins each base.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const DRAFT: &str = "draft";
 
 #[derive(Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub struct Base {
 
 impl Base {
     pub fn is_like(&self, other: &Base) -> bool {
-        (&self.fleet, &self.peer, &self.text, &self.edition.ids, self.edition.held)
-            == (&other.fleet, &other.peer, &other.text, &other.edition.ids, other.edition.held)
+        (&self.fleet, &self.peer, &self.text, &self.edition.ids, self.edition.held, self.edition.term)
+            == (&other.fleet, &other.peer, &other.text, &other.edition.ids, other.edition.held, other.edition.term)
     }
 }
 

@@ -85,8 +85,8 @@ impl Export {
             );
             ensure!(
                 old.zip(held.older_text.as_deref()).is_none_or(|(old, older)| has_all_of(&old.text, older)),
-                "{} is from a later checkpoint, and this peer may still have text that was deleted by then, so it is left \
-                 as it was; let the peer catch up, export to another folder, or overwrite it with --replace",
+                "{} is from a checkpoint that this peer lacks, and it may still have text that was deleted by then, so the \
+                 file is left as it was; let the peer catch up, export to another folder, or overwrite it with --replace",
                 path.display()
             );
         }

@@ -137,7 +137,7 @@ impl Importer<'_> {
         // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
             Edition { ids: if held.discarded { base.edition.ids } else { held.lacks.clone() }, ..base.edition };
-        let missed = Some(missed).filter(|it| !it.ids.is_empty() || it.held > held.edition.held);
+        let missed = Some(missed).filter(|it| !it.ids.is_empty() || held.older_text.is_some());
         self.bring_in(&base.text, text, held, missed, sent).await
     }
 

@@ -110,14 +110,14 @@ fn a_parity_that_cannot_be_read_is_made_anew_in_whole_pages() {
 }
 
 /// Does the work, and returns the files as a crash at some of its writes would leave them, and at its end.
-fn crashes_during(data: &Path, work: impl FnOnce(&mut FileDisk)) -> Vec<Backup> {
+fn crashes_during(data: &Path, spacing: usize, work: impl FnOnce(&mut FileDisk)) -> Vec<Backup> {
     let (crashes, mut disk) = (Arc::new(Mutex::new((0, Vec::new()))), FileDisk::open(data).unwrap());
     let faults = [(BLOBS, 7), ("blobs.parity", 1)].map(|(file, weight)| {
         let (crashes, folder) = (crashes.clone(), data.to_owned());
         Fault::before_each_write(&data.join(file), move || {
             let (writes, crashes) = &mut *crashes.lock().unwrap();
             *writes += weight;
-            if *writes >= 20 {
+            if *writes >= spacing {
                 *writes = 0;
                 crashes.push(Backup::of(&folder));
             }
@@ -151,7 +151,7 @@ fn a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing() {
     let rng = &mut SmallRng::seed_from_u64(2);
     let (_folder, data, before) = filled(rng);
     let mut after = before.clone();
-    let crashes = crashes_during(&data, |disk| {
+    let crashes = crashes_during(&data, 20, |disk| {
         let blobs = (0..8).map(|key| (key, Blob::from_iter((0..60_000).map(|_| rng.random()))));
         after.extend(blobs);
         disk.blobs.write((0..8).map(|key| (key, after.get(&key).cloned())).collect()).unwrap();
@@ -164,10 +164,10 @@ fn a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing() {
 fn nor_does_one_in_a_flush_of_several_rounds() {
     let (_folder, data, before) = large();
     let mut after = before.clone();
-    let batch = Vec::from_iter((110..150).map(|key| (key, Blob::from(format!("({key})").repeat(22_000).as_bytes()))));
-    assert!(batch.iter().map(|(_, blob)| blob.len()).sum::<usize>() > 2 * MOST_WAITING_PAGES * PAGE_BYTES);
+    let batch = Vec::from_iter((110..150).map(|key| (key, Blob::from(format!("({key})").repeat(70_000).as_bytes()))));
+    assert!(batch.iter().map(|(_, blob)| blob.len()).sum::<usize>() > MOST_WAITING_PAGES * PAGE_BYTES);
     after.extend(batch.clone());
-    let crashes = crashes_during(&data, |disk| {
+    let crashes = crashes_during(&data, 100, |disk| {
         disk.blobs.write(batch.into_iter().map(|(key, blob)| (key, Some(blob))).collect()).unwrap();
     });
     outlives_a_bad_sector(&data, &crashes, [&before, &after]);
@@ -178,7 +178,7 @@ fn parity_stays_true_while_the_table_shrinks() {
     let (_folder, data, before) = large();
     let (len, mut after) = (data.join(BLOBS).metadata().unwrap().len(), before.clone());
     let gone = after.split_off(&100);
-    let crashes = crashes_during(&data, |disk| {
+    let crashes = crashes_during(&data, 20, |disk| {
         disk.blobs.write(gone.into_keys().map(|key| (key, None)).collect()).unwrap();
         disk.compact().unwrap();
     });

@@ -28,9 +28,13 @@ struct Arguments {
     workers: usize,
     /// Keep every document in sync on every peer, as Driftline does, and not only those in use.
     #[arg(long)]
+    // Compares like with like: 255 bytes an edit against our 6.3. Off, since at full size it takes 1.2 million
+    // connections. Use it with hold-all.toml. There is no journal entry: see docs/yjs.md.
     hold_all: bool,
     /// Leave y-websocket's presence messages on, as they are by default.
     #[arg(long)]
+    // Off, so that Yjs is not charged for what we do not send. Turn it on to see Yjs as it ships. The difference was
+    // not measured, and there is no journal entry: see docs/yjs.md.
     presence: bool,
 }
 

@@ -22,6 +22,8 @@ pub struct Config {
     /// What documents that nobody is using may take in memory before they are evicted.
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Observation`](crate::api::Output::Observation).
+    // Off, since only a checker reads them. Turn it on to have a run judged edit by edit, as the simulator and
+    // `--witness` do. Its cost in time was not measured. See journal/real-mode.md.
     pub is_observed: bool,
     /// [`Thresholds::USUAL`], except in tests.
     pub thresholds: Thresholds,

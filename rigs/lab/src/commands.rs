@@ -80,12 +80,18 @@ pub struct Fuzz {
     threads: Option<usize>,
     /// Prints all that happens, one seed after another.
     #[arg(long)]
+    // Off, since it prints a great deal and uses one core. Use it on a seed that failed. Not measured; no journal
+    // entry.
     trace: bool,
     /// Draws nothing but crews that come and go, and holds them to what their clients did.
     #[arg(long)]
+    // Meets far more returns than the usual seeds; how many more was not measured. Off, since it leaves the other
+    // faults out. Run it too after a change to returns or reports. See journal/bugs/exact-without-evidence.md.
     voyages: bool,
     /// Puts any peers back from backups of different days, and holds them to what their users see.
     #[arg(long, conflicts_with = "voyages")]
+    // Reaches forks and restored voters; the gain was not measured. Off, since it takes the place of the usual faults
+    // and their stricter judge. Run it too after a change to the council. See journal/bugs/old-disks-decided.md.
     backups: bool,
 }
 

@@ -75,6 +75,8 @@ pub struct Invite {
     expires: u32,
     /// Those who join with it are operators
     #[arg(long)]
+    // Off, since an operator can remove and revoke any laptop. Use it for a second one at another site, so that the
+    // fleet outlives the first. There is no gain to measure. See journal/retiring-and-revoking.md.
     operator: bool,
     #[command(flatten)]
     wait: Wait,
@@ -160,6 +162,9 @@ pub struct Policy {
     remove_after: Option<u32>,
     /// Leave every removal to operators
     #[arg(long, conflicts_with = "remove_after")]
+    // Spares an absent ship the re-anchoring of its edits; that gain was not measured. Off, since cleanup then waits
+    // for a lost laptop for good: after 72 hours the busiest document takes 85 MiB. Use it where an operator watches
+    // the warnings. See journal/long-absences.md.
     never_remove: bool,
     #[command(flatten)]
     wait: Wait,

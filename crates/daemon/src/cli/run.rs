@@ -24,15 +24,23 @@ const LAST_PAUSE: Duration = Duration::from_secs(30);
 pub struct Run {
     /// Speed up every timer, and the link rates with them. Only for a test fleet: as its leader, this peer ages all of it
     #[arg(long, value_name = "X", default_value_t = 1.0)]
+    // At 150, a test lives through three days in half an hour. Off, since the machine seems that much slower, and
+    // silent members are removed that much sooner. See journal/many-hosts.md.
     clock_scale: f64,
     /// Let PUT /v1/clock set the wall clock wrong. For tests
     #[arg(long)]
+    // Lets a test show that no promise rests on the wall clock. Off, since any client could then falsify it. There is
+    // no gain to measure, and no journal entry.
     adjustable_clock: bool,
     /// Write down what the peer issues, acknowledges and discards, for a checker. For tests
     #[arg(long, value_name = "FILE")]
+    // Lets the lab judge a real peer's text and cleanup, which clients alone cannot. Off, since the file holds what was
+    // typed and only grows. Its cost in time was not measured. See journal/real-mode.md.
     witness: Option<PathBuf>,
     /// Stop when standard input closes, so as not to outlive a parent process
     #[arg(long)]
+    // For a program that starts peers, as the demo and the tests do. Off, since a service has no input, and would stop
+    // at once. There is no gain to measure, and no journal entry.
     until_stdin_closes: bool,
     /// How to write the log, which goes to standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]

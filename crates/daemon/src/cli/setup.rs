@@ -25,6 +25,7 @@ pub struct Place {
     advertise: Option<String>,
     /// Listen on TCP port 443 too, for peers whose firewall passes nothing else
     #[arg(long)]
+    // Why it is off, and when to turn it on: see `Settings::listen_on_443` and journal/finding-a-path.md.
     listen_on_443: bool,
     /// The HTTP proxy for when UDP is blocked, or "none" [default: from HTTPS_PROXY]
     #[arg(long, value_name = "URL")]
@@ -46,6 +47,8 @@ pub struct Join {
     ticket: String,
     /// For a member that knows none of the present ones, as after restoring an early backup: trust those in the ticket
     #[arg(long)]
+    // Brings such a member home without a new key or a fork. Off, since it changes whom the peer believes. Use it when
+    // status says so. There is no gain to measure. See journal/audits.md.
     find_again: bool,
     #[command(flatten)]
     place: Place,

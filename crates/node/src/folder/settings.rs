@@ -24,6 +24,8 @@ pub struct Settings {
     /// Where other sites can dial it, if that differs. With `none`, it tells the fleet no address at all.
     pub advertise: Option<String>,
     /// Whether it listens on TCP port 443 too, for those whose firewall passes nothing else.
+    // Off, since a web server may want the port. Turn it on at the hubs if any site has a strict firewall or a proxy:
+    // such a site then joins in 14 to 16 s, where it had no way in. See journal/finding-a-path.md and docs/paths.md.
     pub listen_on_443: bool,
     /// The HTTP proxy for when UDP is blocked, or `none`. If there is no such setting, the environment says.
     pub proxy: Option<String>,
@@ -38,8 +40,12 @@ pub struct Settings {
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_mib: u32,
     /// Host names by which the API may be reached, besides localhost and IP addresses.
+    // Empty, since whoever owns a name can point it at this machine. Add one to serve the page by name, as behind a TLS
+    // proxy. There is no gain to measure, and no journal entry.
     pub allowed_hosts: Vec<String>,
     /// Other web pages that may call the API or frame the page.
+    // Empty, since each is trusted with the API. Add one to put the page into a wiki, say. There is no gain to measure,
+    // and no journal entry.
     pub allowed_origins: Vec<String>,
     /// Where to dial a member instead of what it advertises, by its name.
     pub addresses: BTreeMap<String, String>,

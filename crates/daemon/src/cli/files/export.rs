@@ -19,6 +19,8 @@ pub struct Export {
     /// Also overwrite files that have changes which were not imported or edits which this peer lacks, or whose documents
     /// are damaged
     #[arg(long)]
+    // Off, since such a file may be the only copy of its text. Use it once you have kept what you need of those that
+    // were refused. There is no gain to measure. See journal/bugs/export-from-an-old-disk.md.
     replace: bool,
 }
 

@@ -35,9 +35,13 @@ pub struct Import {
     path: PathBuf,
     /// Make each document equal its file, whatever others have changed in it
     #[arg(long)]
+    // Off, since it drops colleagues' work. Use it to restore a backup. There is no gain to measure. See
+    // journal/import-and-export.md.
     replace: bool,
     /// Go on though this peer may lack edits that a file has. If they arrive after all, their text stands twice
     #[arg(long)]
+    // Off for that reason. Use it for an edit that is lost for good, or a new file at sea. There is no gain to measure.
+    // See journal/bugs/import-on-an-old-disk.md.
     force: bool,
 }
 

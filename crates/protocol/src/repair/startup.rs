@@ -123,7 +123,8 @@ fn load_changes(
 fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orphans: &Orphans) {
     let kinds = [Kind::Receipts, Kind::Reports, Kind::Unreported];
     let slots = kinds.map(|kind| env.store.numbers(kind).into_iter().map(move |number| kind.slot(number)));
-    let has_holes = slots.into_iter().flatten().filter(|&slot| env.store.close_holes(slot).is_err()).count() > 0;
+    let holed = Vec::from_iter(slots.into_iter().flatten().filter(|&slot| env.store.close_holes(slot).is_err()));
+    let has_holes = !holed.is_empty();
     if has_holes {
         env.counts.bump("damage: hole in the records");
         reports.losses.report(env, None, Lost::Records);
@@ -135,6 +136,9 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
     }
     orphans.values::<ReportEntry>(Kind::Reports).iter().for_each(|(_, entry)| env.store.push(REPORTS_SLOT, entry));
     reports.receipts.load(&mut env.store);
+    if holed.contains(&REPORTS_SLOT) {
+        reports.note_lost_reports(&mut env.store);
+    }
     if reports.load_stubs(env, documents.me()).is_err() {
         env.counts.bump("damage: hole among the stubs");
     }

@@ -21,6 +21,8 @@ pub enum Entry {
     Report(Report),
     /// The edits that were saved with these ids have had their last look. No later report of them counts.
     Settled(Version),
+    /// Damage has taken entries, perhaps of the edits that were saved with these ids.
+    Forgotten(Version),
 }
 
 /// How many reports there are.
@@ -47,11 +49,16 @@ impl ReportLog {
     pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         self.settled = Version::default();
+        let mut forgotten = Version::default();
         for entry in store.load_all(SLOT) {
             let mut report = match entry {
                 Entry::Report(report) => report,
                 Entry::Settled(ids) => {
                     self.settled.merge(&documents.renames.all_original(ids));
+                    continue;
+                }
+                Entry::Forgotten(ids) => {
+                    forgotten.merge(&ids);
                     continue;
                 }
             };
@@ -61,6 +68,11 @@ impl ReportLog {
             let ids = documents.renames.current(report.ids);
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
                 (report.outcome, report.remains) = (outcomes.of(ids), Vec::new());
+            }
+            // A lost report may have been the only record of a move, and this one be of the new version.
+            let was_exact = places.get(&report.ids.start).is_some_and(|&at| reports[at].outcome == Outcome::Exact);
+            if report.outcome == Outcome::Exact && forgotten.covers(report.ids) && !was_exact {
+                report.outcome = Outcome::Unchecked;
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
             let Some(earlier) = reports.get_mut(place) else {

@@ -2,7 +2,7 @@
 
 use super::absence::Absence;
 use super::lapse::Lapse;
-use super::log::{ReportCount, ReportLog};
+use super::log::{Entry, ReportCount, ReportLog, SLOT};
 use super::losses::Losses;
 use super::outcomes::Outcomes;
 use super::receipts::{Receipt, Receipts};
@@ -91,6 +91,11 @@ impl Reports {
             is_kept || documents.stranded.touches(ids)
         };
         !documents.progress.newest().cut.covers(ids) || !report.outcome.is_a_conflict() && awaits_a_look()
+    }
+
+    /// At a start, once the receipts are loaded: damage has left a hole among the reports.
+    pub fn note_lost_reports(&self, store: &mut Store) {
+        store.push(SLOT, &Entry::Forgotten(self.receipts.ids()));
     }
 
     /// It reads them only if there are new ones.

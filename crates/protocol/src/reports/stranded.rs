@@ -45,10 +45,12 @@ impl Reports {
             }
             let mut changes = stranded::changes(&mut env.store, doc);
             let own_side = self.absence.own_side(documents, &changes, removal);
+            // What damage has stranded may be long delivered, and gets no look. What was withdrawn alive does.
+            let is_undamaged = documents.stranded[doc].provenance.fidelity == Fidelity::Exact;
             changes.retain(|change| {
                 let span = change.span();
-                let is_back =
-                    back.covers(span) && (self.outcomes.is_claimed(span) || self.absence.fleet_lacked(change));
+                let is_owed = is_undamaged || self.outcomes.is_claimed(span) || self.absence.fleet_lacked(change);
+                let is_back = back.covers(span) && is_owed;
                 documents.is_ours(span) && (is_back || has_just_returned.is_some_and(|it| !it.held.covers(span)))
             });
             let is_due = !changes.is_empty() && documents.is_whole(doc);

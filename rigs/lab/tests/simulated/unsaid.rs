@@ -115,3 +115,27 @@ fn no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed
     come_home(&mut fleet, MATE);
     fleet.assert_promises_kept();
 }
+
+/// Only its report said that the edit had moved. Damage takes that, and strands the new version, which has a sound anchor.
+#[test]
+fn an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Petrel. ");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) > Some(0));
+    fleet.append(ship, " Ice.");
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    assert_eq!(outcomes(&mut fleet, ship)[1], (" Ice.".into(), Outcome::Moved));
+    fleet.run_for(MOMENT);
+
+    fleet.flip_a_bit(ship, "Petrel");
+    // The document, the outcome and the text, as only a report has them.
+    fleet.flip_a_bit(ship, "log\x01\x05 Ice.");
+    come_home(&mut fleet, ship);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
+    fleet.assert_promises_kept();
+}

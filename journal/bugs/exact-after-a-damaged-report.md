@@ -1,0 +1,16 @@
+# An edit that had moved was called `exact` after damage had taken its report
+
+- Class: wrong
+- State: mended
+- Cases: none
+- Test: `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` in `rigs/lab/tests/simulated/unsaid.rs`
+
+**How it showed.** One fuzz seed in 5,000, once damage excused less: "Exact … though the fleet had deleted its anchor", after a hole in the author's journal and one in its reports.
+
+**Cause.** An edit that is typed on an old copy needs no claim, so only its report said that it had moved. The hole in the journal stranded the new version, and that was reported afresh.
+
+**Fix.** A hole among the reports is noted there, with the ids of the edits saved so far. A later `exact` of one of those reads as `unchecked`, unless an `exact` of it is still there.
+
+**Cost.** The disk's format. After such damage, edits that were still to be reported are never `exact`.
+
+**Not covered.** A provisional `exact` that survives while its correction to `moved` is lost. That was read, and not seen.

@@ -14,3 +14,5 @@ seven seconds on their clocks, it and two peers ashore counted five of five in c
 
 **Cost.** After such an outage, the peers behind a neighbour are in contact, and can be routed to, a round trip later. Edits do not wait for that. Two more kinds of news on the wire.
 After a shorter stall the old news still counts until the next comes: to ask after every stall took an idle site from 4.4 to 5.2 MB a day.
+
+**Independent reading.** The code was read for a question that is never answered, and for news that overtakes its answer. Nothing was found. One-way outages were not run.

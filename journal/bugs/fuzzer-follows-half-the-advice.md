@@ -12,3 +12,5 @@
 **Fix.** If ten minutes of contact have not ended the wait, and every member's copy is damaged, it gives the document up, as it does in a calm. The wait must then end. Seeds that spare a copy may still give nothing up.
 
 **Cost.** None.
+
+**Independent reading.** See [the verdict](../changed-checks/returns.md).

@@ -12,3 +12,5 @@
 **Fix.** A bundle of receipts is read once, and its names kept until the next review. A listing skips to the next character that is there. Recovery rests 25 ms between looks for every 10,000 stranded changes.
 
 **Cost.** Some 70 bytes of memory a receipt while reports are made. Withdrawing and claiming still take one turn each: with 739,000 dead edits on each of ten peers, the longest took 5 s of a crowded machine.
+
+**Independent reading.** Recovery's rest had no test, and now has `a_large_return_rests_between_looks_and_wakes_by_itself`. That fails without the rest, and the receipts' test fails if the names are not kept.

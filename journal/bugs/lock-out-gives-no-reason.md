@@ -12,3 +12,5 @@
 **Fix.** It is remembered until the next decision, and status names the rival (`Cause::LockedOut`).
 
 **Cost.** None.
+
+**Independent reading.** Read only. The cause lapses by itself when the lock-out does. Nothing was found.

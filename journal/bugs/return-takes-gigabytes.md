@@ -12,3 +12,5 @@
 **Fix.** It keeps the ids of its own journal, and the number of its checkpoint. That checkpoint's cut is kept once for all old copies, beside those of the bases.
 
 **Cost.** The format of the disk. If that one cut is damaged, a peer does not say that an old copy shows the older edits, until it is refreshed or let go.
+
+**Independent reading.** Each use of `shows` was read for a damaged cut: it then says no where it might have said yes, never the reverse. That was not run.

@@ -15,3 +15,6 @@ For a wanted document that it does not owe, a parent says which checkpoint it ho
 Old copies go to shipmates in the order of their age, and watched ones have a share of their own.
 
 **Cost.** Two more messages on the wire. While such markers cross, another open document that has fallen behind waits for them. Those that are live stay so.
+
+**Independent reading.** A restart, with and without a damaged base, just after the level, the claim and the re-issue lost nothing (`a_level_that_came_without_a_base_can_be_lost_at_any_step`). Give-ups and write-offs were only read.
+Documents that nobody has open still come home eight to a claim: on 8 kbit/s behind a backlog of 2 MB, 200 took 23 claims and 35 minutes, by when the backlog had arrived.

@@ -15,3 +15,5 @@ Seed 538752476 showed the same with `NoQuorum`, whose advice offers `restore-cou
 The work itself still waits for the fleet, as it must: ledgers are not signed, so to believe the laptop's would let a stolen key rewrite the roster. A thief can change only what status says of its own key.
 
 **Cost.** One more packet on the wire.
+
+**Independent reading.** By reading, a key that is not trusted is neither told nor believed, and the packet is never answered. The lab's check of the new cause was too lax, and is [strict now](../changed-checks/returns.md).

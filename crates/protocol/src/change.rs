@@ -50,6 +50,11 @@ impl Change {
         Span::new(first.stream, first.counter..last.counter)
     }
 
+    /// The characters that it deletes.
+    pub(crate) fn targets(&self) -> impl Iterator<Item = Span> {
+        self.edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names)
+    }
+
     /// Changes are journalled unread, so garbage from a member shows only here. Every peer skips it alike.
     pub(crate) fn apply_to(&self, document: &mut Document) {
         for edit in &self.edits {

@@ -3,7 +3,7 @@
 //! A delete that is issued again can only name what the fleet's copy has. If a target is missing and no cut covers it, it
 //! was not purged: it was lost here, and may yet come from a peer that is away. The rest of the change cannot wait for
 //! that, so this peer remembers the target, and deletes it if it ever arrives. It forgets a target only once a cut has deleted
-//! that, since another peer's delete of it may yet die.
+//! that, since another peer's delete of it may yet die. The same goes for the targets that a write-off may have brought back.
 
 use super::claims::Claims;
 use super::strand::issue;
@@ -13,7 +13,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Edit, Span, Splice, Version};
+use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -42,8 +42,7 @@ impl UnfinishedDeletes {
 
     /// For changes, as they were made, that have just been issued again.
     pub(super) fn note(&mut self, env: &mut Env, documents: &Documents, doc: DocId, changes: &[Change]) {
-        let edits = changes.iter().flat_map(|change| &change.edits);
-        let targets: Version = edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
+        let targets: Version = changes.iter().flat_map(Change::targets).collect();
         let missing = targets.without(&documents.shown_ids(doc));
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
@@ -63,6 +62,9 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
+        for due in reports.rivalled.take_due(&mut env.store, documents) {
+            self.targets.entry(due.doc).or_default().merge(&due.ids);
+        }
         for name in Vec::from_iter(self.targets.keys().cloned()) {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
                 continue;

@@ -19,6 +19,7 @@ mod losses;
 mod outcomes;
 mod receipts;
 mod retries;
+mod rivalled;
 mod state;
 mod stranded;
 mod stubs;

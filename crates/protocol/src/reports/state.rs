@@ -6,6 +6,7 @@ use super::log::{Entry, ReportCount, ReportLog, SLOT};
 use super::losses::Losses;
 use super::outcomes::Outcomes;
 use super::receipts::{Receipt, Receipts};
+use super::rivalled::Rivalled;
 use super::stubs::Stubs;
 use super::unreported::Unreported;
 use crate::api::{Outcome, Report};
@@ -29,6 +30,8 @@ pub struct Reports {
     pub lapse: Lapse,
     /// What claims and re-issues have said of them.
     pub outcomes: Outcomes,
+    /// The deletes that rest on another's.
+    pub rivalled: Rivalled,
     pub(super) log: ReportLog,
     pub(super) absence: Absence,
     pub(super) unreported: Unreported,
@@ -55,6 +58,7 @@ impl Reports {
             losses: Losses::load(&mut env.store),
             lapse: Lapse::load(&mut env.store),
             outcomes: Outcomes::default(),
+            rivalled: Rivalled::load(&mut env.store),
             log: ReportLog::default(),
             absence: Absence::default(),
             unreported: Unreported::load(&mut env.store),

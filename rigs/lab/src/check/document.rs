@@ -79,7 +79,12 @@ impl Case<'_> {
             let discardable = cleanup.discardable_at(at);
             let this = Some((holds.clone(), history.newest_claim(read), discardable, at == evidence.ends));
             if case != this {
-                let replica = Replica::new(history, &holds, read, discardable, &postponed(at));
+                let mut postponed = postponed(at);
+                if at != evidence.ends && !void.is_empty() {
+                    // A write-off has brought these back, and whoever had deleted them too may not have read of it yet.
+                    postponed.merge(&self.targets_of(|original| void.covers(original.ids)));
+                }
+                let replica = Replica::new(history, &holds, read, discardable, &postponed);
                 (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
             // A document that is given up stays, though it may have no edit.
@@ -100,12 +105,20 @@ impl Case<'_> {
         }
     }
 
-    /// Whether a change only deletes what some other change was meant to.
-    fn finishes_a_delete(&self, ids: Span, edits: &[Edit]) -> bool {
-        let is_delete = |edit: &&Edit| matches!(edit, Edit::Delete { .. });
-        let others = self.history.originals.iter().filter(|original| original.ids != ids);
-        let meant: Version = others.flat_map(|it| &it.entry.edits).filter(is_delete).flat_map(Edit::names).collect();
-        edits.iter().all(|edit| is_delete(&edit) && edit.names().all(|target| meant.covers(target)))
+    fn targets_of(&self, is_wanted: impl Fn(&Original) -> bool) -> Version {
+        let edits = self.history.originals.iter().filter(|it| is_wanted(it)).flat_map(|it| &it.entry.edits);
+        edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect()
+    }
+
+    /// Whether a change only deletes what some other change was meant to. That takes damage to its author's disk. Or else
+    /// it takes a write-off, and the other change is that author's own.
+    fn finishes_a_delete(&self, author: usize, ids: Span, edits: &[Edit]) -> bool {
+        let is_spoilt = !self.evidence.records[author].ever_spoilt.is_empty();
+        if !is_spoilt && self.evidence.fleet_record.agreed().write_offs.is_empty() {
+            return false;
+        }
+        let meant = self.targets_of(|other| other.ids != ids && (is_spoilt || other.author == Some(author)));
+        edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }) && edit.names().all(|target| meant.covers(target)))
     }
 
     /// A change that took effect with no "saved" must be one whose client never heard anything.
@@ -124,7 +137,7 @@ impl Case<'_> {
                 .filter(|&ask| asks[ask].is_met_by(&entry.edits))
                 .min_by_key(|&ask| (asks[ask].has_base, asks[ask].deleted))
             {
-                _ if does_nothing || !record.ever_spoilt.is_empty() && self.finishes_a_delete(*ids, &entry.edits) => {}
+                _ if does_nothing || self.finishes_a_delete(author, *ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
             }

@@ -85,6 +85,12 @@ impl FleetRecord {
         self.agreed().revoked.insert(peer);
     }
 
+    /// Whether any peer has ever read of its retirement or revocation.
+    pub fn is_expelled(&self, peer: usize) -> bool {
+        let agreed = lock(&self.agreed);
+        agreed.retired.contains(&peer) || agreed.revoked.contains(&peer)
+    }
+
     /// A peer has read that this is the cut of `checkpoint`.
     pub fn cut(&self, checkpoint: Index, cut: &Version) {
         let first = self.agreed().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();

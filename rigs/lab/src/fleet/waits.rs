@@ -150,10 +150,8 @@ impl Fleet {
             Cause::UnknownToNeighbour => wait.whom.iter().all(|&other| self.standing(other, wait.peer).is_none()),
             Cause::UnknownNeighbour => wait.whom.iter().all(|&other| self.standing(wait.peer, other).is_none()),
             Cause::Expelled => wait.whom.iter().all(|&other| {
-                // One that is not running cannot be asked.
-                let is_out = !self.is_awake(other)
-                    || self.peers().any(|via| self.standing(via, other).is_some_and(Standing::is_final));
-                is_out && !self.standing(wait.peer, other).is_some_and(Standing::is_final)
+                self.setup.fleet_record.is_expelled(other)
+                    && !self.standing(wait.peer, other).is_some_and(Standing::is_final)
             }),
             _ => match wait.cause.remedy() {
                 Remedy::Patience => false,

@@ -2,9 +2,10 @@
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Lost, State};
+use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
+use driftline_protocol::store::{Harm, Kind, Region};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
@@ -84,6 +85,34 @@ fn a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first() {
     }
 }
 
+/// A start forgets the level, though the journal may have changes that were made on it.
+#[test]
+fn a_level_that_came_without_a_base_can_be_lost_at_any_step() {
+    for step in ["level raised without a base", "claim granted", "issued again"] {
+        for (doc, is_damaged) in [(Fleet::LOG, false), (Fleet::LOG, true), ("diary", false)] {
+            let mut fleet = after_a_voyage(GATEWAY, doc);
+            fleet.start(GATEWAY);
+            fleet.run_to_the_moment(|fleet| fleet.counts().contains_key(step));
+            write(&mut fleet, GATEWAY, doc, " Smoke.");
+            fleet.isolate(&[GATEWAY]);
+            fleet.settle();
+            fleet.stop(GATEWAY);
+            if is_damaged {
+                fleet.damage_base(GATEWAY, 0);
+            }
+            fleet.start(GATEWAY);
+            write(&mut fleet, BASE, doc, " Ice ahead.");
+            if !is_damaged {
+                write(&mut fleet, GATEWAY, doc, " It is out.");
+            }
+            fleet.heal();
+            fleet.start(MATE);
+            assert!(fleet.run_until(|fleet| shows(fleet, BASE, doc, "Fire in the hold. Smoke.")), "{step}, {doc}");
+            assert_ends_well(fleet);
+        }
+    }
+}
+
 #[test]
 fn a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers() {
     for author in [GATEWAY, MATE] {
@@ -129,33 +158,42 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
     fleet.assert_promises_kept();
 }
 
-/// The ship's delete is issued again with no targets, since the base had deleted the same. Damage then takes the base's.
+/// The ship's delete is issued again without what the base had deleted too. Damage then takes the base's delete.
 #[test]
-#[should_panic(expected = "the ship's delete is undone")]
-fn known_issue_a_delete_that_was_already_gone_is_lost_with_its_rival() {
-    let (mut fleet, [base, hut, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
-    [hut, ship].into_iter().for_each(|peer| fleet.isolate(&[peer]));
-    fleet.delete(ship, "40 ");
-    fleet.agree(base, Order::Remove(vec![hut, ship]));
-    fleet.delete(base, "40 ");
-    fleet.settle();
-    fleet.connect(&[base, ship]);
-    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("issued again"));
-    fleet.run_to_the_moment(|fleet| {
-        let have = fleet.inspect(ship, |it| it.have().clone()).unwrap();
-        fleet.inspect(base, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
-    });
-    [base, ship].into_iter().for_each(|peer| fleet.stop(peer));
-    for peer in [base, ship] {
-        fleet.damage_base(peer, 0);
-        fleet.start(peer);
-        fleet.read(peer, Fleet::LOG);
+fn a_delete_that_was_already_gone_is_not_lost_with_its_rival() {
+    for (words, is_carried) in [("40 ", false), ("d 40 k", false), ("40 ", true)] {
+        let (mut fleet, [base, hut, gateway, mate]) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[hut]);
+        fleet.isolate(&[gateway, mate]);
+        fleet.delete(if is_carried { mate } else { gateway }, words);
+        fleet.settle();
+        fleet.stop(mate);
+        fleet.agree(base, Order::Remove(vec![hut, gateway, mate]));
+        fleet.delete(base, "40 ");
+        fleet.settle();
+        fleet.connect(&[base, gateway]);
+        let count = if is_carried { "carried for another" } else { "issued again" };
+        fleet.run_to_the_moment(|fleet| fleet.counts().contains_key(count));
+        fleet.run_to_the_moment(|fleet| {
+            let have = fleet.inspect(gateway, |it| it.have().clone()).unwrap();
+            fleet.inspect(base, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+        });
+        [base, gateway].into_iter().for_each(|peer| fleet.stop(peer));
+        for peer in [base, gateway] {
+            assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+            fleet.start(peer);
+            fleet.read(peer, Fleet::LOG);
+        }
+        fleet.heal();
+        fleet.start(mate);
+        assert!(fleet.run_until(|fleet| fleet.counts().contains_key("document pieced together")));
+        assert!(fleet.run_until(Fleet::is_at_rest));
+        fleet.settle();
+        for peer in fleet.peers() {
+            assert_eq!(fleet.text(peer), "wind 40 kn".replace(words, ""), "the ship's delete is undone");
+        }
+        fleet.assert_promises_kept();
     }
-    fleet.heal();
-    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("document pieced together")));
-    fleet.settle();
-    let is_named = fleet.losses(ship).iter().any(|loss| matches!(loss.what, Lost::Edit { .. }));
-    assert!(fleet.text(ship) == "wind kn" || is_named, "the ship's delete is undone");
 }

@@ -706,3 +706,22 @@ fn a_base_of_any_length_is_taken() {
     assert!(Arriving::add_piece(&mut arriving, &[0; 100], docs).is_ok_and(|whole| whole.is_none()));
     assert!(arriving.is_some_and(|it| it.bytes.capacity() < 1000));
 }
+
+#[test]
+fn a_large_return_rests_between_looks_and_wakes_by_itself() {
+    let mut shelf = Shelf::new();
+    let spans = Vec::from_iter((0..10_000).map(|number| shelf.append(&number.to_string())));
+    let ids = Version::from(spans).spans().next().unwrap();
+    shelf.kill(ids);
+    let advance = |shelf: &mut Shelf| {
+        shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, ParentLocation::Elsewhere);
+        shelf.replica.documents.stranded.count()
+    };
+    assert_eq!(advance(&mut shelf), 10_000);
+    shelf.replica.recovery.allow(ids);
+    shelf.replica.documents.stranded.disturb_all();
+    assert_eq!(advance(&mut shelf), 10_000, "it looks again at once");
+    assert!(shelf.replica.recovery.deadline() <= shelf.env.now + Duration::from_millis(25));
+    shelf.env.now = shelf.replica.recovery.deadline();
+    assert_eq!(advance(&mut shelf), 0);
+}

@@ -158,42 +158,62 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
     fleet.assert_promises_kept();
 }
 
-/// The ship's delete is issued again without what the base had deleted too. Damage then takes the base's delete.
+/// The ship's delete is issued again without what the base had deleted too. Damage then takes the base's delete. The camp
+/// has an older copy, and is still away.
+fn rival_is_damaged(words: &str, author: usize) -> Fleet {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.settle();
+    fleet.isolate(&[CAMP]);
+    fleet.isolate(&[GATEWAY, MATE]);
+    fleet.delete(author, words);
+    fleet.settle();
+    fleet.stop(MATE);
+    fleet.agree(BASE, Order::Remove(vec![CAMP, GATEWAY, MATE]));
+    fleet.delete(BASE, "40 ");
+    fleet.settle();
+    fleet.connect(&[BASE, GATEWAY]);
+    let count = if author == MATE { "carried for another" } else { "issued again" };
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key(count));
+    fleet.run_to_the_moment(|fleet| {
+        let have = fleet.inspect(GATEWAY, |it| it.have().clone()).unwrap();
+        fleet.inspect(BASE, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+    });
+    [BASE, GATEWAY].into_iter().for_each(|peer| fleet.stop(peer));
+    for peer in [BASE, GATEWAY] {
+        assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+        fleet.start(peer);
+        fleet.read(peer, Fleet::LOG);
+    }
+    fleet
+}
+
+fn piece_together(fleet: &mut Fleet) {
+    fleet.heal();
+    fleet.start(MATE);
+    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("document pieced together")));
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    fleet.settle();
+}
+
 #[test]
 fn a_delete_that_was_already_gone_is_not_lost_with_its_rival() {
-    for (words, is_carried) in [("40 ", false), ("d 40 k", false), ("40 ", true)] {
-        let (mut fleet, [base, hut, gateway, mate]) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
-        fleet.isolate(&[hut]);
-        fleet.isolate(&[gateway, mate]);
-        fleet.delete(if is_carried { mate } else { gateway }, words);
-        fleet.settle();
-        fleet.stop(mate);
-        fleet.agree(base, Order::Remove(vec![hut, gateway, mate]));
-        fleet.delete(base, "40 ");
-        fleet.settle();
-        fleet.connect(&[base, gateway]);
-        let count = if is_carried { "carried for another" } else { "issued again" };
-        fleet.run_to_the_moment(|fleet| fleet.counts().contains_key(count));
-        fleet.run_to_the_moment(|fleet| {
-            let have = fleet.inspect(gateway, |it| it.have().clone()).unwrap();
-            fleet.inspect(base, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
-        });
-        [base, gateway].into_iter().for_each(|peer| fleet.stop(peer));
-        for peer in [base, gateway] {
-            assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
-            fleet.start(peer);
-            fleet.read(peer, Fleet::LOG);
-        }
-        fleet.heal();
-        fleet.start(mate);
-        assert!(fleet.run_until(|fleet| fleet.counts().contains_key("document pieced together")));
-        assert!(fleet.run_until(Fleet::is_at_rest));
-        fleet.settle();
+    for (words, author) in [("40 ", GATEWAY), ("d 40 k", GATEWAY), ("40 ", MATE)] {
+        let mut fleet = rival_is_damaged(words, author);
+        piece_together(&mut fleet);
         for peer in fleet.peers() {
             assert_eq!(fleet.text(peer), "wind 40 kn".replace(words, ""), "the ship's delete is undone");
         }
         fleet.assert_promises_kept();
     }
+}
+
+/// No member knows what it had deleted.
+#[test]
+#[should_panic(expected = "the ship's delete is undone")]
+fn known_issue_a_retired_authors_delete_is_lost_with_its_rival() {
+    let mut fleet = rival_is_damaged("40 ", GATEWAY);
+    fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
+    piece_together(&mut fleet);
+    assert_eq!(fleet.text(BASE), "wind kn", "the ship's delete is undone");
 }

@@ -1,17 +1,18 @@
-//! Deletes of this peer's that rest on another's.
+//! Deletes of this peer's that may rest on another's.
 //!
 //! A delete is issued again without the targets that a cut has deleted, since no change may name a marker of its basis. A
-//! write-off can lose that rival and bring them back. So their author keeps them, to delete them after all.
+//! write-off can lose that rival and bring them back. So their author keeps the targets, to delete them after all. It keeps
+//! all of them, since the write-off may take the new version too, and half a delete leaves a text that nobody wrote.
 
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, journal};
+use crate::documents::Documents;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 
 const SLOT: Slot = Kind::Losses.slot(3);
 
-/// What one document's deletes name no more.
+/// Those of one document's deletes, as they were made.
 #[derive(Serialize, Deserialize)]
 pub struct Targets {
     /// By name, since damage may erase it here.
@@ -39,17 +40,12 @@ impl Rivalled {
 
     /// For own changes, as they were stranded, that the fleet's copy holds again.
     pub(super) fn keep(&mut self, store: &mut Store, documents: &Documents, doc: DocId, changes: &[Change]) {
-        let deletes = Vec::from_iter(changes.iter().filter(|change| change.targets().next().is_some()));
-        let Some(basis) = deletes.iter().map(|change| change.basis).min() else { return };
-        let (spans, mut named) = (Version::from_iter(deletes.iter().map(|change| change.span())), Vec::new());
-        journal::for_each(store, doc, |span| spans.touches(span), |issued| named.extend(issued.targets()));
-        let ids = Version::from_iter(deletes.iter().flat_map(|change| change.targets())).without(&named.into());
-        if !ids.is_empty() {
-            let (doc, ids) = (documents.name(doc).to_string(), documents.renames.all_original(ids));
-            let targets = Targets { doc, ids, basis };
-            store.push(SLOT, &targets);
-            self.fresh.extend((self.taken_at > basis).then_some(targets));
-        }
+        let deletes = changes.iter().filter(|change| change.targets().next().is_some());
+        let Some(basis) = deletes.map(|change| change.basis).min() else { return };
+        let ids = documents.renames.all_original(Vec::from_iter(changes.iter().flat_map(Change::targets)).into());
+        let targets = Targets { doc: documents.name(doc).to_string(), ids, basis };
+        store.push(SLOT, &targets);
+        self.fresh.extend((self.taken_at > basis).then_some(targets));
     }
 
     /// Those that a write-off may have brought back, once every document has passed it.

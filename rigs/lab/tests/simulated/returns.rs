@@ -160,7 +160,7 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
 
 /// The ship's delete is issued again without what the base had deleted too. Damage then takes the base's delete. The camp
 /// has an older copy, and is still away.
-fn rival_is_damaged(words: &str, author: usize) -> Fleet {
+fn rival_is_damaged(words: &str, author: usize, compacts: bool) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
     fleet.agree(BASE, Order::SetVoters(vec![BASE]));
     fleet.settle();
@@ -179,6 +179,13 @@ fn rival_is_damaged(words: &str, author: usize) -> Fleet {
         let have = fleet.inspect(GATEWAY, |it| it.have().clone()).unwrap();
         fleet.inspect(BASE, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
     });
+    // Then the damage takes the new version too.
+    for seed in 0..if compacts { 40 } else { 0 } {
+        let words = noise(seed, 3000);
+        fleet.append(BASE, &words);
+        fleet.delete(BASE, &words);
+        fleet.run_for(Duration::from_secs(5));
+    }
     [BASE, GATEWAY].into_iter().for_each(|peer| fleet.stop(peer));
     for peer in [BASE, GATEWAY] {
         assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
@@ -198,8 +205,9 @@ fn piece_together(fleet: &mut Fleet) {
 
 #[test]
 fn a_delete_that_was_already_gone_is_not_lost_with_its_rival() {
-    for (words, author) in [("40 ", GATEWAY), ("d 40 k", GATEWAY), ("40 ", MATE)] {
-        let mut fleet = rival_is_damaged(words, author);
+    let cases = [("40 ", GATEWAY, false), ("d 40 k", GATEWAY, false), ("d 40 k", GATEWAY, true), ("40 ", MATE, false)];
+    for (words, author, compacts) in cases {
+        let mut fleet = rival_is_damaged(words, author, compacts);
         piece_together(&mut fleet);
         for peer in fleet.peers() {
             assert_eq!(fleet.text(peer), "wind 40 kn".replace(words, ""), "the ship's delete is undone");
@@ -212,7 +220,7 @@ fn a_delete_that_was_already_gone_is_not_lost_with_its_rival() {
 #[test]
 #[should_panic(expected = "the ship's delete is undone")]
 fn known_issue_a_retired_authors_delete_is_lost_with_its_rival() {
-    let mut fleet = rival_is_damaged("40 ", GATEWAY);
+    let mut fleet = rival_is_damaged("40 ", GATEWAY, false);
     fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
     piece_together(&mut fleet);
     assert_eq!(fleet.text(BASE), "wind kn", "the ship's delete is undone");

@@ -364,6 +364,8 @@ pub enum Lost {
     Records,
     /// A retry took effect, and then the first try came back. These are the ids of the two.
     Doubled([Span; 2]),
+    /// Deletes that this peer had were written off, and this text is back.
+    Undeleted(String),
 }
 
 /// What a machine's clocks show if it has been reverted to a snapshot with its memory.

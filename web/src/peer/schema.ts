@@ -85,7 +85,7 @@ export type FromPeer =
       type: "error";
     };
 
-export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled";
+export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "undeleted";
 
 export interface Acknowledgement {
   acked: number;

@@ -25,6 +25,7 @@ pub struct Loss {
     /// For an `edit`, the client's id for it.
     pub id: Option<String>,
     /// For `text` and `given-up`, what could be read. For `doubled`, the text that is there twice.
+    /// For `undeleted`, the text that is back.
     pub text: String,
     /// What it means, in words.
     pub detail: String,
@@ -39,6 +40,7 @@ pub enum LossKind {
     GivenUp,
     Records,
     Doubled,
+    Undeleted,
 }
 
 const UNDONE: &str = "An edit was sent again after this peer had lost its record of it, and took effect twice. \
@@ -64,6 +66,7 @@ impl Loss {
             Lost::GivenUp(text) => (LossKind::GivenUp, None, text),
             Lost::Records => (LossKind::Records, None, String::new()),
             Lost::Doubled(_) => (LossKind::Doubled, None, String::new()),
+            Lost::Undeleted(text) => (LossKind::Undeleted, None, text),
         };
         let detail = match kind {
             LossKind::Unknown => "Recent edits were damaged on this disk. Those that no other peer had are lost.",
@@ -77,6 +80,9 @@ impl Loss {
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
             LossKind::Doubled => {
                 "An edit was sent again after this peer had lost its record of it, and took effect twice."
+            }
+            LossKind::Undeleted => {
+                "A disk, here or elsewhere, was damaged or lost. This text had been deleted, and came back."
             }
         };
         Loss { number, at: at.unix_seconds, doc, kind, id, text, detail: detail.into() }

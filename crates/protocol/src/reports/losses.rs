@@ -3,7 +3,7 @@
 use super::receipts::{Receipt, Receipts};
 use crate::api::{Loss, Lost};
 use crate::change::{Change, DocId, Index};
-use crate::documents::Documents;
+use crate::documents::{Documents, journal};
 use crate::env::Env;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Span, Version};
@@ -94,7 +94,8 @@ impl Losses {
         }
     }
 
-    /// Reports the text that this peer has, and that `newer`, a copy as of checkpoint `at`, lacks through a write-off.
+    /// Reports the text that this peer has, and that `newer`, a copy as of checkpoint `at`, lacks through a write-off. And the
+    /// text that is back there.
     pub fn compare_across_write_offs(
         &mut self,
         env: &mut Env,
@@ -117,9 +118,7 @@ impl Losses {
         at: Index,
     ) {
         let passed = documents.progress.write_offs(documents.shown(doc).index.max(after), at);
-        if passed.is_empty() || !documents.catalog[doc].exists() {
-            return;
-        }
+        let Some(first) = passed.first().map(|it| it.index).filter(|_| documents.catalog[doc].exists()) else { return };
         let ids: Version = passed.iter().flat_map(|write_off| write_off.ids.spans()).collect();
         let (copies, mut text) = (documents.all_copies(env, doc), String::new());
         for (number, copy) in copies.iter().enumerate() {
@@ -128,6 +127,12 @@ impl Losses {
             text.extend(missing.into_iter().map(|(_, text)| text));
         }
         self.report_written_off(env, documents.name(doc), text);
+        match undeleted(env, documents, doc, newer, first) {
+            Some(text) if text.is_empty() => {}
+            Some(text) => self.report(env, Some(documents.name(doc)), Lost::Undeleted(text)),
+            // Its own edits may have been in the part that it cannot read.
+            None => self.report(env, Some(documents.name(doc)), Lost::Unknown),
+        }
     }
 
     /// Gives the user the text of changes for which no place could be found.
@@ -191,6 +196,16 @@ impl Losses {
     pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: Span) -> bool {
         self.void.touches(ids) || self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
     }
+}
+
+/// The text of `newer` that was deleted here before this write-off. None if the document is damaged.
+fn undeleted(env: &mut Env, documents: &mut Documents, doc: DocId, newer: &Document, at: Index) -> Option<String> {
+    let mut old = documents.load_base(env, doc)?;
+    let apply = |change: Change| _ = (change.basis < at).then(|| change.apply_to(&mut old));
+    journal::for_each(&mut env.store, doc, |_| true, apply);
+    let was_here = |id| documents.level(doc).cut.contains(id) || old.position_of(id).is_some();
+    let back = newer.missing_from(&Document::new(), |id| was_here(id) && old.stretches_of(id.into()).is_empty());
+    Some(back.into_iter().map(|(_, text)| text).collect())
 }
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.

@@ -4,6 +4,7 @@ use driftline_lab::fleet::Fleet;
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, State};
 use driftline_protocol::ledger::EpochKind;
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::Cause;
 use std::time::Duration;
 
@@ -31,6 +32,12 @@ pub fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
     fleet.append(base, &readings());
     fleet.create(base, "ice");
     fleet.settle();
+    lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+    assert_eq!(fleet.text(base), "wind");
+    (fleet, [base, camp, ship])
+}
+
+fn lose_the_cut(fleet: &mut Fleet, [base, hut, ship, camp]: [usize; 4]) {
     fleet.stop(ship);
     fleet.start(camp);
     fleet.run_to_the_moment(|fleet| read(fleet, camp) == read(fleet, base));
@@ -40,8 +47,6 @@ pub fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
     fleet.run_for(Duration::from_secs(1));
     fleet.heal();
     fleet.settle();
-    assert_eq!(fleet.text(base), "wind");
-    (fleet, [base, camp, ship])
 }
 
 #[test]
@@ -78,6 +83,59 @@ fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report
     assert_eq!([base, ship].map(|peer| fleet.text(peer)), ["ind!"; 2]);
     let losses = fleet.inspect(ship, |inspector| Vec::from_iter(inspector.losses().map(|loss| loss.what.clone())));
     assert_eq!(losses, Some(vec![Lost::Text(readings())]));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_ship_is_told_of_the_text_that_a_write_off_has_brought_back() {
+    let (mut fleet, [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "Route is safe. Fog.");
+    fleet.agree(base, Order::SetVoters(vec![base, hut]));
+    fleet.settle();
+    fleet.stop(camp);
+    // The camp reads of the cut before this has crossed, and nothing of it is left to report.
+    fleet.append(ship, &readings());
+    fleet.delete(ship, &readings());
+    fleet.delete(ship, "Route is safe. ");
+    fleet.settle();
+    lose_the_cut(&mut fleet, [base, hut, ship, camp]);
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.text(ship), "Route is safe. Fog.");
+    let losses = Vec::from_iter(fleet.losses(ship).into_iter().map(|loss| loss.what));
+    assert_eq!(losses, [Lost::Undeleted("Route is safe. ".into())]);
+    fleet.assert_promises_kept();
+}
+
+/// The ship's edit is in its own base and the voter's, and nowhere else.
+#[test]
+fn a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits() {
+    let (mut fleet, [base, ship, camp]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.append(ship, " 40 kn");
+    for _ in 0..40 {
+        fleet.append(base, &readings());
+        fleet.delete(base, &readings());
+        fleet.run_for(Duration::from_secs(1));
+    }
+    fleet.settle();
+    [base, ship].into_iter().for_each(|peer| fleet.stop(peer));
+    for peer in [base, ship] {
+        assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+        fleet.start(peer);
+        fleet.read(peer, Fleet::LOG);
+    }
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| write_offs(fleet, ship) == Some(1) && fleet.is_at_rest()));
+    assert_eq!(fleet.text(ship), "wind");
+    assert_eq!(Vec::from_iter(fleet.losses(ship).into_iter().map(|loss| loss.what)), [Lost::Unknown]);
     fleet.assert_promises_kept();
 }
 

@@ -47,6 +47,13 @@ pub fn leaders(fleet: &Fleet, doc: &str, character: char, seen: &str) -> Vec<Lea
     leaders
 }
 
+/// Whether this character was typed on an old copy, which a refresh may have changed, or else did not follow that leader.
+pub fn may_have_seen_the_move(fleet: &Fleet, doc: &str, character: char, leader: Span) -> bool {
+    let typed = fleet.issues.iter().find(|it| *it.doc == *doc && it.text().contains(character));
+    typed.is_some_and(|it| matches!(it.kind, IssueKind::Stranded { .. }))
+        || leaders(fleet, doc, character, "").iter().all(|it| it.ids != leader)
+}
+
 /// Whether the leader was stranded on the follower's peer, and the fleet's delete of its anchor had reached that old copy.
 fn was_refreshed(fleet: &Fleet, leader: &Issue, follower: &Issue, seen: &str) -> bool {
     let IssueKind::Stranded { withdrawn, first_text } = &follower.kind else { return false };

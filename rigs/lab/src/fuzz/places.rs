@@ -2,7 +2,7 @@
 //!
 //! The replica that never purges cannot tell: it is fed the peers' own re-issued edits, so it agrees with their order.
 
-use super::followers::{Leader, leaders};
+use super::followers::{Leader, leaders, may_have_seen_the_move};
 use super::moves::{has_moved, has_passed};
 use crate::fleet::Fleet;
 use driftline_protocol::api::{Outcome, Report};
@@ -131,10 +131,11 @@ impl Places {
                 anchors.iter().any(|&it| is_gone(it))
                     || has_a_reason(&Report { ids: *ids, text: text.clone(), ..report.clone() })
             };
-            // Those in between may be `exact`, if their authors had been shown the move, and this one had not.
-            let is_told =
-                |leader: &&Leader| leader.text.chars().any(|it| excused.contains(&it) || unheard.contains(it));
-            leaders.iter().filter(is_told).any(has_led)
+            let is_told = |leader: &Leader| leader.text.chars().any(|it| excused.contains(&it) || unheard.contains(it));
+            let led = Vec::from_iter(leaders.iter().filter(|it| is_told(it) && has_led(it)).map(|it| it.ids));
+            // One in between may be `exact` only if its author can have been shown the move.
+            let is_neighbour_told = excused.contains(&pair.left) || unheard.contains(pair.left);
+            led.iter().any(|&ids| is_neighbour_told || may_have_seen_the_move(fleet, &pair.doc, pair.left, ids))
         };
         // Only a client that was answered knows what its edit stood next to.
         let idle = moved.iter().filter(|report| {

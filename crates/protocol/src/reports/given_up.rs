@@ -55,6 +55,6 @@ impl Reports {
             changes.into_iter().zip(outcomes).collect(),
             seen,
         );
-        self.log.settle(&mut env.store, documents, ids);
+        self.log.settle(&mut env.store, documents, ids, &Version::default());
     }
 }

@@ -20,7 +20,12 @@ pub enum Entry {
     /// What is known of one edit so far.
     Report(Report),
     /// The edits that were saved with these ids have had their last look. No later report of them counts.
-    Settled(Version),
+    Settled {
+        /// All of them.
+        ids: Version,
+        /// Those that are not `exact`, in case damage takes the report that corrected a provisional one.
+        inexact: Version,
+    },
     /// Damage has taken entries, perhaps of the edits that were saved with these ids.
     Forgotten(Version),
 }
@@ -49,11 +54,12 @@ impl ReportLog {
     pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         self.settled = Version::default();
-        let mut forgotten = Version::default();
+        let (mut forgotten, mut corrected) = (Version::default(), Version::default());
         for entry in store.load_all(SLOT) {
             let mut report = match entry {
                 Entry::Report(report) => report,
-                Entry::Settled(ids) => {
+                Entry::Settled { ids, inexact } => {
+                    corrected.merge(&documents.renames.all_original(inexact).without(&self.settled));
                     self.settled.merge(&documents.renames.all_original(ids));
                     continue;
                 }
@@ -70,8 +76,7 @@ impl ReportLog {
                 (report.outcome, report.remains) = (outcomes.of(ids), Vec::new());
             }
             // A lost report may have been the only record of a move, and this one be of the new version.
-            let was_exact = places.get(&report.ids.start).is_some_and(|&at| reports[at].outcome == Outcome::Exact);
-            if report.outcome == Outcome::Exact && forgotten.covers(report.ids) && !was_exact {
+            if report.outcome == Outcome::Exact && forgotten.covers(report.ids) && !self.settled.covers(report.ids) {
                 report.outcome = Outcome::Unchecked;
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
@@ -87,6 +92,9 @@ impl ReportLog {
                 report.id = std::mem::take(&mut earlier.id);
             }
             *earlier = report;
+        }
+        for report in reports.iter_mut().filter(|it| it.outcome == Outcome::Exact && corrected.covers(it.ids)) {
+            report.outcome = Outcome::Unchecked;
         }
         let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
         let digest = reports.iter().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
@@ -106,12 +114,13 @@ impl ReportLog {
         self.settled.covers(documents.renames.original(ids))
     }
 
-    /// Makes the reports of these edits final.
-    pub(super) fn settle(&mut self, store: &mut Store, documents: &Documents, ids: Version) {
+    /// Makes the reports of these edits final. Only those among `exact` may say so.
+    pub(super) fn settle(&mut self, store: &mut Store, documents: &Documents, ids: Version, exact: &Version) {
         if !ids.is_empty() {
+            let inexact = documents.renames.all_original(ids.without(exact));
             let ids = documents.renames.all_original(ids);
             self.settled.merge(&ids);
-            store.push(SLOT, &Entry::Settled(ids));
+            store.push(SLOT, &Entry::Settled { ids, inexact });
         }
     }
 

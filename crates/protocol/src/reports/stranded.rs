@@ -139,8 +139,8 @@ impl Reports {
         let unsure = Vec::from_iter(changes.iter().filter(|change| is_unsure(change.span())).cloned());
         let look = if has_caught_up && has_markers { Look::Last } else { Look::First };
         self.unreported.keep(&mut env.store, documents, doc, Batch { changes: unsure, own_side }, look);
-        self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
-        self.log.settle(&mut env.store, documents, settled);
+        let exact = self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
+        self.log.settle(&mut env.store, documents, settled, &exact);
         moved
     }
 
@@ -156,8 +156,8 @@ impl Reports {
         changes.iter().for_each(|(change, outcome)| self.outcomes.note(change.span(), (*outcome).into()));
         let changes = Vec::from_iter(changes.into_iter().map(|(change, _)| change));
         let own = changes.iter().map(Change::span).filter(|&span| documents.is_ours(span)).collect();
-        self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
-        self.log.settle(&mut env.store, documents, own);
+        let exact = self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
+        self.log.settle(&mut env.store, documents, own, &exact);
     }
 
     /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
@@ -184,12 +184,13 @@ impl Reports {
             };
             self.report_own(&mut env.store, documents, doc, changes, &copy, outcome);
             let delivered = ids.intersection(cut).spans().filter(|&span| documents.is_ours(span)).collect();
-            self.log.settle(&mut env.store, documents, delivered);
+            self.log.settle(&mut env.store, documents, delivered, &Version::default());
             env.counts.bump("refused");
             self.done.refused.insert(doc, refused);
         }
     }
 
+    /// Returns those that are `exact`.
     fn report_own(
         &mut self,
         store: &mut Store,
@@ -198,9 +199,12 @@ impl Reports {
         mut changes: Vec<Change>,
         copy: &Document,
         outcome: impl Fn(&Outcomes, Span) -> Outcome,
-    ) {
+    ) -> Version {
         changes.retain(|change| documents.is_ours(change.span()));
         let outcomes = Vec::from_iter(changes.iter().map(|change| outcome(&self.outcomes, change.span())));
+        let exact = changes.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Outcome::Exact);
+        let exact = Version::from(Vec::from_iter(exact.map(|(change, _)| change.span())));
         self.log.write(store, documents, &self.receipts, doc, changes.into_iter().zip(outcomes).collect(), copy);
+        exact
     }
 }

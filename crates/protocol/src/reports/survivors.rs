@@ -98,6 +98,7 @@ impl Reports {
                 None => (vec![Outcome::Unchecked; changes.len()], documents.visible_copy(env, doc).unwrap_or_default()),
             };
             let (mut news, mut settled, mut waiting) = (Vec::new(), Version::default(), Vec::new());
+            let mut exact = Version::default();
             for (change, found) in changes.into_iter().zip(outcomes) {
                 let (span, told) = (change.span(), told.get(&change.span().start).copied());
                 let is_cut = documents.level(doc).cut.covers(span);
@@ -110,6 +111,7 @@ impl Reports {
                 let has_died = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span));
                 if is_cut && !has_died || is_last_chance {
                     settled.insert(span);
+                    exact.extend((outcome == Outcome::Exact).then_some(span));
                 } else if !has_died && !outcome.is_a_conflict() {
                     waiting.push(change.clone());
                 }
@@ -117,7 +119,7 @@ impl Reports {
                 news.extend((told != Some(outcome)).then_some((change, outcome)));
             }
             self.log.write(&mut env.store, documents, &self.receipts, doc, news, &copy);
-            self.log.settle(&mut env.store, documents, settled);
+            self.log.settle(&mut env.store, documents, settled, &exact);
             env.store.delete(Kind::Unreported.slot(doc.0));
             self.unreported.forget(doc);
             self.unreported.keep(&mut env.store, documents, doc, Batch { changes: waiting, own_side }, Look::Last);

@@ -139,3 +139,22 @@ fn an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew() {
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_provisional_exact_does_not_become_final_when_damage_takes_its_correction() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Exact)]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Moved)]);
+
+    fleet.flip_a_bit(ship, "log\x01\x05 Ice.");
+    come_home(&mut fleet, ship);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
+    fleet.assert_promises_kept();
+}

@@ -15,3 +15,5 @@ One seed of `fuzz --voyages` then showed a sibling. A removed peer held a cut th
 **Fix.** In the program. A removed peer looks at an edit as soon as it holds a cut that has it. A delete that a cut has without the edit is a rival, and a cut that has a shipmate's delete is a reason for a look. The checker's rule is unchanged.
 
 **Cost.** A few more looks in a crew's return.
+
+**Independent reading.** By reading, and by [fresh seeds and stories](../runs-of-the-stories.md#returns-and-reports). Nothing was found against this fix.

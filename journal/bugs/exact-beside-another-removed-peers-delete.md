@@ -26,3 +26,5 @@ seen it. Its user has seen that happen, as one does with any concurrent edit, an
 **Tried.** Only a change that says what its author had seen could tell this from a mate who deletes the text later. That is a field in every delete, in three codings, and was not built.
 A rule that needs no format was built and taken out again: a shipmate's delete of the anchor counts unless the insert's own text is deleted too. In 600 seeds of `fuzz --voyages` it turned 226 of 14,792 `exact`
 into `moved`, and broke no promise. But it says `moved` of the rest of every sentence in which a mate has mended a letter, which happens far more often than the fault.
+
+**Independent reading.** By reading, and by fresh seeds of `fuzz --voyages` and the stories of returns. A peer's site is taken from its present profile, so one that has joined the ship since passes for a shipmate. That was not run, and is a form of what is still open.

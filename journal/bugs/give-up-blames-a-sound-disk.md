@@ -15,3 +15,5 @@ damaged. And it handed back any second copy of the text as a loss of kind `text`
 `given-up`. The words for a loss of kind `text`, which a write-off makes on sound disks too, no longer say that this disk was damaged.
 
 **Cost.** None.
+
+**Independent reading.** On real peers, a removed crew read of the give-up with no council in reach, typed on, and one was killed. Each old edit was `refused` once and for good, the new one was `exact`, and no disk was blamed. Nothing was found.

@@ -16,3 +16,5 @@ the nearest character to its left that is not stranded. Each refresh notes which
 A first form took any move that a refresh showed for a true one, also a shipmate's. `fuzz --voyages` refuted that in one seed of 600. Now the note only narrows the old rule.
 
 **Cost.** A field in the old copy, so the disk's format. One more pass over both copies at a refresh or re-issue, if something has moved before. After damage the old rule holds.
+
+**Independent reading.** By reading, and by [fresh seeds and stories](../runs-of-the-stories.md#returns-and-reports). Nothing was found against this fix.

@@ -14,3 +14,5 @@ and judged it by its new anchor. A backup from when it was stranded took it for 
 counts as issued again though nobody claimed it. The simulator's checker takes that `unchecked` only from a disk that replaced the one on which the edit was saved.
 
 **Cost.** An edit whose receipt is lost is never `exact`, also where it kept its place.
+
+**Independent reading.** Read for a sound disk whose report lacks its client's id, which would now be `unchecked`: receipts are kept for as long as a report can need them. Also by fresh fuzz seeds and the story `comings_and_a_lost_disk`. Nothing was found.

@@ -1,9 +1,9 @@
 # A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it
 
 - Class: promise
-- State: partly mended
+- State: mended
 - Cases: none
-- Test: none yet
+- Test: `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` in `rigs/lab/tests/simulated/evidence.rs`
 
 **How it showed.** One seed of `fuzz --voyages` in 1,500. A member's delete was withdrawn with another's dead change, and reached a cut as it was. The member stayed on its old copy for a minute, and
 acknowledged that cut meanwhile.
@@ -14,4 +14,4 @@ acknowledged that cut meanwhile.
 
 **Cost.** None.
 
-**Still open.** The cause was read from the trace. No script shows it, and the seed has another history since, so the fix is unproven.
+**Independent reading.** The cause had only been read from a trace. The test is a script of it, which fails without the fix.

@@ -12,3 +12,6 @@
 | 983a01c | Guessed places are excused by document, and lost reports one by one. | Stricter. |
 
 The reader's own change: two tests in `crates/daemon/tests/processes/losses.rs` no longer restore the council after damage, which is stricter.
+
+A later reader's verdict on 8bc114f: stricter on losses, since a give-up no longer excuses one of kind `edit` or `text`. Its new reason for `refused` names all the ids that were given up, also those in a cut.
+But members hold those, so such a refusal still fails by another rule. As strict.

@@ -16,6 +16,6 @@ A second reader found dff2326 stricter: it only takes an excuse away, from a sou
 
 These have not had a reader yet.
 
-- **`leaders`** takes the version of the newest claim for a change's last, and not the one that was issued last. In fuzz seed 255 a peer issued one under claim 81 after another had under claim 84, and typed after it.
+- **`leaders`** takes the version of the newest claim for a change's last, and not the one that was issued last. In fuzz seed 255 a peer issued one under claim 81 after another had under claim 84, and typed after it. [Since read](reports.md): as strict.
 - **`fleet.issues`** also has the re-issues of a poll that crashed after its commit had landed. Without them the judge refuted a follower's true `moved`.
 - **`restore_council`** [brings back a copy that is away](../bugs/fuzzer-restores-an-absent-copy.md) if that is the peer that asks.

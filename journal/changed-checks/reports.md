@@ -29,3 +29,22 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 | It takes `refused` for an edit in no cut whose document was given up. It no longer takes a loss of kind `edit` or `text` on a sound disk for a give-up. | A new reason, and stricter on losses. |
 | It asks for each withdrawn change whether it is still shown, and not for each run of ids. | [The old check was wrong](../bugs/checker-sees-renamed-text-vanish.md). Any change that is not shown fails as before. |
 | Two tests that were expected to fail now want `moved`, and one `exact`. | Each wants one outcome. |
+
+## The verdicts of a reader who wrote none of those
+
+| Commit | Verdict |
+|---|---|
+| d54cdc6 | As strict. It takes out only whole changes that are shown, and asks of the rest what it asked before. |
+| 251c019 | Stricter, but for the provisional `exact` of the peer that is kept away. That excuse is needed, and lapses: each storm is judged again with that peer back. |
+| d363928 | **Weaker.** It took any `exact` between a follower and its leader, and never asked whether that one's author had been shown the move. So it no longer caught a follower that was wrongly `exact`. Tightened: see below. |
+| f02194c | As strict. The newest claim's version is the one that lives. |
+| 51391b7 | Stricter in both rules. Every anchor that it now follows had passed outright. |
+| 6c4a68e | As strict. The record is read in order, and a reason to move that holds at one moment holds at each later one. |
+| ac57f29 | A new reason for `unchecked`, and a narrow one: a lost disk, an edit that this disk does not remember, and no id. The two seeds that it took out are scripts now. |
+| 5e2a426 | Stricter. |
+
+These have not had a reader yet.
+
+- The edit between a follower and its leader may be `exact` only if it was typed on an old copy, or did not follow that leader.
+- The checker takes a loss of kind `undeleted` only after a write-off, and only for characters whose delete is void.
+- The stories' judge called M7 broken when `give_up` restored a lone voter that had restarted with a member out of reach, and so could not decide. It now allows just that, going by the record's starts and links.

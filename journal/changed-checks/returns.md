@@ -9,3 +9,5 @@ The mend of [a delete that is lost with its rival](../bugs/delete-is-lost-with-i
 
 - After a write-off, a peer may make a change that no client asked for, if that only deletes what its own other changes were meant to.
 - Before the end of a run, a re-issued delete may leave out the targets of a delete that is written off or given up. At the end it may not, as before.
+
+A second reader's verdict: both are needed, and no wider than that. Neither applies to a history with no write-off or give-up, and the last texts are judged as before.

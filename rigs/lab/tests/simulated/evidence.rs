@@ -1,7 +1,9 @@
 //! An `exact` needs evidence, and a final report stays as it is.
 
 use crate::damage::restart;
-use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
+use crate::reports::{
+    call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up, run_until_claimed,
+};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
@@ -337,4 +339,71 @@ fn a_removed_peer_looks_at_a_cut_that_has_its_edit_before_a_newer_base_takes_the
     fleet.settle();
     assert_eq!(told(&mut fleet, ship), [(AlreadyGone, false)]);
     fleet.assert_promises_kept();
+}
+
+/// The camp's edits are withdrawn alive with the ship's, and reach a cut through the mate. The ship's claim keeps the camp
+/// on its old copy until cleanup has passed them.
+#[test]
+fn a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go() {
+    let (mut fleet, [base, camp, mate, ship, thief, hut]) = Fleet::with_text([0, 1, 1, 2, 3, 4], "Day 1. Fog.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[camp, mate]);
+    fleet.isolate(&[ship, thief]);
+    fleet.splice(camp, 0..0, "Log. ");
+    fleet.append(camp, " Ice.");
+    fleet.delete(camp, "Day 1. ");
+    fleet.append(thief, " Safe.");
+    fleet.settle();
+    fleet.append(ship, " Sun.");
+    fleet.settle();
+    [ship, mate].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.connect(&[camp, thief]);
+    assert!(fleet.run_until(|fleet| fleet.text(camp) == "Log. Fog. Ice. Safe. Sun."));
+    fleet.isolate(&[thief]);
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.settle();
+    fleet.isolate(&[hut]);
+    fleet.connect(&[camp, hut]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| it.health().stranded) > Some(0));
+    fleet.isolate(&[camp]);
+    fleet.connect(&[base, hut, mate]);
+    fleet.settle();
+
+    fleet.connect(&[base, ship]);
+    run_until_claimed(&mut fleet);
+    fleet.isolate(&[ship]);
+    fleet.connect(&[base, hut, mate, camp]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.run_to_the_moment(|fleet| fleet.markers(base) == 0);
+    assert!(fleet.inspect(camp, |it| it.health().stranded) > Some(0));
+    fleet.settle();
+    assert!(outcomes(&mut fleet, camp).contains(&(String::new(), Exact)), "{:?}", outcomes(&mut fleet, camp));
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+/// The mate has both the ship's first version and the shore's text, in the order of their keys. The new version has a new key.
+#[test]
+#[should_panic(expected = "changed sides on the mate")]
+fn known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.splice(base, 0..0, "Ship's log. ");
+    fleet.append(base, " Sun.");
+    fleet.settle();
+    [ship, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    remove_and_outrun(&mut fleet, &[ship, mate, camp]);
+    fleet.connect(&[mate, camp]);
+    assert!(fleet.run_until(|fleet| fleet.text(mate).ends_with(" Sun. Ice.")));
+    // Or its old link would bring it the shore's text before it reads of its removal.
+    restart(&mut fleet, ship);
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    let is_told = told(&mut fleet, ship) == [(Moved, false)];
+    assert!(is_told || fleet.text(mate).ends_with(" Sun. Ice."), "they have changed sides on the mate");
 }

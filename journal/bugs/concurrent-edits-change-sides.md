@@ -1,0 +1,15 @@
+# Two concurrent inserts change sides on a third laptop, and neither is `moved`
+
+- Class: promise
+- State: open
+- Found by: the story `comings_and_a_lost_disk`, seed 163757432
+- Cases: none
+- Test: `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` in `rigs/lab/tests/simulated/evidence.rs`
+
+**How it showed.** A camp and the shore typed at the same place while apart. A removed ship got both edits, by way of other removed peers, and showed the shore's first. The camp returned, and issued its edit again,
+ahead of the shore's. So the two changed sides on the ship, against T3. Each stands between the neighbours that its author saw, and no text was lost.
+
+**Cause.** Keys order concurrent inserts, and a new version takes a new key. Its author never had the other edit, so it cannot know that anyone saw the two together.
+
+**Tried.** No change to the code. [Two ways](../placing-a-reissued-edit.md) were weighed again. Peers refuse the old key, by the rule that tells a purged edit from a new one. Passing what the old key would have passed
+splits each word in which a ship lost its link, which is far commoner and worse. It would also fail whenever the carrier lacks the other edit.

@@ -1,0 +1,18 @@
+# A write-off undid saved edits, and their author was told nothing
+
+- Class: lost
+- State: mended
+- Found by: an independent tester of the fixes to reports
+- Cases: none
+- Test: `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` and `a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` in `rigs/lab/tests/simulated/lost_cut.rs`
+
+**How it showed.** On real peers, the only voter and a ship each had a damaged base, and the document was pieced together from an older copy. The ship's saved edit was gone. The voter listed its own losses,
+and the ship none. The simulator then showed a sibling on a sound disk: a saved delete was written off, the text came back, and no loss said so.
+
+**Cause.** A peer that passes a write-off reports the text that it has, and the new base lacks. A damaged base has no text to compare, and a lost delete leaves none.
+
+**Fix.** It also reports the text that is back, as a loss of the new kind `undeleted`. If its copy is damaged, it reports `unknown` for that document, as the leader does.
+
+**Cost.** A kind of loss in the API and on disk. One more pass over each document at a write-off. A damaged peer says `unknown` even if nothing of that document was lost.
+
+**Not covered.** Only the leader names its lost edits one by one, so on any other peer a retry of one still answers that it was saved. A base that has been purged cannot show which edits it lacks.

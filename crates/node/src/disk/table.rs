@@ -17,6 +17,7 @@ use std::io;
 use std::path::Path;
 
 const BLOBS_PER_COPY: usize = 64;
+const DRAFT: &str = "blobs-draft.redb";
 
 /// What to do with a table and its parity.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +35,7 @@ pub fn create(path: &Path) -> Result<Blobs, DiskError> {
 
 pub fn open(data: &Path, lost: &BadPages) -> Result<Blobs, DiskError> {
     let path = data.join(BLOBS);
+    finish_renames(data).map_err(failure)?;
     if let Some(blobs) = open_if_sound(&path, Writes::InPlace, lost)? {
         return Ok(blobs);
     }
@@ -88,15 +90,23 @@ pub fn judge(path: &Path, survey: &Survey, lost: &BadPages) -> Result<Verdict, D
 
 /// Until the rename the damaged file stays in use, so after a crash or a full disk the next start does this again.
 fn copy_out(data: &Path, path: &Path, lost: &BadPages) -> Result<(), DiskError> {
-    let draft = data.join("blobs-draft.redb");
+    let draft = data.join(DRAFT);
     let copied = copy(&remains(path, lost)?, &draft).and_then(|()| {
         let kept = aside::keep(data, &[path.into(), parity_of(path)]).map_err(failure)?;
         tracing::error!(kept = %kept.display(), "the table is damaged beyond its parity; what is sound was copied out");
-        fs::remove_file(parity_of(path)).and_then(|()| rename(&draft, path)).map_err(failure)?;
-        rename(&parity_of(&draft), &parity_of(path)).map_err(failure)
+        fs::remove_file(parity_of(path)).and_then(|()| rename(&draft, path)).map_err(failure)
     });
-    let _ = [&draft, &parity_of(&draft)].map(fs::remove_file);
-    copied
+    if draft.exists() {
+        let _ = [&parity_of(&draft), &draft].map(fs::remove_file);
+    }
+    copied.and_then(|()| finish_renames(data).map_err(failure))
+}
+
+/// A copy's parity follows it, also after a stop between the two, since only the parity says that the copy may be old.
+fn finish_renames(data: &Path) -> io::Result<()> {
+    let [draft, path] = [DRAFT, BLOBS].map(|name| data.join(name));
+    let is_halfway = parity_of(&draft).exists() && !draft.exists() && !parity_of(&path).exists();
+    if is_halfway { rename(&parity_of(&draft), &parity_of(&path)) } else { Ok(()) }
 }
 
 fn copy(remains: &Remains, draft: &Path) -> Result<(), DiskError> {

@@ -352,6 +352,18 @@ fn a_table_that_is_found_without_its_header_says_that_it_may_be_old() {
 }
 
 #[test]
+fn a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_its_paritys() {
+    let (_folder, data, _) = large();
+    let parity = parity_of(&data.join(BLOBS));
+    fs::remove_file(&parity).unwrap();
+    overwrite(&data.join(BLOBS), 0, &[0; 512]);
+    let stop = Fault::before_each_write(&data, move || fs::metadata(&parity).map(drop));
+    assert!(FileDisk::open(&data).is_err() && !set_aside_beside(&data).is_empty());
+    drop(stop);
+    assert_eq!(FileDisk::open(&data).unwrap().has_gone_back(), Ok(true));
+}
+
+#[test]
 fn without_parity_a_branch_of_the_tree_costs_nothing() {
     assert_eq!(worst_losses_without_parity()[0], 0);
 }

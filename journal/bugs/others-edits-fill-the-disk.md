@@ -12,10 +12,10 @@ everyone back in contact, that peer still said that its disk was full. Nothing w
 checkpoint that would let it drop its journal. A reserve file would not help: it is spent on the same backlog as soon as it is released.
 
 **Fix.** With less than 8 MiB free, and less than its journals take, a peer subscribes only while it lacks some of the newest checkpoint. As a gateway it would
-then hold up its site, so after 90 s without one it rests as a full disk does, and looks again after five minutes (`engine/rationing.rs`).
-Below 16 MiB a large commit goes straight to the table, so that no log is left that there is no room to flush.
+then hold up its site, so after 90 s without one it rests as a full disk does, and looks again after [some five minutes](full-voters-rested-in-turn.md) (`engine/rationing.rs`).
+With little room [a large commit](logged-paste-could-not-be-flushed.md) goes straight to the table, so that no log is left that there is no room to flush.
 
-**Cost.** Up to 8 MiB of others' edits that would have fitted wait for the council, and then up to five minutes more. During each look, peers that choose this one as their parent wait too.
+**Cost.** Up to 8 MiB of others' edits that would have fitted wait for the council, and then up to eight minutes more. During each look, peers that choose this one as their parent wait too.
 `status` gives the reason as its `problem`. The fuzzer does not draw this, and only the case, which needs root, tries the resting.
 
 **What is left.** Live text that does not fit, or a base that is larger than the reserve, still needs a person.

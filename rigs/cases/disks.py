@@ -544,9 +544,65 @@ def others_edits_fill_the_disk(megabytes=48 if TRIGGER else 256):
             sh("umount", "-n", small.dir)
 
 
+@contextmanager
+def on_small_volumes(*peers, megabytes=48 if TRIGGER else 256):
+    if LIBC.unshare(0x20000) or LIBC.mount(None, b"/", None, 1 << 18 | 1 << 14, None):
+        raise Refused("set-up: no mount namespace")
+    try:
+        for peer in peers:
+            peer.stop()
+            peer.dir.rename(first := peer.root / f"first-{peer.name}")
+            peer.dir.mkdir()
+            sh("mount", "-n", "-t", "tmpfs", "-o", f"size={megabytes}m", "none", peer.dir)
+            sh("cp", "-aT", first, peer.dir)
+            peer.start()
+        until("all are well", lambda: not any(peer.status()["problem"] for peer in peers))
+        yield
+    finally:
+        for peer in peers:
+            peer.stop(signal.SIGKILL)
+            subprocess.run(["umount", "-n", peer.dir])
+
+
+def replace_until_full(writer, small, times, size):
+    for number in range(times):
+        writer.edit("log", [0, len(writer.text()), text := random.Random(number).randbytes(size // 2).hex()])
+        soon(lambda: small.text() == text or "full" in str(small.status()["problem"]), 10)
+    until("its volume is full", lambda: not TRIGGER or "is full" in str(small.status()["problem"]), 30)
+    return text
+
+
+def large_pastes_fill_the_disk():
+    """The same with pastes of 7.8 MB, of which the log and its copy could take one that there is then no room to flush."""
+    with fleet("a", "small", "away", voters=["away"], scale=20) as (a, small, away), on_small_volumes(small):
+        stop(away)
+        a.edit("log", [0, len(a.text()), "Day 2."])
+        replace_until_full(a, small, 7, 7_800_000)
+        a.edit("log", [0, len(a.text()), "Day 3."])
+        start(away)
+        expect(soon(lambda: small.text() == "Day 3." and not small.status()["problem"], 120),
+               f"with everyone in contact it says “{small.status()['problem']}”")
+
+
+def two_full_voters_rest_in_turn():
+    """Each voter's volume is filled while the other is off. They are then started half a rest apart."""
+    with fleet("a", "x", "y", voters=["x", "y"], scale=20) as (a, x, y), on_small_volumes(x, y):
+        stop(y)
+        replace_until_full(a, x, 100, 500_000)
+        stop(x)
+        start(y)
+        text = replace_until_full(a, y, 5, 500_000)
+        stop(y)
+        start(x)
+        time.sleep(9.7)
+        start(y)
+        expect(soon(lambda: all(peer.text() == text and not peer.status()["problem"] for peer in (x, y)), 900),
+               f"with everyone running, one says “{x.status()['problem']}”")
+
+
 if __name__ == "__main__":
     main(passing_read_errors, passing_read_errors_at_a_start, one_unreadable_sector, unreadable_end_of_the_parity,
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
          damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk,
-         doctor_after_a_power_cut)
+         large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut)

@@ -24,7 +24,7 @@ pub use bad_pages::BadPages;
 pub(crate) use bad_pages::Patience;
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub(crate) use format::{FORMAT_FILE, is_sound as is_format_sound};
-pub(crate) use room::{free_bytes, room};
+pub(crate) use room::{LAST_KEPT_BYTES, free_bytes, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 

@@ -14,7 +14,7 @@ use std::path::Path;
 const MOST_KEPT_BYTES: u64 = 16 << 20;
 
 /// Enough for the bases that replace the journals.
-const LAST_KEPT_BYTES: u64 = 8 << 20;
+pub const LAST_KEPT_BYTES: u64 = 8 << 20;
 
 /// Whether a peer whose disk was full is worth starting again.
 pub fn has_room(data: &Path) -> bool {
@@ -36,13 +36,9 @@ pub fn is_short_of_room(data: &Path) -> bool {
 
 /// A peer keeps back no more than its journals take, since that is all that it stands to gain.
 pub fn room(data: &Path, journal_bytes: impl FnOnce() -> u64) -> Room {
-    if !is_short_of_room(data) {
-        Room::Ample
-    } else if free_bytes(data).is_some_and(|free| free < LAST_KEPT_BYTES.min(journal_bytes())) {
-        Room::Spent
-    } else {
-        Room::Short
-    }
+    let Some(free) = free_bytes(data) else { return Room::Unknown };
+    let is_spent = free < LAST_KEPT_BYTES && is_short_of_room(data) && free < journal_bytes();
+    if is_spent { Room::Spent } else { Room::Free(free) }
 }
 
 /// Some file systems give no size at all.

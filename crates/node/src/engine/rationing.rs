@@ -3,7 +3,7 @@
 //! Such a peer takes documents only to reach a new checkpoint, which lets it drop its journals. Meanwhile it would hold up
 //! all who reach the fleet through it. So it rests, as if its disk were full, and comes back now and then to look for one.
 
-use crate::disk;
+use crate::{disk, random};
 use driftline_protocol::Space;
 use driftline_protocol::store::{DiskError, Room};
 use driftline_protocol::time::Time;
@@ -14,7 +14,6 @@ use std::time::Duration;
 const STEP_BYTES: u64 = 256 << 10;
 /// Long enough to find a parent and read its ledger, or to compact after a checkpoint.
 const STAY: Duration = Duration::from_secs(90);
-const REST: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Default)]
 pub struct Rationing {
@@ -37,7 +36,11 @@ impl Rationing {
     /// Call it before each poll. It fails when the peer is to rest.
     pub fn review(&mut self, mut space: Space, data: &Path, now: Time) -> Result<(), DiskError> {
         let bytes = space.disk_bytes();
-        if self.room == Room::Ample && self.disk_bytes.is_some_and(|before| bytes.abs_diff(before) < STEP_BYTES) {
+        let is_far_from_spent = match self.room {
+            Room::Free(free) => free > 2 * disk::LAST_KEPT_BYTES,
+            room => room == Room::Unknown,
+        };
+        if is_far_from_spent && self.disk_bytes.is_some_and(|before| bytes.abs_diff(before) < STEP_BYTES) {
             return Ok(());
         }
         (self.room, self.disk_bytes) = (disk::room(data, || space.journal_bytes()), Some(bytes));
@@ -53,7 +56,7 @@ impl Rationing {
         if now < visit.ends && free_bytes >= visit.least_free_bytes {
             return Ok(());
         }
-        *self = Rationing { rests_until: Some((now + REST, space.journal_bytes())), ..Rationing::default() };
+        *self = Rationing { rests_until: Some((now + draw_a_rest(), space.journal_bytes())), ..Rationing::default() };
         Err(DiskError::Full)
     }
 
@@ -64,5 +67,26 @@ impl Rationing {
     /// Space that is freed ends a rest.
     pub fn is_resting(&self, data: &Path, now: Time) -> bool {
         self.rests_until.is_some_and(|(end, journals)| now < end && disk::room(data, || journals) == Room::Spent)
+    }
+}
+
+/// Two voters that always rested equally long might never be up together, and then no checkpoint would come.
+fn draw_a_rest() -> Duration {
+    Duration::from_secs(2 * 60 + u64::from_le_bytes(random()) % (6 * 60))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_peers_that_begin_to_rest_in_turn_come_to_be_up_together() {
+        let mut visits = [Duration::ZERO, 2 * STAY];
+        let meet = (0..10_000).any(|_| {
+            visits.sort();
+            visits[0] += STAY + draw_a_rest();
+            visits[0].abs_diff(visits[1]) < STAY / 3
+        });
+        assert!(meet);
     }
 }

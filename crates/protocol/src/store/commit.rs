@@ -9,19 +9,30 @@ use super::disk::{DiskError, Room};
 use super::layers::Settle;
 use super::{Flush, Store};
 
-/// With little room, a commit that would leave more than this for a later flush is a flush itself.
-const MOST_UNFLUSHED_BYTES: u64 = 256 << 10;
+/// So much may wait for a later flush, however little room there is.
+const LEAST_UNFLUSHED_BYTES: u64 = 256 << 10;
+/// A flush may need this much beyond what has gathered.
+const FLUSH_MARGIN_BYTES: u64 = 16 << 20;
 
 impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
-        let is_cramped = self.room != Room::Ample && self.contents.unflushed_bytes() > MOST_UNFLUSHED_BYTES;
+        let is_cramped = self.contents.unflushed_bytes() > self.most_unflushed_bytes();
         let result = match self.flush {
             Flush::WhenDue if !is_cramped => self.log_and_flush_if_due(),
             _ => self.flush_and_wait(),
         };
         result.inspect_err(|failure| self.contents.failure = Some(failure.clone()))
+    }
+
+    /// A commit that would leave more is a flush itself. A logged byte takes room in the log, its copy and then the blobs.
+    fn most_unflushed_bytes(&self) -> u64 {
+        match self.room {
+            Room::Unknown => u64::MAX,
+            Room::Free(bytes) => (bytes.saturating_sub(FLUSH_MARGIN_BYTES) / 3).max(LEAST_UNFLUSHED_BYTES),
+            Room::Spent => LEAST_UNFLUSHED_BYTES,
+        }
     }
 
     fn sync_frame(&mut self) -> Result<(), DiskError> {

@@ -43,11 +43,11 @@ pub enum LogHealth {
 /// How much space the volume has left, as the driver sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Room {
-    /// Enough not to think about it.
+    /// The driver cannot tell.
     #[default]
-    Ample,
-    /// Little may gather in the logs, since a flush that does not fit can never empty them.
-    Short,
+    Unknown,
+    /// So many bytes are free. Only a part of that may gather in the logs, since a flush that does not fit can never empty them.
+    Free(u64),
     /// The rest is for cleanup. The peer takes documents only while it lacks some of the newest checkpoint.
     Spent,
 }

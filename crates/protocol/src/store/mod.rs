@@ -82,7 +82,7 @@ impl Store {
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
             is_typed_on: false,
-            room: Room::Ample,
+            room: Room::Unknown,
             scrub: Scrub::default(),
             loss,
             orphans,

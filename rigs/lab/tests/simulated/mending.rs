@@ -644,7 +644,7 @@ fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_
     fleet.stop(voter);
     fleet.append(ada, "Day 3.");
     fleet.settle();
-    fleet.set_room(small, Room::Short);
+    fleet.set_room(small, Room::Free(10 << 20));
     fleet.settle();
     assert_eq!(fleet.text(small), "Day 2.Day 3.");
     come_home(&mut fleet, voter);

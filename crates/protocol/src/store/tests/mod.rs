@@ -142,3 +142,15 @@ fn text_in_a_retired_log_does_not_pass_for_a_frame() {
     store.commit().unwrap();
     assert_eq!(open(&disk).unwrap().read(ours).unwrap(), b"saved");
 }
+
+#[test]
+fn a_commit_goes_past_the_logs_if_they_would_leave_no_room_to_flush_it() {
+    for (free_bytes, is_logged) in [(17 << 20, false), (1 << 30, true)] {
+        let mut store = open(&MemoryDisk::new()).unwrap();
+        store.commit().unwrap();
+        store.room = Room::Free(free_bytes);
+        store.append(Kind::Journal.slot(0), &vec![7; 1 << 20]);
+        store.commit().unwrap();
+        assert_eq!(store.wal.bytes > 0, is_logged);
+    }
+}

@@ -1,0 +1,15 @@
+# Two voters whose disks were nearly full rested in turn, and never met
+
+- Class: hang
+- State: mended
+- Found by: an independent tester of the disk fixes, on real peers
+- Cases: `two_full_voters_rest_in_turn`
+- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together` in `crates/node/src/engine/rationing.rs`
+
+**How it showed.** Others' edits had filled both voters' volumes. Each was up for 90 s in every 390, never with the other. So no checkpoint came, and neither got its space back.
+
+**Cause.** [Every rest](others-edits-fill-the-disk.md) was equally long.
+
+**Fix.** A rest takes two to eight minutes, by chance.
+
+**Cost.** One rest can be three minutes longer. Two such voters take some twenty minutes to meet, and three take hours, unless a person frees space.

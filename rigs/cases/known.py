@@ -296,6 +296,20 @@ def lone_voter_cannot_be_mended(is_ahead=True):
                           f"{its['checkpoint']}, and {'has' if 'Day 2' in b.text() else 'never gets'} the sound line")
 
 
+def write_off_on_a_damaged_member(is_damaged=True):
+    """One bit past parity in the base of the voter and of a member, which had compacted the member's paste. A ship has an older copy."""
+    with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
+        stop(ship)
+        b.write("log", paste := os.urandom(100_000).hex())
+        until("it spreads", lambda: paste in a.text())
+        time.sleep(20)
+        flip_past_parity(a, paste[1000:1016])
+        flip_past_parity(b, paste[1000:1016]) if is_damaged else stop(b)
+        start(a, b, ship)
+        until("all are sound", lambda: a.text() == b.text() == ship.text() and not b.status()["damaged"], 240)
+        expect(paste in b.text() or b.status()["losses"], "a saved edit is gone, and its author reports no loss")
+
+
 # Files
 
 
@@ -488,7 +502,8 @@ def every_start_stays_in_memory(laptops_restart=True):
 
 
 CASES = [one_bit_after_a_power_cut, one_sector_after_a_power_cut, export_from_an_old_disk, import_on_an_old_disk,
-         lone_voter_cannot_be_mended, exact_after_a_second_removal, exact_after_a_shipmate_came_first,
+         lone_voter_cannot_be_mended, write_off_on_a_damaged_member,
+         exact_after_a_second_removal, exact_after_a_shipmate_came_first,
          exact_on_a_retired_laptop, exact_on_a_revoked_laptop, late_edit_lands_on_a_look_alike, same_correction_imported_twice,
          retry_doubles_its_edit, crew_of_which_one_is_back, members_edits_wait_for_the_council, table_asks_for_four_gib,
          command_waits_for_ever, every_start_stays_in_memory]

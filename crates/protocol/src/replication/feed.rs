@@ -56,10 +56,12 @@ pub struct Transfer {
     pub level: Checkpoint,
 }
 
-/// A remnant is sent again only if this peer has since got more of what was missing then.
+/// A remnant is sent again only if this peer has since got more of what was missing then, or been mended.
 pub struct Offer {
     level: Index,
     lacking: Version,
+    /// This peer's own copy was damaged when its turn came, and so gave less, or nothing.
+    pub was_damaged: bool,
     pub is_due: bool,
 }
 
@@ -256,13 +258,14 @@ impl Feed {
                 self.unpark();
             }
             let (level, have) = (documents.level(doc).index, documents.have());
+            let is_sound = !documents.catalog[doc].is_damaged();
             let is_due = match self.remnants.get(&doc) {
-                Some(offer) => offer.level < level || offer.lacking.overlaps(have),
+                Some(offer) => offer.level < level || offer.lacking.overlaps(have) || offer.was_damaged && is_sound,
                 None => self.parked.contains(&doc),
             };
             if is_due {
                 let lacking = documents.progress.newest().cut.without(have);
-                self.remnants.insert(doc, Offer { level, lacking, is_due });
+                self.remnants.insert(doc, Offer { level, lacking, was_damaged: false, is_due });
                 self.owe(doc, &Checkpoint::default(), wanted);
                 self.unpark();
             }

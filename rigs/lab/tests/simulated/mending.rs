@@ -626,6 +626,61 @@ fn an_older_copy_passes_through_a_peer_that_is_damaged_too() {
 }
 
 #[test]
+fn a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader() {
+    let (mut fleet, peers @ [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    for (peer, day) in [(mate, "Day 2."), (gateway, "Day 3.")] {
+        fleet.stop(peer);
+        fleet.append(ada, day);
+        fleet.settle();
+    }
+    fleet.flip_a_bit(ada, "Day 2");
+    fleet.flip_a_bit(gateway, "Day 1");
+    peers.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert!(fleet.damaged(ada).is_empty(), "still damaged");
+    assert_eq!(peers.map(|peer| fleet.text(peer)), ["Day 1.Day 2.Day 3."; 3]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+    let peers @ [ada, bo, ship] = [0, 1, 2];
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.append(bo, &"Day 2.".repeat(100));
+    fleet.settle();
+    [ada, bo].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 1"));
+    peers.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(peers.map(|peer| fleet.text(peer)), ["Day 1."; 3]);
+    assert_eq!(lost_edits(&mut fleet, bo), 1);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "has no report for the edit")]
+fn known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a_damaged_author() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+    let peers @ [ada, bo, ship] = [0, 1, 2];
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(ship);
+    for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
+        fleet.append(peer, &text);
+        fleet.settle();
+    }
+    [ada, bo].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 1"));
+    peers.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(600));
+    assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up() {
     let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
     fleet.agree(voter, Order::SetVoters(vec![voter]));

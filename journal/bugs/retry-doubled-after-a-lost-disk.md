@@ -3,7 +3,7 @@
 - Class: wrong
 - State: partly mended
 - Cases: `retry_after_a_lost_disk`, `retry_doubles_its_edit`, `draft_doubles_on_an_empty_disk`
-- Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk`, `a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited` and `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk`, `a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported` and `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** An append reached everyone, its peer came back with an old or empty disk, and the retry was saved again. One bit in a receipt did the same. The page
 took `base-too-old` for "never saved", and typed its draft in again. The fuzzer gave up all retries at a lost disk or damage; it now makes them.
@@ -12,7 +12,7 @@ took `base-too-old` for "never saved", and typed its draft in again. The fuzzer 
 
 **Fix.** An edit without `base` leaves a stub, which travels ahead of it to every peer and comes back the same way (`reports/stubs.rs`). The retry gets the first ids.
 A peer notes any sign of lost receipts, and for a day adds `maybe_saved_before` wherever it cannot know. The page then lists the draft as perhaps saved. If a first try
-comes back after its retry, the peer reports a loss of kind `doubled`, and deletes one copy if both are untouched inserts (`undo_doubles`). That report cannot be dismissed while it is hidden.
+comes back after its retry, the peer reports a loss of kind `doubled`. That report cannot be dismissed while it is hidden.
 
 **Cost.** About 8 bytes on each link, and 36 on every disk for a day, for each append, and each other edit without `base` that is more than a keystroke. Keystrokes and the
 page's edits leave no stub. The lab's typists name no base, so their appends, pastes and range deletes all do: with 32 peers and the usual mix at 1,000 edits a second,
@@ -21,7 +21,7 @@ page's edits leave no stub. The lab's typists name no base, so their appends, pa
 **Tried.** Two retries still take effect twice, and are told that they may have.
 
 - One that comes before the first try is back, as on a restored laptop alone at sea. Nothing there tells it from a new edit, which must be taken.
-  So no program can prevent it. It stays doubled if it also deleted, or if somebody has edited either copy, since a guess could lose text. If the disk was rolled back beneath the file system, the report is all that says so.
+  So no program can prevent it. To take one copy out afterwards was tried, and [lost both](undoing-a-double-lost-both-copies.md). If the disk was rolled back beneath the file system, the report is all that says so.
 - A keystroke without `base`. A client's id is arbitrary, so a hash that is safe to act on takes more than the four bytes that a keystroke may cost. There is no report.
   Fuzz seed 400411422 was the same the other way round. A backup caught an append of one character that was never answered, and a power cut took it from the disk. So its retry was saved, and the backup later
   brought the first try back. Every append now leaves a stub. The fuzzer's checker would still call that history doubled.
@@ -30,3 +30,4 @@ A preview carries only its receiver's stubs if there are over 256, so a shipmate
 
 **Independent reading.** It found that [another edit could pass for a retry](another-edit-passed-for-a-retry.md), and that [a day's stubs filled the memory](a-days-stubs-filled-the-memory.md).
 Both are mended. Two copies on one ship each got their stub back among 400 others. Renames, write-offs and damaged stubs were left to 2,000 fresh seeds of the fuzzer, which passed.
+A second reader showed on real peers that taking a copy out could lose both.

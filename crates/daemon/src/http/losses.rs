@@ -43,19 +43,13 @@ pub enum LossKind {
     Undeleted,
 }
 
-const UNDONE: &str = "An edit was sent again after this peer had lost its record of it, and took effect twice. \
-    One copy of its text has been taken out.";
-
 impl Loss {
     fn with_text(loss: api::Loss, peer: &mut Inspector) -> Loss {
         let (Some(doc), Lost::Doubled(both)) = (&loss.doc, &loss.what) else { return Loss::of(loss) };
         let all = Vec::from_iter(peer.peek(doc).unwrap_or_default().chars());
         let text_of = |ids| peer.stretches_of(doc, ids).into_iter().filter_map(|it| all.get(it)).flatten().collect();
         let [one, other]: [String; 2] = both.map(text_of);
-        match one.is_empty() != other.is_empty() {
-            true => Loss { text: one + &other, detail: UNDONE.into(), ..Loss::of(loss) },
-            false => Loss { text: one, ..Loss::of(loss) },
-        }
+        Loss { text: if one.is_empty() { other } else { one }, ..Loss::of(loss) }
     }
 
     fn of(api::Loss { number, at, doc, what }: api::Loss) -> Loss {

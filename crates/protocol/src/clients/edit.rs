@@ -11,7 +11,7 @@ use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Reports, RequestHash, Stub};
-use driftline_text::{Span, Splice};
+use driftline_text::Splice;
 use serde::Serialize;
 
 const MAX_PATCHES: usize = 10_000;
@@ -92,30 +92,6 @@ pub fn recall_by_stub(
     env.counts.bump("retry known by its stub");
     let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
     Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))
-}
-
-/// Takes out one copy of an insert whose retry took effect too, once both are shown. Either may have been edited since, and
-/// then both stay. Every life of this peer takes out the same one, so that two never delete a copy each.
-pub fn undo_doubles(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery) {
-    let is_shown = |doc, both: [Span; 2]| both.iter().all(|&ids| shows(documents, doc, ids));
-    for (doc, mut both) in reports.losses.take_doubles(documents, is_shown) {
-        both.sort_unstable_by_key(|ids| ids.start);
-        let both = both.map(|ids| documents.renames.current(ids));
-        let Ok(view) = documents.view(env, doc) else { continue };
-        let untouched = |ids: Span| match &view.document.stretches_of(ids)[..] {
-            [stretch] if stretch.len() as u64 == ids.len => {
-                Some((stretch.clone(), view.document.slice(stretch.clone())))
-            }
-            _ => None,
-        };
-        if let [Some((_, kept)), Some((surplus, text))] = both.map(untouched)
-            && kept == text
-        {
-            env.counts.bump("doubled insert taken out");
-            let splice = Splice { position: surplus.start, deleted: surplus.len(), inserted: "".into() };
-            let _or_both_stay = recovery.issue(env, documents, reports, doc, vec![splice].into(), None);
-        }
-    }
 }
 
 fn is_keystroke(splices: &[Splice]) -> bool {

@@ -7,7 +7,6 @@ use crate::api::Observation;
 use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
-use crate::clients::edit;
 use crate::config::Config;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -196,7 +195,6 @@ impl Replica {
         let is_member = standing == Some(Standing::Member);
         if is_member {
             recovery.finish_deletes(env, documents, reports);
-            edit::undo_doubles(env, documents, reports, recovery);
         }
         if cleanup.compactor.review(env, documents, standing) {
             reports.receipts.forget_names();

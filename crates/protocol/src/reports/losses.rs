@@ -7,7 +7,6 @@ use crate::documents::{Documents, journal};
 use crate::env::Env;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Span, Version};
-use std::collections::BTreeSet;
 
 const LIST: Slot = Kind::Losses.slot(0);
 const STATE: Slot = Kind::Losses.slot(1);
@@ -22,8 +21,6 @@ pub struct Losses {
     void: Version,
     /// There is new damage, and the receipts have yet to be held against what is left.
     is_unaudited: bool,
-    /// The numbers of the doubles that have been looked at since the start.
-    doubles_seen: BTreeSet<u64>,
 }
 
 impl Losses {
@@ -33,7 +30,7 @@ impl Losses {
             state.unwrap_or(Some((0, Version::default(), Version::default(), true))).unwrap_or_default();
         let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
         let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
-        Losses { list, next_number, edits, void, is_unaudited, doubles_seen: BTreeSet::new() }
+        Losses { list, next_number, edits, void, is_unaudited }
     }
 
     fn save(&self, store: &mut Store) {
@@ -49,20 +46,6 @@ impl Losses {
             Lost::Doubled(both) => both.iter().all(|&ids| is_kept(documents, None, ids)),
             _ => true,
         })
-    }
-
-    /// The doubles that are `ready` to be undone, each once.
-    pub fn take_doubles(
-        &mut self,
-        documents: &Documents,
-        is_ready: impl Fn(DocId, [Span; 2]) -> bool,
-    ) -> Vec<(DocId, [Span; 2])> {
-        let take = |loss: &Loss| {
-            let Lost::Doubled(both) = loss.what else { return None };
-            let doc = documents.catalog.find(loss.doc.as_deref()?)?;
-            (is_ready(doc, both) && self.doubles_seen.insert(loss.number)).then_some((doc, both))
-        };
-        self.list.iter().filter_map(take).collect()
     }
 
     /// Those up to this number, so that none goes before it has been seen.

@@ -147,24 +147,35 @@ fn a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported() {
     assert!(matches!(&fleet.losses(ship)[..], [loss] if matches!(loss.what, Lost::Doubled(_))));
 }
 
+/// No peer may take a copy out by itself: a colleague whom it cannot hear may be deleting the other.
 #[test]
-fn a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited() {
-    for (text, is_edited) in [(FUEL, false), ("!", false), (FUEL, true)] {
-        let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+fn a_doubled_entry_stands_once_whichever_copy_a_colleague_deletes() {
+    for copy in 0..2 {
+        let (mut fleet, [base, camp, _, ship, mate]) = shore_and_ship();
         let backup = fleet.backup(ship);
-        fleet.append_as(ship, "reading-1", text);
+        fleet.stop(mate);
+        fleet.append_as(ship, "reading-1", FUEL);
         fleet.settle();
-        fleet.isolate(&[ship]);
+        fleet.isolate(&[ship, mate]);
         fleet.restore_copy(ship, &backup);
-        fleet.start(ship);
-        fleet.append_as(ship, "reading-1", text);
-        if is_edited {
-            fleet.insert_after(ship, "20", "5");
-        }
+        [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.append_as(ship, "reading-1", FUEL);
+        fleet.run_for(A_MINUTE);
+        fleet.stop(ship);
         fleet.heal();
         fleet.settle();
-        let expected = if is_edited { 2 * text.len() + 1 } else { text.len() };
-        assert_eq!([base, ship].map(|peer| fleet.text(peer).len()), ["wind".len() + expected; 2]);
+
+        fleet.isolate(&[camp]);
+        let doubled = fleet.read(camp, Fleet::LOG).unwrap();
+        assert_eq!(doubled.text, format!("wind{FUEL}{FUEL}"));
+        let position = "wind".len() + copy * FUEL.len();
+        fleet.edit(camp, &doubled, vec![Splice { position, deleted: FUEL.len(), inserted: "".into() }]);
+        fleet.start(ship);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!([base, ship].map(|peer| fleet.text(peer)), [(); 2].map(|()| format!("wind{FUEL}")));
+        assert!(matches!(&fleet.losses(ship)[..], [loss] if matches!(loss.what, Lost::Doubled(_))));
     }
 }
 

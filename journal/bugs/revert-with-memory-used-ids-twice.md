@@ -17,9 +17,12 @@ the fleet does not have alike are issued again (`recovery/revert.rs`). A peer th
 The case then held in 60 runs of 60.
 
 **Cost.** One more stream for each sleep or standstill after which the peer writes. One call for randomness in each turn that has requests, and one reading of the hardware clock a second.
-After a revert, its newest edits wait for a claim. The last edit from before the snapshot stands twice if part of it has been deleted since, as in 19 of 300 dense random histories, of which none lost a character.
-So can all that no cut had, if the peer crashes during the comparison.
+After a revert, its newest edits wait for a claim. What no cut had at the snapshot [can stand twice](two-lives-lost-the-keystrokes-they-shared.md), also if the peer crashes during the comparison.
 
 **Tried.** Nothing proves the revert if all of these hold: the first life acknowledged no checkpoint, it wrote no more than the second, and the old links are gone or it sent no more on them than the second does before it hears.
 Nor if the second life's edit has reached a shipmate or a cut first. Ids cannot show it then, since an edit that arrived unacknowledged looks the same. It would take a hash of the contents in every version
 and cut, which a base cannot give once its markers are gone.
+
+**Independent reading.** The comparison [lost text](two-lives-lost-the-keystrokes-they-shared.md), which is mended. No sound peer was taken for reverted in 5,300 fresh fuzz seeds, which now demand that, and none
+took back an acknowledgement. Two fleets of real peers saved 19,642 appends through 102 steps of their wall clocks and 71 standstills: each stood once, with no report. No machine was really suspended.
+A kill after the proof lost nothing, twice on real peers and at 40 moments in `a_crash_at_any_step_after_a_revert_loses_no_text`.

@@ -4,7 +4,7 @@
 //! So nothing of it can be taken for what its other life wrote, which now comes from the fleet. What then turns out to be
 //! the same in both lives takes its old ids back, and is let go. The rest is issued again, and reported.
 //!
-//! Whatever cuts the comparison short, as a crash does, may leave a text twice, and never loses one.
+//! Any doubt, and whatever cuts the comparison short, as a crash does, may leave a text twice, and never loses one.
 
 use super::claims::Claims;
 use super::rename::rename_stranded;
@@ -28,13 +28,12 @@ pub(super) struct SetAside {
     docs: Vec<DocId>,
 }
 
-/// Whether the fleet's copy has a change just as it was made here.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What the fleet's copy says of a change that was made here.
 enum Likeness {
+    /// It has something else under those ids, or lacks text that is still here.
     Differs,
-    /// Its text is gone there, or it has none.
-    Unknown,
-    Same,
+    /// Nothing speaks against it, and the fleet has this much of its text.
+    Shares(String),
 }
 
 impl SetAside {
@@ -72,26 +71,22 @@ impl SetAside {
         self.docs.contains(&doc)
     }
 
-    /// Two lives part once. So each stream is the same in both up to the last change that is seen to be, before any that differs.
+    /// Gives the old ids back to the part of each stream that both lives share.
     pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         let (back, mut found) = (self.renaming.inverse(), Vec::new());
         for &doc in &self.docs {
-            let theirs = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten();
-            let Some((theirs, ours)) = theirs.zip(stranded::saved_old_copy(&mut env.store, doc)) else { continue };
-            for change in stranded::changes(&mut env.store, doc) {
-                let span = change.span();
-                if back.ids().touches(span) {
-                    found.push((span.start, span.end(), likeness(&change, &ours, &back, &theirs)));
-                }
+            if !documents.stranded.contains(doc) {
+                continue;
+            }
+            let copies = documents.fleet_copy(env, doc).zip(stranded::saved_old_copy(&mut env.store, doc));
+            for change in stranded::changes(&mut env.store, doc).iter().filter(|it| back.ids().touches(it.span())) {
+                let likeness = copies.as_ref().map(|(theirs, ours)| likeness(change, ours, &back, theirs));
+                found.push((change.span(), likeness.unwrap_or(Likeness::Differs)));
             }
         }
-        found.sort_unstable();
-        let mut same = Version::default();
-        for stream in found.chunk_by(|one, other| one.0.stream == other.0.stream) {
-            let alike = stream.iter().take_while(|(.., likeness)| *likeness != Likeness::Differs);
-            let last = alike.filter(|(.., likeness)| *likeness == Likeness::Same).last();
-            same.extend(last.map(|(_, end, _)| Span::new(end.stream, 0..end.counter)));
-        }
+        found.sort_unstable_by_key(|(ids, _)| ids.start);
+        let streams = found.chunk_by(|(one, _), (other, _)| one.start.stream == other.start.stream);
+        let same = Version::from_iter(streams.filter_map(shared_part));
         rename(env, documents, reports, &Renaming::new(same.intersection(back.ids()), self.flipped));
     }
 }
@@ -104,33 +99,47 @@ fn rename(env: &mut Env, documents: &mut Documents, reports: &mut Reports, renam
     documents.stranded.disturb_all();
 }
 
+/// Two lives part once, so this ends before the first change that differs. They may well go on with the same keystrokes,
+/// as in "Torque 1", and so those count only once they make up a whole line.
+fn shared_part(stream: &[(Span, Likeness)]) -> Option<Span> {
+    let (mut shared, mut has_begun_a_line) = (None, false);
+    for (ids, likeness) in stream {
+        let Likeness::Shares(text) = likeness else { break };
+        if text.chars().count() > 1 || text == "\n" && has_begun_a_line {
+            shared = Some(Span::new(ids.start.stream, 0..ids.end().counter));
+        }
+        has_begun_a_line = text.chars().last().map_or(has_begun_a_line, |last| last != '\n');
+    }
+    shared
+}
+
 /// `ours` is the old copy, and `back` gives its ids as they were.
 fn likeness(change: &Change, ours: &Document, back: &Renaming, theirs: &Document) -> Likeness {
     let stretches_there = |ids| theirs.stretches_of(back.span(ids));
-    let of_stretch = |stretch: Range<usize>| {
-        let there = Vec::from_iter(ours.runs(stretch.clone()).into_iter().flat_map(stretches_there));
-        let text = String::from_iter(there.iter().filter_map(|stretch| theirs.slice(stretch.clone()).ok()));
-        // Two lives may well begin with the same letter, but not between the same neighbours too.
+    let is_there = |stretch: Range<usize>| {
+        let there = ours.runs(stretch.clone()).into_iter().flat_map(stretches_there);
         let place = |at: usize| {
             let ids = *(at < ours.len()).then(|| ours.runs(at..at + 1))?.first()?;
             let is_newer = back.ids().touches(ids) && ids.start >= change.span().end();
             Some(stretches_there(ids).first().filter(|_| !is_newer)?.start)
         };
         let places = [stretch.start.checked_sub(1).and_then(place), place(stretch.start), place(stretch.end)];
-        if text.chars().count() < stretch.len() || !places.into_iter().flatten().is_sorted() {
-            Likeness::Unknown
-        } else if ours.slice(stretch).is_ok_and(|ours| ours == text) {
-            Likeness::Same
-        } else {
-            Likeness::Differs
-        }
+        there.map(|it| it.len()).sum::<usize>() == stretch.len() && places.into_iter().flatten().is_sorted()
     };
-    let of_edit = |edit: &Edit| match edit {
-        Edit::Insert { .. } => ours.stretches_of(edit.span()).into_iter().map(of_stretch).min(),
+    let shared_text = |edit: &Edit| match edit {
+        Edit::Insert { id, text, .. } => {
+            let (typed, there) = (Vec::from_iter(text.chars()), stretches_there(edit.span()));
+            let runs = there.iter().flat_map(|stretch| theirs.runs(stretch.clone()));
+            let expected = runs.flat_map(|ids| &typed[(ids.start.counter - id.counter) as usize..][..ids.len as usize]);
+            let found = String::from_iter(there.iter().filter_map(|stretch| theirs.slice(stretch.clone()).ok()));
+            let is_alike = found.chars().eq(expected.copied());
+            (is_alike && ours.stretches_of(edit.span()).into_iter().all(is_there)).then_some(found)
+        }
         Edit::Delete { targets, .. } => {
             let targets = back.version(&targets.iter().copied().collect());
-            targets.spans().any(|target| !theirs.stretches_of(target).is_empty()).then_some(Likeness::Differs)
+            let is_done = targets.spans().all(|target| theirs.stretches_of(target).is_empty());
+            (is_done && stretches_there(edit.span()).is_empty()).then(String::new)
         }
     };
-    change.edits.iter().filter_map(of_edit).min().unwrap_or(Likeness::Unknown)
+    change.edits.iter().map(shared_text).collect::<Option<String>>().map_or(Likeness::Differs, Likeness::Shares)
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use driftline_text::Splice;
+use std::cell::RefCell;
 
 const VM: usize = 2;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -16,6 +17,16 @@ impl Site {
         self.ask(peer, Request::Create { doc: doc.into() });
         self.ask(peer, Request::Append { doc: doc.into(), id: text.into(), text: text.into() });
         self.run_for(Duration::from_millis(20));
+    }
+
+    fn patch(&mut self, peer: usize, position: usize, deleted: usize, text: &str) {
+        let (id, patches) = (format!("{:?}", self.now), vec![Splice { position, deleted, inserted: text.into() }]);
+        self.ask(peer, Request::Edit { doc: "log".into(), id, base: None, patches });
+        self.run_for(Duration::from_millis(20));
+    }
+
+    fn type_at(&mut self, peer: usize, position: usize, text: &str) {
+        text.char_indices().for_each(|(at, key)| self.patch(peer, position + at, 0, &key.to_string()));
     }
 
     fn text_of(&mut self, peer: usize, doc: &str) -> String {
@@ -155,6 +166,65 @@ fn what_both_lives_wrote_before_the_snapshot_stands_once() {
 }
 
 #[test]
+fn lives_that_have_keystrokes_in_common_each_keep_their_whole_line() {
+    const END: usize = "ice Day 2.".len();
+    // Where the first life types, what, and how much of that it deletes again. Then what the second types at the end.
+    let lives = [
+        (END, "\nTorque 140 Nm\n", 0, "\nTorque 120 Nm\n"),
+        (END, "wind 40 kn\n", 4, "fuel 20\n"),
+        (END, "wind\n40 kn\n", 4, "fuel\n"),
+        (0, "the ice\n", 0, "the sea\n"),
+        (END, "Valve OPEN", 0, "Va"),
+    ];
+    for (position, first, deleted, second) in lives {
+        let first_life = |site: &mut Site| {
+            site.type_at(VM, position, first);
+            site.patch(VM, position, deleted, "");
+            site.run_for(2 * MINUTE);
+        };
+        let mut site = Site::reverted(0, VM, day_two, first_life);
+        site.absent = vec![0, 1];
+        site.type_at(VM, END, second);
+        let (text, first) = (site.agreed("log"), &first[deleted..]);
+        let is_whole = text.contains(first) && text.contains(second);
+        assert!(is_whole && text.len() == END + first.len() + second.len(), "{text:?}");
+    }
+}
+
+#[test]
+fn a_line_from_before_the_snapshot_stands_once_with_its_corrections() {
+    let before = |site: &mut Site| {
+        site.type_at(VM, 3, " Dax");
+        site.patch(VM, 6, 1, "");
+        site.type_at(VM, 6, "y 2.\n");
+    };
+    let mut site = Site::reverted(0, VM, before, valve_open);
+    site.absent = vec![0, 1];
+    site.patch(VM, 8, 1, "3");
+    assert_eq!(site.agreed("log"), "ice Day 3.\n OPEN");
+}
+
+#[test]
+fn a_crash_at_any_step_after_a_revert_loses_no_text() {
+    for steps in 0..40 {
+        let mut site = Site::reverted(0, VM, |site| site.append(VM, "log", " Day 2."), valve_open);
+        site.absent = vec![0, 1];
+        site.append(VM, "log", " SHUT");
+        site.absent.clear();
+        let has_noticed = |site: &Site| site.peers[VM].counts().any(|(name, _)| name == "revert noticed");
+        for _ in 0..10_000 {
+            site.run_for(Duration::from_millis(if has_noticed(&site) { 0 } else { 20 }));
+        }
+        assert!(has_noticed(&site));
+        site.run_for(Duration::from_millis(20 * steps * steps));
+        let (config, disk) = (site.peers.remove(VM).config.clone(), Box::new(site.disks[VM].clone()));
+        site.peers.push(Peer::open(config, disk, 77, site.clock_of(VM), Wall::default()).unwrap());
+        let text = site.agreed("log");
+        assert!([" OPEN", " SHUT"].map(|it| text.matches(it).count()) == [1, 1] && text.contains("Day"), "{text:?}");
+    }
+}
+
+#[test]
 fn the_only_voter_forks_in_plain_sight_after_a_standstill() {
     let decide = |site: &mut Site, motion| {
         let now = site.clock_of(VM);
@@ -175,9 +245,9 @@ fn the_only_voter_forks_in_plain_sight_after_a_standstill() {
 
 #[test]
 fn random_lives_lose_no_text_and_end_alike() {
-    /// Each character is written once. Returns those that are deleted.
-    fn write(site: &mut Site, vm: usize, seed: u64, letters: &[char]) -> String {
-        let (mut rng, mut deleted) = (SmallRng::seed_from_u64(seed), String::new());
+    /// Each character is written once. Returns those that are deleted, and the keystrokes with which `vm` has ended.
+    fn write(site: &mut Site, vm: usize, seed: u64, letters: &[char]) -> [String; 2] {
+        let (mut rng, mut deleted, mut last_keys) = (SmallRng::seed_from_u64(seed), String::new(), String::new());
         let mut rest = letters;
         while let Some(letters) = rest.split_off(..rng.random_range(1..4).min(rest.len().max(1))) {
             let (peer, doc) =
@@ -187,6 +257,11 @@ fn random_lives_lose_no_text_and_end_alike() {
             let position = rng.random_range(0..=text.len());
             let gone = &text[position..text.len().min(position + usize::from(rng.random_bool(0.2)))];
             deleted.extend(gone);
+            match letters {
+                [key] if peer == vm => last_keys.push(*key),
+                _ if peer == vm => last_keys.clear(),
+                _ => {}
+            }
             let patch = Splice { position, deleted: gone.len(), inserted: letters.iter().collect() };
             site.ask(
                 peer,
@@ -194,13 +269,15 @@ fn random_lives_lose_no_text_and_end_alike() {
             );
             site.run_for(Duration::from_millis([20, 200, 3000, 20_000][rng.random_range(0..4)]));
         }
-        deleted
+        [deleted, last_keys]
     }
     for seed in 0..24 {
         let (vm, letters) = (seed as usize % 3, Vec::from_iter('\u{4e00}'..'\u{4e1e}'));
-        let deleted = std::cell::RefCell::new(String::new());
+        let (deleted, last_keys) = (RefCell::new(String::new()), RefCell::new(String::new()));
         let life = |site: &mut Site, life: usize| {
-            *deleted.borrow_mut() += &write(site, vm, 3 * seed + life as u64, &letters[10 * life..][..10]);
+            let [gone, keys] = write(site, vm, 3 * seed + life as u64, &letters[10 * life..][..10]);
+            *deleted.borrow_mut() += &gone;
+            *last_keys.borrow_mut() += &keys;
         };
         let first_life = |site: &mut Site| {
             life(site, 1);
@@ -214,8 +291,9 @@ fn random_lives_lose_no_text_and_end_alike() {
         let text = site.agreed("log") + &site.agreed("ice");
         let is_deleted = |letter: &char| deleted.borrow().contains(*letter);
         for (number, letter) in letters.iter().enumerate().filter(|(_, letter)| !is_deleted(letter)) {
-            // An edit from before the snapshot cannot be recognised once part of it is gone.
-            let may_stand_twice = number < 10 && letters[..10].iter().any(is_deleted);
+            // An edit from before the snapshot cannot be recognised once part of it is gone, nor can an unfinished line.
+            let is_in_doubt = letters[..10].iter().any(is_deleted) || last_keys.borrow().contains(*letter);
+            let may_stand_twice = number < 10 && is_in_doubt;
             let count = text.matches(*letter).count();
             assert!(count == 1 || count == 2 && may_stand_twice, "seed {seed} has {count} of {letter} in {text}");
         }

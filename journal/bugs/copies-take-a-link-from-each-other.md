@@ -14,3 +14,5 @@ With 0.7 or 1 s of latency, 11 of the test's 40 timings had no mark after 300 s.
 that it does not know, unless that has stalled. An ordinary restart knows of no twin, and never waits. All 80 timings, now up to 2.5 s of latency, are in time. With the turns alone, 32 were late.
 
 **Cost.** A byte in each join and welcome. While two copies run, each may be out of contact for a minute at a time.
+
+**Independent reading.** By reading only. A twin that has died holds the link for a minute at most, and a restart never waits. The one that is left goes on keeping quiet for a minute after each refusal, until it is restarted as the manual says.

@@ -27,3 +27,5 @@ one: see `nor_after_the_file_was_edited_and_imported_on_the_old_disk`. A write-o
 
 That reader also found that after `restore-council` on the old disk, which a fleet of one needs, its checkpoints passed the base's without ever having had the delete. The next export
 wrote the text back into the file. An edition now names its checkpoint's term, and one that the ledger rules out counts as not passed: see `nor_after_its_council_was_restored`. The bases' format is 3.
+
+Another reader ran 12 random histories on real peers, in which a laptop edited, exported and was put back from any earlier backup, in and out of contact. In 96 exports no file lost a character that nobody had deleted.

@@ -14,3 +14,5 @@ which a copy does only once the roster has its new profile. That motion went in 
 **Fix.** A voter's removal that has waited a minute lets the sender's profile go first, as it already did a guest's request.
 
 **Cost.** None.
+
+**Independent reading.** By reading only. A removal gives way only to its own peer's profile, and only until that is decided, so the peer that is to be removed cannot use this to keep its seat.

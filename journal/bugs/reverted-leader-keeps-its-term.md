@@ -17,3 +17,6 @@ The only voter moves on to a random term whenever it has slept or stood still (`
 
 **Tried.** The only voter asks nobody, so it forks if it decides before it has any such proof. That cannot be prevented, [as for a rollback](original-folder-comes-back.md). If no clock has shown the revert either, the fork is seen only in the epochs or a cut: the longer ledger would need a hash of every entry.
 With more voters, an entry that the first life sent and no voter has yet read as committed can still be taken for the second life's.
+
+**Independent reading.** By reading, `is_sound` drops no more of a sound leader's messages than an append that the ledger has overtaken, which a lost packet would cost too.
+On real peers, with one voter and with three, cleanup went on after some fifty steps of the clocks and thirty standstills. No leader was reverted.

@@ -12,3 +12,5 @@
 **Fix.** It names every file whose base differs from the document, if the peer lacks some of its edition or the exporter is out of contact.
 
 **Cost.** An export from a peer that is merely away gets a warning for each document that was changed since.
+
+**Independent reading.** On real peers, the side that was given up had deleted text, appended, reversed the lines, emptied a document, or made a new one. `import` named the file each time.

@@ -14,8 +14,19 @@ An independent reader's verdicts.
 
 A second reader found dff2326 stricter: it only takes an excuse away, from a sound disk while any peer is confirmed.
 
+A third reader's verdicts, by reading:
+
+- **f02194c, `leaders`** takes the version of the newest claim for a change's last, and not the one that was issued last. As strict. The two differ only when a peer issues under an older claim afterwards,
+  as in seed 255, and that version is withdrawn wherever the newer claim is read.
+- **2d923c4, `fleet.issues`** also has the re-issues of a poll that crashed after its commit had landed. As strict: it adds only what a start has found on the disk. They are listed
+  at that start, which is the first moment at which anyone could see them.
+- **8fe870b, `restore_council`** [brings back a copy that is away](../bugs/fuzzer-restores-an-absent-copy.md) if that is the peer that asks. No demand is changed. It takes out a history
+  that the manual forbids, so no mode of the fuzzer now restores a council beside a live one out of reach. Scripted tests and the cases of a fork do.
+- **99d64eb and 6ec3781** turn known issues into tests that must pass, with more timings for the twins. Stricter. But `retry_forgotten` went on excusing an append of one character, which now leaves a stub. It no longer does.
+
 These have not had a reader yet.
 
-- **`leaders`** takes the version of the newest claim for a change's last, and not the one that was issued last. In fuzz seed 255 a peer issued one under claim 81 after another had under claim 84, and typed after it. [Since read](reports.md): as strict.
-- **`fleet.issues`** also has the re-issues of a poll that crashed after its commit had landed. Without them the judge refuted a follower's true `moved`.
-- **`restore_council`** [brings back a copy that is away](../bugs/fuzzer-restores-an-absent-copy.md) if that is the peer that asks.
+- **Every mode of the fuzzer** fails a seed in which a peer takes itself for reverted. `--backups` counts the peers' rare paths for that.
+- **`random_lives_lose_no_text_and_end_alike`** lets the keystrokes with which a life ended before its snapshot stand twice, which is [the cost of losing none](../bugs/two-lives-lost-the-keystrokes-they-shared.md).
+- **`a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited`** went with [what it tested](../bugs/undoing-a-double-lost-both-copies.md).
+- **The stories' judge** tags a breach of F2 as `only-lost-disks-had-it` if every peer that had shown the text has since lost its disk. It is still a breach.

@@ -328,11 +328,9 @@ impl Fleet {
             return Some(());
         }
         let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
-        let is_keystroke = match &sent.request {
-            Request::Edit { patches, .. } => patches.iter().map(|it| it.deleted + it.inserted.chars().count()).sum(),
-            Request::Append { text, .. } => text.chars().count(),
-            _ => 0,
-        } <= 1;
+        let size =
+            |patches: &[Splice]| patches.iter().map(|it| it.deleted + it.inserted.chars().count()).sum::<usize>();
+        let is_keystroke = matches!(&sent.request, Request::Edit { patches, .. } if size(patches) <= 1);
         let may_lack_stub = has_base || is_keystroke || self.machines.iter().any(|it| it.client.has_lost_stubs);
         self.say(format_args!("{peer} is asked again, after its receipts were harmed, {:?}", sent.request));
         let [mut reply] = self.call(peer, [&Request::Recall { doc: doc.clone(), id: id.clone() }])?;

@@ -72,6 +72,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
         }
     }
     weeks.meet_and_follow_advice();
+    weeks.counts.extend(weeks.fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
     (weeks.judge(), weeks.counts)
 }
 

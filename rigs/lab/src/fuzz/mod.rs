@@ -56,10 +56,13 @@ pub fn run_backups(seed: u64, trace: bool) -> Tally {
 }
 
 fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str, u64>) + UnwindSafe) -> Tally {
-    let (failures, counts) = std::panic::catch_unwind(run).unwrap_or_else(|panic| {
+    let (mut failures, counts) = std::panic::catch_unwind(run).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         (vec![format!("panic: {}", message.unwrap_or("with no message"))], BTreeMap::new())
     });
+    if counts.contains_key("revert noticed") {
+        failures.push("a peer takes itself for reverted, though no memory has gone back".into());
+    }
     Tally {
         seeds: 1,
         failures: (!failures.is_empty()).then_some((seed, failures)).into_iter().collect(),

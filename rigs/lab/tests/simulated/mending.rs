@@ -10,6 +10,8 @@ use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region, Room};
 use driftline_protocol::wait::{Cause, Work};
 use driftline_text::Splice;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
 fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
@@ -642,6 +644,42 @@ fn a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader() {
     assert!(fleet.damaged(ada).is_empty(), "still damaged");
     assert_eq!(peers.map(|peer| fleet.text(peer)), ["Day 1.Day 2.Day 3."; 3]);
     fleet.assert_promises_kept();
+}
+
+/// Each peer reaches only the next. All that have the newest cut are damaged, and the last has an old, sound copy.
+#[test]
+fn a_line_of_damaged_peers_is_mended_from_its_far_end() {
+    for seed in 0..60 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let last = rng.random_range(2..5);
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&Vec::from_iter(0..=last), "Day 0.") });
+        let voter = rng.random_range(0..last);
+        fleet.agree(0, Order::SetVoters(vec![voter]));
+        fleet.settle();
+        for from in fleet.peers() {
+            fleet.peers().filter(|to| to.abs_diff(from) > 1).for_each(|to| fleet.cut(from, to));
+        }
+        fleet.settle();
+        fleet.stop(last);
+        let (mut running, mut days) = (last, vec![0; last]);
+        for day in 1..rng.random_range(3..8) {
+            fleet.append(rng.random_range(0..running), &format!("Day {day}."));
+            fleet.settle();
+            days[..running].fill(day);
+            if running - 1 > voter && rng.random_ratio(1, 3) {
+                running -= 1;
+                fleet.stop(running);
+            }
+        }
+        for (peer, &days) in days.iter().enumerate() {
+            fleet.flip_a_bit(peer, &format!("Day {}", rng.random_range(0..=days)));
+        }
+        fleet.peers().for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(900));
+        assert!(fleet.peers().all(|peer| fleet.damaged(peer).is_empty()), "seed {seed}: still damaged");
+        fleet.heal();
+        fleet.assert_promises_kept();
+    }
 }
 
 #[test]

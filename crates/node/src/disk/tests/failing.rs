@@ -408,6 +408,12 @@ fn without_parity_no_old_page_or_sector_is_believed() {
         for (page, (old, new)) in pages.filter(|(_, (old, new))| old[..len] != new[..len]) {
             overwrite(&table, page * PAGE_BYTES, &old[..len]);
             assert_nothing_old_passes(&mut Store::open(Box::new(ScratchDisk::open(&data).unwrap())).unwrap(), bases);
+            if (bases, len) == (0, PAGE_BYTES) {
+                let backup = Backup::of(&data);
+                assert_nothing_old_passes(&mut open_store(&data), bases);
+                backup.put_back();
+                let _unless_it_has_gone_again = fs::remove_file(parity_of(&table));
+            }
             overwrite(&table, page * PAGE_BYTES, new);
         }
     }

@@ -15,10 +15,24 @@
 | Then | Now |
 |---|---|
 | Damage to a log counted only if the store itself reported a loss. | All of it counts. Damage to a log or its copy alone excuses nothing. |
-| A peer whose log or name was hit was crashed at once, and no damage followed a crash in a flush. | It may run on, and a torn write may come first. A running peer's flush is still finished before the blow, so that the checker can read what that has spoilt. |
+| A peer whose log or name was hit was crashed at once, and no damage followed a crash in a flush. | It may run on, and a torn write may come first. A running peer's flush is still finished before the blow, so that the checker can read what that has spoilt. That hides no history: a flush under way reads no more slots, so a blow during it is one before it, after it, or after a crash in it. |
 | A member with the whole cut was always spared, and nothing was given up. | Half of the seeds spare nothing, and give a document up only if every copy is damaged. The others demand that it is mended. |
 | One reconstructed old copy switched off the judging of places for the fleet, and later for its document. | It does so only for text that this peer issued again in that document, and for its own reports of a move there. |
 | Damage excused every earlier report of its peer. | Only a report that it took, or whose stranded change or record it took. |
 | Changes that lean on a hole were excused. | They still are, if they are another's and came while the peer ran on. That is [the format](../docs/protocol.md#damage), not the check: others' changes are coded against each other, and their authors have them too. |
 | `make damage` stopped the shore before the ship typed. | A quarter of the ships lose power with the shore up. |
 | The judge from outside let a reported loss pass after one harm. | One harm may lose nothing. |
+
+## The last runs
+
+All on the release build of 9b56c233, unless they say otherwise.
+
+| Run | Result |
+|---|---|
+| `rigs/cases/run disks` | All 19 hold. With three new cases and their fixes, on a debug build, all 22. |
+| `power_cut_tears_the_header`, ten more times | All hold. |
+| The story `lone_voter_damage`, from seed 14018240 | 30 runs, 15,142 saved edits, none failed. |
+| `driftline-promises damage driftline --jobs 4` | 3,000 trials. None lost a keystroke or failed. |
+| 10,000 fuzz seeds from 2390128996 | One failed, and not from damage: in 2390135830 a retry after a lost disk is answered `NoSuchEdit`. |
+| 2,500 fuzz seeds from 3231231630, with those fixes | All passed. |
+| Fuzz seeds 6523291, 6523559, 6525040, 6526186 and 6526234, which had failed on work in progress | All pass, also at c49edcfa. Their histories are gone, so their causes are not known. |

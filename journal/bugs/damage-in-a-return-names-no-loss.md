@@ -14,3 +14,5 @@ The audit of the receipts would have named the edit, but its receipt was gone to
 **Fix.** A hole in a journal is a loss of kind `unknown`, whatever else is damaged.
 
 **Cost.** None.
+
+**Independent reading.** By reading only: every path on which a start drops part of a journal now reports it.

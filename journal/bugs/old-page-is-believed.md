@@ -18,3 +18,6 @@ To doubt every rebuilt table would have brought back [the lone voter's wait](reb
 
 **What is left.** A header that is one commit behind looks like a crash, and only the logs can show otherwise. That they do, but for the moment between a flush's emptying of a log and its first write.
 In a value that is partly old and also damaged, the sound entries before the hole are believed, and the hole is reported.
+
+**Independent reading.** A real peer that was cut off, with 240 unsent edits over eight starts, lost its parity and had one to four pages or sectors zeroed or put back to an earlier day.
+In each of 794 starts every document was whole, or listed as damaged, or there was a loss. Reading found [a stop that lost the doubt](rebuilt-table-lost-its-doubt.md).

@@ -23,3 +23,5 @@ if the hashes of that are damaged as well. Both are reported.
 
 **Independent reading.** Before the hashes: 6,000 tables without parity, each with up to 11 bytes overwritten, and each of the low eight bits of every pointer in
 a branch flipped: no panic, no hang, and no wrong slot that went unreported.
+
+With the hashes, another reader ran [794 real starts](old-page-is-believed.md), which aimed at branches and the header too. None lost anything silently.

@@ -19,3 +19,6 @@ With little room [a large commit](logged-paste-could-not-be-flushed.md) goes str
 `status` gives the reason as its `problem`. The fuzzer does not draw this, and only the case, which needs root, tries the resting.
 
 **What is left.** Live text that does not fit, or a base that is larger than the reserve, still needs a person.
+
+**Independent reading.** Real peers on volumes of 36 and 48 MiB. One full voter of two came back by itself. [Two did not](full-voters-rested-in-turn.md), nor did a peer that got [large pastes](logged-paste-could-not-be-flushed.md).
+By reading, a lone voter whose journals all belong to bases of over 1 MiB stays spent until every member has acknowledged them, or a person frees space. One try did not reach that state.

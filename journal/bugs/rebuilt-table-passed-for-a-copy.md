@@ -18,3 +18,6 @@ by the old one, which was set aside just after it was made. And since [the table
 may have admitted a peer and made it the voter, which nobody in reach need know. That disk looks the same as one that lost nothing of the kind, and to go on would fork the fleet.
 
 **Independent reading.** Put single old pages into a table without parity. [One could pass for current](old-page-is-believed.md), which is mended.
+
+Another read the rule for a stop after a rebuilding. A clock that steps back, two rebuildings and a file system without links all end as a copy, which is safe. But the rule had
+[taken the last doubt from a table whose parity did not follow it](rebuilt-table-lost-its-doubt.md).

@@ -14,3 +14,6 @@ The document stayed damaged on both, and cleanup waited.
 The test also showed that a document that a remnant had completed went on showing its old copy until the next poll. It is now completed before recovery has its turn.
 
 **Cost.** Some 20 s for each damaged peer on the way. The wire is unchanged.
+
+**Independent reading.** Random lines of three to five simulated peers, with holes, damaged bases, restarts and typing meanwhile. They showed [a wait](mended-peer-offered-no-remnant.md),
+[an edit that was not named](written-off-edit-was-not-named.md) and [a move that is not told](move-at-a-write-off-is-not-told-to-its-author.md). With the wait mended, and the usual thresholds, 1,500 kept every promise.

@@ -15,4 +15,6 @@ and the ship none. The simulator then showed a sibling on a sound disk: a saved 
 
 **Cost.** A kind of loss in the API and on disk. One more pass over each document at a write-off. A damaged peer says `unknown` even if nothing of that document was lost.
 
-**Not covered.** Only the leader names its lost edits one by one, so on any other peer a retry of one still answers that it was saved. A base that has been purged cannot show which edits it lacks.
+**Not covered.** Only the leader and [a damaged peer](written-off-edit-was-not-named.md) name their lost edits one by one, so on any other peer a retry of one still answers that it was saved. A base that has been purged cannot show which edits it lacks.
+
+**Independent reading.** The tester of the disk fixes found the same silence apart, in the simulator and on real peers. The case `write_off_on_a_damaged_member` is broken at 9b56c233, and holds without its trigger.

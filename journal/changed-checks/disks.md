@@ -11,12 +11,14 @@ An independent reader's verdicts.
 | eb2ea82 | The test of a cut-off peer's copy became one of a power cut and damage. The fuzzer keeps all damage to a log. | Stricter: the copy must now stand in for every commit, whatever the links do. |
 | 2085b42 | The format's number, and new arguments. | As strict. |
 | 03b3a0f, ae30fd0 | A function was split off. The fuzzer also tears a write before damage. A new test and a new case. | Stricter. |
+| c49edcfa | A peer whose logs or name are hit runs on. What it then writes under a lost name must be handed back, and retries of that count as retries after damage. A peer that has lost a commit is no heir to the only voter. | Stricter. Stops and torn writes before damage are still drawn, and crashes after it. Such a peer was no heir before either, since its crash took it back. |
+| c49edcfa | No damage excuses all of a peer's reports. Loose text is excused by the character, not by the document. | Stricter: each new excuse lies inside the old one. |
+| 4a78392a, 87a2860c | The tests of an old page, a lost branch and a remnant behind a damaged peer expect success. | Stricter in what they draw. But the first had come to read the table only in memory, so the reader gave it back its real rebuilding, beside that. |
+| 4a78392a | The test of another format names 8 and 7, for 7 and 6. | As strict. |
 
 Not yet read by an independent reader:
 
 | What changed | Its author's view |
 |---|---|
-| A peer whose logs or name are hit runs on. What it then writes under a lost name must be handed back, and retries of that count as retries after damage. A peer that has lost a commit is no heir to the only voter. | Stricter: those histories were never drawn. |
-| No damage excuses all of a peer's reports. Loose text is excused by the character, not by the document. | Stricter. |
-| The tests of an old page, a lost branch and a remnant behind a damaged peer expect success. The first and the last try more kinds of damage. | Stricter. |
-| The test of another format names 8 and 7, for 7 and 6. | As strict. |
+| The test of a peer whose room is spent says `Room::Free(10 << 20)` for `Room::Short`. | As strict: a new name for the same state. |
+| The test of an old page also rebuilds the table on disk. A new test of lines of damaged peers, and three new cases. | Stricter. |

@@ -90,5 +90,6 @@ pub use remote::for_each_removed_by;
 pub use rename::Renaming;
 pub use rivals::{OwnSide, Rivals};
 pub use runs::last_ids;
+pub use thin::with_markers_of;
 pub use version::Version;
 pub use withdraw::Undo;

@@ -6,6 +6,7 @@ use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
 use crate::{Document, Edit, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeMap;
 
 impl Document {
     /// A thin copy, whose delta from `since` costs little more than the new visible text.
@@ -48,10 +49,7 @@ impl Document {
                 }
             });
         });
-        let mut outline = Outline { thin: true, ..self.outline_of(pieces) };
-        outline.frontier.pop_if(|last| last.stream == GAP.stream);
-        outline.frontier.push(GAP.plus(1));
-        outline.into_document().expect("a document's own outline is sound")
+        thin_outline(self, pieces).into_document().expect("a document's own outline is sound")
     }
 
     /// Of the markers whose deletes lie beyond `since`: those that are in `seen`, and how many others there are.
@@ -87,4 +85,68 @@ impl Document {
         self.purge(&Version::from_iter([FORGOTTEN.into(), GAP.into()]));
         Outline { thin: false, ..self.outline() }.into_document().expect("a document's own outline is sound")
     }
+}
+
+/// `thin`, which holds the edits of `cut`, with the markers among `wanted` that it lacks and `other` has.
+///
+/// All that `other` has between the same two neighbours comes with each, so an insert at one lands where it would in the whole
+/// document. One is left out if `thin` has something there that `other` lacks, since nothing says which of the two comes first.
+/// None if `thin` has forgotten the stream of one.
+pub fn with_markers_of(thin: &Document, other: &Document, wanted: &Version, cut: &Version) -> Option<Document> {
+    let ids_of =
+        |pieces: &Pieces| Version::from(Vec::from_iter(pieces.iter().filter(|it| !it.is_gap()).map(|it| it.span)));
+    let (ours, theirs) = (thin.outline().pieces, other.outline().pieces);
+    let (our_ids, their_ids) = (ids_of(&ours), ids_of(&theirs));
+    let shared = our_ids.intersection(&their_ids);
+
+    // What `other` alone has, by the shared character that it stands before.
+    let (mut stretches, mut stretch) = (BTreeMap::new(), Vec::<Piece>::new());
+    let mut end_stretch = |before: Option<Id>, stretch: Vec<Piece>| {
+        if stretch.iter().any(|piece| !piece.is_gap() && wanted.touches(piece.span)) {
+            stretches.insert(before, stretch);
+        }
+    };
+    for (mut part, is_ours) in theirs.drain().flat_map(|piece| parts(piece, &our_ids)) {
+        if is_ours && !part.is_gap() {
+            end_stretch(Some(part.span.start), std::mem::take(&mut stretch));
+        } else if !is_ours {
+            part.deletes = smallvec![if part.is_gap() { GAP } else { FORGOTTEN }];
+            stretch.extend(parts(part, cut).filter_map(|(piece, is_in_cut)| is_in_cut.then_some(piece)));
+        }
+    }
+    end_stretch(None, stretch);
+
+    let cuts_at = Version::from_iter(stretches.keys().flatten().map(|&id| Span::from(id)));
+    let (mut pieces, mut between) = (Pieces::default(), Vec::<Piece>::new());
+    let mut place = |next: Option<Piece>, between: Vec<Piece>| {
+        let stretch = stretches.remove(&next.as_ref().map(|piece| piece.span.start));
+        let stretch = stretch.filter(|_| between.iter().all(Piece::is_gap));
+        stretch.unwrap_or(between).into_iter().chain(next).for_each(|piece| pieces.push(piece));
+    };
+    for (part, is_shared) in ours.drain().flat_map(|piece| parts(piece, &shared)) {
+        if is_shared {
+            for (mut piece, is_after_a_stretch) in parts(part, &cuts_at) {
+                while piece.span.len > 0 {
+                    let len = if is_after_a_stretch { 1 } else { piece.span.len };
+                    place(Some(piece.take(len)), std::mem::take(&mut between));
+                }
+            }
+        } else {
+            between.push(part);
+        }
+    }
+    place(None, between);
+    thin_outline(thin, pieces).into_document().ok()
+}
+
+fn thin_outline(document: &Document, pieces: Pieces) -> Outline {
+    let mut outline = Outline { thin: true, ..document.outline_of(pieces) };
+    outline.frontier.pop_if(|last| last.stream == GAP.stream);
+    outline.frontier.push(GAP.plus(1));
+    outline
+}
+
+/// Its stretches, each with whether it is inside `version`.
+fn parts(mut piece: Piece, version: &Version) -> impl Iterator<Item = (Piece, bool)> {
+    std::iter::from_fn(move || (piece.span.len > 0).then(|| piece.take_alike(version)))
 }

@@ -7,7 +7,7 @@ use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
-use driftline_text::{Document, Span, Version, last_ids};
+use driftline_text::{Document, Span, Version, last_ids, with_markers_of};
 use std::sync::Arc;
 
 /// A neighbour has counted on something that this peer does not have, or no longer has.
@@ -88,7 +88,14 @@ impl Installing {
         };
         reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
         if form.is_preview() {
-            return install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer);
+            return match form {
+                _ if at.index == documents.shown(doc).index => Ok(add_markers(env, documents, doc, &base, &at)),
+                Form::PreviewImage => {
+                    let text = with_own_markers(env, documents, doc, base, &at);
+                    install_preview(env, documents, doc, text, since, &at).map(|()| Installed::Newer)
+                }
+                _ => install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer),
+            };
         }
         if documents.catalog[doc].is_damaged() {
             report_own_written_off(env, documents, reports, doc, &base, at.index, &purged);
@@ -153,6 +160,28 @@ pub fn raise_level(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Ch
     }
 }
 
+/// A shipmate's preview was made for that laptop, and may lack markers that the changes here are anchored at.
+fn with_own_markers(env: &mut Env, documents: &mut Documents, doc: DocId, text: Document, at: &Checkpoint) -> Document {
+    let missing = preview::missing_anchors(&mut env.store, doc, &text, at);
+    let own = (!missing.is_empty()).then(|| documents.fleet_copy(env, doc)).flatten();
+    own.and_then(|own| with_markers_of(&text, &own, &missing, &at.cut)).unwrap_or(text)
+}
+
+/// Takes from a shipmate's preview of the same checkpoint the markers that hidden changes wait for.
+fn add_markers(env: &mut Env, documents: &mut Documents, doc: DocId, theirs: &Document, at: &Checkpoint) -> Installed {
+    let own = preview::load(&mut env.store, doc);
+    let missing = preview::missing_anchors(&mut env.store, doc, &own, at);
+    let has_more = |text: &Document| missing.spans().any(|ids| text.position_of(ids.start).is_some());
+    let Some(text) = with_markers_of(&own, theirs, &missing, &at.cut).filter(has_more) else {
+        return Installed::Nothing;
+    };
+    env.counts.bump("markers from a shipmate's preview");
+    documents.previews.save(&mut env.store, doc, &text, at, Index(0));
+    documents.show_base(env, doc, text);
+    documents.previews.tell_if_hiding(&mut env.effects, doc);
+    Installed::Newer
+}
+
 fn install_preview(
     env: &mut Env,
     documents: &mut Documents,
@@ -207,7 +236,8 @@ fn purge_for(
     form: Form,
 ) -> Result<Option<Checkpoint>, Unfit> {
     let (meta, level) = (&documents.catalog[doc], documents.level(doc).index);
-    if form.is_preview() && at.index <= documents.shown(doc).index {
+    let hides = documents.previews.get(doc).is_some_and(|it| it.at.index == at.index && !it.hidden.is_empty());
+    if form.is_preview() && at.index <= documents.shown(doc).index && !(hides && form == Form::PreviewImage) {
         return Ok(None);
     } else if !form.is_preview() && at.index <= level && !meta.is_damaged() {
         documents.catalog[doc].fetch = Fetch::Difference;

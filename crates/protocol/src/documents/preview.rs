@@ -129,6 +129,17 @@ pub fn apply_journal(store: &mut Store, doc: DocId, preview: &mut Document, at: 
     hidden
 }
 
+/// The characters of checkpoint `at` that journalled changes are anchored at, and that this preview of it lacks.
+pub fn missing_anchors(store: &mut Store, doc: DocId, preview: &Document, at: &Checkpoint) -> Version {
+    let mut missing = Version::default();
+    let note_anchors = |change: Change| {
+        let anchors = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. })).flat_map(Edit::names);
+        missing.extend(anchors.filter(|&anchor| at.cut.covers(anchor) && preview.position_of(anchor.start).is_none()));
+    };
+    journal::for_each(store, doc, |span| !at.cut.covers(span), note_anchors);
+    missing
+}
+
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.
 pub(super) fn apply(preview: &mut Document, change: &Change, hidden: &mut Version, splices: &mut Vec<Splice>) {
     let span = change.span();

@@ -80,9 +80,11 @@ fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
     stranded.changes + (meta.base.bytes + meta.journal.bytes + typed_bytes) as usize / BYTES_PER_CHANGE
 }
 
-/// Whether the user sees an old copy that lacks edits which have come here.
+/// Whether the user sees an old copy that lacks edits which have come here, or has a revoked peer's.
 fn is_outdated(documents: &Documents, doc: DocId) -> bool {
+    let stranded = &documents.stranded[doc];
+    let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
     documents.is_current(doc)
         && documents.shows_old_copy(doc)
-        && documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc])
+        && (stranded.is_behind(&documents.progress, &documents.catalog[doc]) || stranded.ids.spans().any(is_void))
 }

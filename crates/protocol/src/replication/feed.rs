@@ -4,7 +4,7 @@
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
 //! from the store as the link has room, the wanted ones first, and are then live again.
 
-use super::batcher::Batcher;
+use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::low_priority::Place;
@@ -305,10 +305,14 @@ impl Feed {
     }
 
     /// Whether to send a newer preview of a wanted document whose present one cannot show some changes. Any newer one
-    /// will do: its cut has those changes, or else it keeps the markers that they name.
+    /// will do: its cut has those changes, or else it keeps the markers that they name. So may a shipmate's of the same age.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
         let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
-        turn.is_asked_for(doc) && self.hiding.contains(&doc) && is_newer()
+        let is_a_shipmates = || {
+            let ours = turn.cx.docs.previews.at(doc).map(|at| at.index);
+            turn.batcher.medium == Medium::Local && ours == Some(self.level(doc).index)
+        };
+        self.hiding.contains(&doc) && (turn.is_asked_for(doc) && is_newer() || is_a_shipmates())
     }
 
     pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {

@@ -3,8 +3,10 @@
 use crate::fleet::{Fleet, Replica, for_seeds};
 use crate::naive::Naive;
 use driftline_rules::Rule;
-use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version};
+use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version, with_markers_of};
 use rand::Rng;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 fn history(seed: u64) {
     let mut fleet = Fleet::new(seed);
@@ -97,6 +99,42 @@ fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edi
         assert_eq!(outcome, if live.overlaps(&originally) { Outcome::Exact } else { Outcome::AlreadyGone });
     }
     new.apply(&edit);
+}
+
+#[test]
+fn a_marker_from_another_copy_puts_an_insert_in_the_right_place() {
+    let (placed, none) = (AtomicUsize::new(0), Version::default());
+    for_seeds(1000, |seed| {
+        let mut fleet = Fleet::new(seed);
+        fleet.run(200);
+        fleet.stop_purging();
+        fleet.run(100);
+        let (from, to) = fleet.pair();
+        fleet.sync(to, from, usize::MAX);
+        let mut whole = fleet.replicas[from].clone();
+        let (cut, bare) = (whole.have.clone(), whole.document.thinned(&none, &whole.have));
+        let older = fleet.replicas[to].clone();
+        let other = if seed % 2 == 0 { older.document } else { older.document.thinned(&none, &none) };
+        let Some(mut thin) = with_markers_of(&bare, &other, &cut, &cut) else { return };
+
+        fleet.run(60);
+        for replica in &fleet.replicas {
+            for edit in whole.lacks(replica) {
+                whole.have.insert(edit.span());
+                if thin.apply(edit).is_ok() {
+                    whole.naive.apply(edit);
+                    let is_new = |name: Span| cut.covers(name) && bare.position_of(name.start).is_none();
+                    placed.fetch_add(
+                        usize::from(matches!(edit, Edit::Insert { .. }) && edit.names().any(is_new)),
+                        Relaxed,
+                    );
+                }
+                assert_eq!(thin.text(), whole.naive.text());
+            }
+        }
+        thin.check_invariants();
+    });
+    assert!(placed.load(Relaxed) > 100, "{placed:?}");
 }
 
 #[test]

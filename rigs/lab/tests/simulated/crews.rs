@@ -6,6 +6,9 @@ use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
 use driftline_rules::Rule;
+use driftline_text::Splice;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
 const A_MOMENT: Duration = Duration::from_secs(20);
@@ -494,4 +497,73 @@ fn known_issue_a_member_that_types_beside_stranded_text_is_reported() {
     fleet.heal();
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
+}
+
+/// The mate has typed beside text that came and went while the ship's lid was shut, so the ship's preview has no marker for it.
+fn the_link_drops_during_a_preview(in_its_place: &str) {
+    let [base, ship, mate] = [0, 1, 2];
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 1], "Day 1. End.") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.insert_after(base, "Day 1.", " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.insert_after(mate, " Fog.", " Ice.");
+    let mut rng = SmallRng::seed_from_u64(1);
+    let draft = (0..10_000).map(|at| Splice { position: rng.random_range(0..=at), deleted: 0, inserted: "x".into() });
+    let now = fleet.read(base, Fleet::LOG).unwrap();
+    fleet.edit(base, &now, draft.collect());
+    fleet.splice(base, 0..10_000, "Log. ");
+    fleet.insert_after(base, "Day 1.", in_its_place);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    fleet.connect(&[base, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.insert_after(ship, "Log.", " Ship.");
+    fleet.append(mate, " Mate.");
+    fleet.run_for(3 * A_MOMENT);
+    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(true));
+    let due = format!("Log. Ship. Day 1.{in_its_place} Ice. End. Mate.");
+    assert_eq!([ship, mate].map(|peer| fleet.text(peer)), [due.as_str(); 2], "they write apart");
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), due);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn shipmates_go_on_syncing_if_the_link_drops_during_a_preview() {
+    the_link_drops_during_a_preview("");
+}
+
+#[test]
+#[should_panic(expected = "they write apart")]
+fn known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker() {
+    the_link_drops_during_a_preview(" Sun.");
+}
+
+#[test]
+fn a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed() {
+    let (mut fleet, [base, camp, hut, thief]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[camp, thief]);
+    fleet.append(thief, " Safe.");
+    fleet.settle();
+    fleet.append(camp, " Ice.");
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.settle();
+    [camp, hut].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.connect(&[camp, hut]);
+    fleet.settle();
+    assert_eq!([camp, hut].map(|peer| fleet.text(peer)), ["Day 1. Ice."; 2]);
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
 }

@@ -1,0 +1,14 @@
+# A revoked peer's text stayed on an old copy, so that peers in contact showed different texts
+
+- Class: promise
+- State: mended
+- Cases: none
+- Test: `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` in `rigs/lab/tests/simulated/crews.rs`
+
+**How it showed.** As `APART` in `fuzz --voyages`, with the council out of reach: one peer went on showing a revoked peer's edits, and its neighbour did not.
+
+**Cause.** They go at the first refresh, and an old copy was refreshed only if it lacked something.
+
+**Fix.** One that has a revoked peer's edits is refreshed too.
+
+**Cost.** None.

@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Cases: none
-- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `known_issue_a_member_that_types_beside_stranded_text_is_reported` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** A camp had shown an edit that was typed after a thief's. It heard of the revocation from a hut, with the council out of reach, and typed at the
 other end of the document. An hour later the hut still lacked that. Once the council was in reach the edit arrived, with a report, though the camp was never removed. That breaks S2, S6 and T4.
@@ -15,5 +15,12 @@ Any other is still stranded, and [goes with the old copy](returned-members-edits
 
 **Cost.** One pass over the document for each edit on an old copy that is up to date. The store's format is 15.
 
-**Tried.** What a member types in or right beside stranded text is still issued again and reported, against T4. Since members now show a returned ship's text, the story `no_council` meets that in most runs.
-It cannot be an ordinary change: it names characters that the fleet lacks, or a carrier that lacks it would pass it. To leave out the report where it is `exact` was not tried.
+**Independent reading.** On real peers the story `no_council` broke T4 in 15 runs of 19, since members now show a returned ship's text and type beside it. Such an edit cannot be an ordinary change: it names
+characters that the fleet lacks, or a carrier that lacks it would pass it. It is still issued again. But if it keeps its place, its report is now quiet (`reports/quiet.rs`), unless its author is removed meanwhile.
+
+**Tried.** It is still reported, against T4, if it is `moved`: its anchor was deleted while it waited, or went along with text whose anchor was. To keep quiet about that too, unless the member saw it change sides,
+broke T3 in 1 run of 12 (374784828): the edit had really passed text that the shore put before its deleted anchor. A true report is better than that.
+The marker is often still there, so a carrier could put the edit nearer to it. That changes where every moved edit goes, and was not built.
+
+The longer the council is away, the more this is. With four sites typing at random for ten minutes, and the voter typing by itself, each member had 20 to 80 edits `moved`. In one of those two runs the judge also found no single order
+for all characters, deleted ones included, because a quiet edit had followed a moved one. No two characters were seen to change sides.

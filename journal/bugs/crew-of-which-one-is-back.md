@@ -14,3 +14,5 @@ It waits for 45 s of the council's silence, and for a member at another site 90 
 To admit a site's laptops together would have let one that is gone hold up cleanup again.
 
 **Cost.** A removed peer's edits can now reach the fleet before it does, as when a shipmate carries them. If cleanup passes meanwhile, some reports are `unchecked`. The wire's format is 13.
+
+**Independent reading.** Read for what passes before the removed peer goes by the ledger's stable checkpoint, and run as `half_a_crew` on real peers. Nothing was found.

@@ -14,5 +14,5 @@ The voyages now hold all who are in contact to one text, whatever their standing
 
 **Cost.** None of its own.
 
-One `APART` in some 2,000 seeds is left. An old copy is refreshed only once its document has caught up, so two peers that cleanup has both passed by can differ by what only one's journal had.
-To refresh those too is a change of one word, but no script showed the fault, so it was not made.
+**Independent reading.** 3,000 voyages from 7310000 had two `APART`. One was [an old copy that was not refreshed](old-copy-that-cannot-catch-up-is-not-refreshed.md). In the other, 7312617, two peers were
+linked through shipmates that had [only previews](shipmates-write-apart-on-a-preview.md).

@@ -15,3 +15,6 @@ To issue the edits without a claim was no option: a line that is added to a log 
 **Cost.** Without a quorum, a whole document crosses each link whenever its stranded text changes, as bulk and with a quarter of the link at most. Its live edits wait for that crossing.
 More peers show old copies, and none is newly `confirmed` meanwhile. More members come to type beside stranded text, and are then reported: see the other file.
 A document that is damaged or over 64 MiB still waits for the council.
+
+**Independent reading.** Read, and run on real peers with the voter away while five others were split, killed and paused under load. Every edit was delivered, and none was lost. But
+[none left its site while a council in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md).

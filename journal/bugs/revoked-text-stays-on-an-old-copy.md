@@ -12,3 +12,5 @@
 **Fix.** One that has a revoked peer's edits is refreshed too.
 
 **Cost.** None.
+
+**Independent reading.** Read for a refresh that would repeat for ever. Each drops all that calls for it.

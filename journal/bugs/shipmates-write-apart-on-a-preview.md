@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Cases: none
-- Test: `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` and `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `shipmates_go_on_syncing_if_the_link_drops_during_a_preview`, `a_laptop_gets_no_preview_while_a_shipmate_that_has_seen_more_is_out_of_contact` and `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** In the story `preview_drop`, for 15 minutes neither of two members on one network got the other's edits to that document. They came once the link was back.
 
@@ -11,9 +11,13 @@
 
 **Fix.** The mate adds the missing markers from its own copy (`with_markers_of`), and takes the preview. A laptop that hides changes tells its shipmates, and takes the markers from their previews.
 
-**Cost.** One pass over both copies, and the preview crosses the site's network once more.
+That fails if the preview has newer text just where the marker belongs, since neither copy says which comes first. The story rewrites the whole text, and still failed in 4 runs of 6.
+So no preview is made for a laptop while a member of its site is out of contact that has acknowledged a later checkpoint than it holds.
 
-**Tried.** If the preview has newer text just where the marker belongs, neither copy says which comes first, and the two still write apart. The story `preview_drop` rewrites the whole text, so it meets just that,
-and still fails (4 runs of 6). There the preview's gap is the missing marker itself, so its place is known. But the markers that were dropped after it are not, and they decide where an insert at it lands.
-A guess could show a wrong order, and was not built.
-Stranded edits do not pass to or from a preview either.
+**Cost.** Such a laptop waits for the whole net change, markers and all, before an open document shows the shore's edits. Lending takes one pass over both copies, and the preview crosses the site's network once more.
+
+**Tried.** The shore cannot know what a shipmate saw after its last acknowledgement. If that one typed beside such text, and the shore did too, the two still write apart: a guess could show a wrong order, and was not built.
+To refuse a preview whenever any shipmate is off would take it from most ships. Stranded edits do not pass to or from a preview either, nor do changes pass through a peer whose preview its neighbours refuse (voyage 7312617).
+
+**Independent reading.** `with_markers_of` was read against the rule for the scan, and no wrong order was found. On real peers with three laptops aboard, [the third could be left out](third-shipmate-gets-no-lent-markers.md).
+The rule that withholds a preview is the reader's own, and has had no reading.

@@ -176,6 +176,7 @@ fn add_markers(env: &mut Env, documents: &mut Documents, doc: DocId, theirs: &Do
         return Installed::Nothing;
     };
     env.counts.bump("markers from a shipmate's preview");
+    env.effects.raise(DocEvent::Base(doc, at.clone()));
     documents.previews.save(&mut env.store, doc, &text, at, Index(0));
     documents.show_base(env, doc, text);
     documents.previews.tell_if_hiding(&mut env.effects, doc);

@@ -259,6 +259,13 @@ impl Inspector<'_> {
 
     /// What became of each of its edits that was stranded.
     pub fn reports(&mut self) -> Vec<Report> {
+        let mut reports = self.all_reports();
+        reports.retain(|report| !self.0.replica.reports.is_quiet(&mut self.0.env.store, report));
+        reports
+    }
+
+    /// The same with those that clients are not told of, since they only waited with another's edit. For a checker.
+    pub fn all_reports(&mut self) -> Vec<Report> {
         self.0.replica.reports.all(&mut self.0.env.store, &self.0.replica.documents)
     }
 

@@ -99,6 +99,7 @@ pub(super) fn issue(
         env.counts.bump("stranded from birth");
         claims.allow(authored.ids);
         if documents.shows_old_copy(doc) {
+            reports.keep_quiet_if_bystander(&mut env.store, documents, doc, authored.ids);
             documents.stranded.push(&mut env.store, doc, &change);
         } else {
             documents.catalog.create(&mut env.store, doc);

@@ -17,7 +17,7 @@ use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
 use crate::identity::PeerId;
-use crate::ledger::Checkpoint;
+use crate::ledger::{Checkpoint, Ledger};
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
@@ -103,6 +103,8 @@ pub struct Feed {
     pub(super) marker_queue: VecDeque<DocId>,
     /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
     pub(super) hiding: BTreeSet<DocId>,
+    /// Those that were sent this peer's preview of the same age instead. That goes again if it gains markers.
+    pub(super) lent: BTreeSet<DocId>,
     /// Previewed documents whose markers go as a wanted document does, because stranded changes wait for them.
     pub(super) urgent: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
@@ -122,6 +124,7 @@ pub struct FeedContext<'a, 'b> {
     pub batcher: &'a mut Batcher,
     pub wanted: &'a BTreeSet<DocId>,
     pub neighbour: Option<PeerId>,
+    pub ledger: &'a Ledger,
     pub upward: bool,
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,

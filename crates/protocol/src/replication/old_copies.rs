@@ -1,8 +1,8 @@
 //! Sending old copies to a neighbour while the council is silent, so that peers in contact go on seeing each other's edits.
 //!
 //! A stranded change is in no journal, so no feed has it. Each old copy goes whole, with its stranded changes, whenever
-//! those or their places have changed. That is dear on a satellite link, so between sites it is done only while no quorum
-//! is in contact, and as bulk. The receiver merges it into its own (`recovery/merge.rs`).
+//! those or their places have changed. That is dear on a satellite link, so between sites it is done as bulk, and
+//! later while a quorum is in contact. The receiver merges it into its own (`recovery/merge.rs`).
 
 use super::batcher::Batcher;
 use super::context::LinkContext;
@@ -99,14 +99,15 @@ impl Look {
 
 impl OldCopiesSent {
     /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed` or in transit.
-    /// Returns when to call again, if nothing happens before.
+    /// Nothing goes `before` that time. Returns when to call again, if nothing happens before.
     pub(super) fn send(
         &mut self,
+        before: Time,
         is_owed: impl Fn(DocId) -> bool,
         batcher: &mut Batcher,
         cx: &mut LinkContext,
     ) -> Time {
-        let due_at = self.next_at.max(cx.docs.stranded.council_silent_from);
+        let due_at = self.next_at.max(before);
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }

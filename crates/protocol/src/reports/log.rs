@@ -28,12 +28,16 @@ pub enum Entry {
     },
     /// Damage has taken entries, perhaps of the edits that were saved with these ids.
     Forgotten(Version),
+    /// The report of this edit will be [quiet](super::quiet).
+    Quiet(Span),
+    /// These are quiet no longer.
+    Told(Version),
 }
 
 /// How many reports there are.
 #[derive(Clone, Copy)]
 pub struct ReportCount {
-    /// One for each edit.
+    /// One for each edit, but for the quiet ones.
     pub all: usize,
     /// Those of a revoked peer's edits, which this peer held.
     pub dropped: usize,
@@ -47,6 +51,8 @@ pub(super) struct ReportLog {
     count: Option<ReportCount>,
     /// All of [`Entry::Settled`], once they have been read.
     settled: Version,
+    /// The edits whose reports are quiet, once that has been read.
+    quiet: Option<Version>,
 }
 
 impl ReportLog {
@@ -67,6 +73,7 @@ impl ReportLog {
                     forgotten.merge(&ids);
                     continue;
                 }
+                Entry::Quiet(_) | Entry::Told(_) => continue,
             };
             // It may have been written while damage had put the ledger back to before a renaming.
             report.ids = documents.renames.original(report.ids);
@@ -97,8 +104,10 @@ impl ReportLog {
             report.outcome = Outcome::Unchecked;
         }
         let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
-        let digest = reports.iter().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
-        self.count = Some(ReportCount { all: reports.len(), dropped, digest });
+        let quiet = self.quiet(store);
+        let told = reports.iter().filter(|report| !quiet.covers(report.ids));
+        let digest = told.clone().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
+        self.count = Some(ReportCount { all: told.count(), dropped, digest });
         reports
     }
 
@@ -124,6 +133,36 @@ impl ReportLog {
         }
     }
 
+    pub(super) fn quiet(&mut self, store: &mut Store) -> &mut Version {
+        self.quiet.get_or_insert_with(|| {
+            let mut quiet = Version::default();
+            for entry in store.load_all(SLOT) {
+                match entry {
+                    Entry::Quiet(ids) => quiet.insert(ids),
+                    Entry::Told(ids) | Entry::Forgotten(ids) => quiet = quiet.without(&ids),
+                    Entry::Report(_) | Entry::Settled { .. } => {}
+                }
+            }
+            quiet
+        })
+    }
+
+    pub(super) fn keep_quiet(&mut self, store: &mut Store, ids: Span) {
+        self.quiet(store).insert(ids);
+        store.push(SLOT, &Entry::Quiet(ids));
+    }
+
+    /// No edit that has any of `ids` is quiet from now on.
+    pub(super) fn tell(&mut self, store: &mut Store, ids: &Version) {
+        if !ids.is_empty() && self.quiet(store).overlaps(ids) {
+            let quiet = self.quiet(store);
+            let told = quiet.intersection(ids);
+            *quiet = quiet.without(&told);
+            store.push(SLOT, &Entry::Told(told));
+            self.count = None;
+        }
+    }
+
     /// The positions that it reports are those in `copy`.
     pub(super) fn write(
         &mut self,
@@ -135,6 +174,8 @@ impl ReportLog {
         copy: &Document,
     ) {
         self.count.take_if(|_| !changes.is_empty());
+        let astray = changes.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
+        self.tell(store, &astray.map(|(change, _)| documents.renames.original(change.span())).collect());
         let mut beyond = copy.len() + 1;
         for (change, outcome) in changes {
             let (ids, mut text, mut place) = (documents.renames.original(change.span()), String::new(), None);

@@ -17,6 +17,7 @@ mod lapse;
 mod log;
 mod losses;
 mod outcomes;
+mod quiet;
 mod receipts;
 mod retries;
 mod rivalled;

@@ -31,6 +31,9 @@ impl Reports {
         self.judge_stranded(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
+        if !me.is_member() || me.admitted > admitted {
+            self.tell_all_beyond(&mut env.store, &documents.progress.held().cut);
+        }
         if !me.is_member() {
             // Others may still bring some of its changes into a cut, and the next base may lack the markers.
             let ours: Version = ledger.newest().cut.spans().filter(|&span| documents.is_ours(span)).collect();

@@ -96,6 +96,8 @@ pub struct Record {
     pub(super) audits: Vec<Audit>,
     /// Its own edits that the fleet lacked when it was removed, each of which is owed a report.
     pub(super) lacked: Version,
+    /// Its own edits that were stranded as they were made.
+    pub(super) born_stranded: Version,
     pub(super) arrivals: Arrivals,
     pub(super) assurances: Vec<Assurance>,
     /// Those of its present disk.
@@ -144,6 +146,7 @@ impl Record {
             read: Index(0),
             audits: Vec::new(),
             lacked: Version::default(),
+            born_stranded: Version::default(),
             arrivals: Arrivals::default(),
             assurances: Vec::new(),
             returns: Vec::new(),
@@ -197,6 +200,11 @@ impl Record {
         self.write(&ask.doc, at, origin, &change);
     }
 
+    /// Whether the fleet lacked this edit when it removed its author.
+    pub fn was_lacked(&self, ids: Span) -> bool {
+        self.lacked.covers(ids)
+    }
+
     /// The changes that were issued and never called saved, and that do what this unanswered edit asks.
     pub fn may_answer(&self, number: u64) -> Vec<(Arc<str>, Span)> {
         let fits = |doc, change: &Change| {
@@ -229,8 +237,9 @@ impl Record {
 
     pub fn observe(&mut self, fleet_record: &FleetRecord, at: Time, observation: &Observation) {
         match observation {
-            Observation::Issued { doc, change, .. } => {
+            Observation::Issued { doc, change, stranded, .. } => {
                 let ids = change.span();
+                self.born_stranded.extend(stranded.then_some(ids));
                 self.lacked.extend(self.is_removed.then_some(ids));
                 let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, self.renames.under_first_ids(change)));
                 if twin.is_some() || self.saved.touches(ids) {

@@ -136,10 +136,13 @@ impl Case<'_> {
         let (Case { evidence, fates, .. }, ids) = (*self, original.ids);
         let author = original.author.filter(|&author| {
             let (record, Some(look)) = (&evidence.records[author], &evidence.looks[author]) else { return false };
+            // It only waited with another's edit. The fuzzer still wants a report if it changes sides with any text.
+            let is_a_bystanders = record.born_stranded.covers(ids)
+                && !(fates.was_removed[author] || record.lost_a_disk || record.damage.is_any);
             let is_owed = match look.state {
                 State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
-                _ => record.lacked.covers(ids) || self.history.was_reissued(original),
+                _ => record.lacked.covers(ids) || self.history.was_reissued(original) && !is_a_bystanders,
             };
             // An edit that changed nothing is known only by its receipt.
             let is_empty = inserted(original).is_empty() && targets(&original.entry.edits).next().is_none();

@@ -220,7 +220,8 @@ impl Voyages {
         for (one, other) in self.pairs_in_contact() {
             let both = [one, other].map(|peer| texts(&mut self.fleet, peer));
             if both[0] != both[1] && !self.has_preview(one) && !self.has_preview(other) {
-                self.failures.push(format!("APART: {one} and {other} are in contact, and show {both:?}"));
+                let note = self.note_on_previews(one);
+                self.failures.push(format!("APART{note}: {one} and {other} are in contact, and show {both:?}"));
             }
         }
         self.look();
@@ -228,6 +229,12 @@ impl Voyages {
 
     fn has_preview(&mut self, peer: usize) -> bool {
         self.fleet.inspect(peer, |it| self.documents.iter().any(|doc| it.is_preview(doc))) == Some(true)
+    }
+
+    /// Their edits may have to pass through a third peer that has only a preview.
+    fn note_on_previews(&mut self, peer: usize) -> &'static str {
+        let there = Vec::from_iter(self.fleet.peers().filter(|&other| self.places[other] == self.places[peer]));
+        if there.into_iter().any(|other| self.has_preview(other)) { " BESIDE A PREVIEW" } else { "" }
     }
 
     /// Nobody moves, and all go on writing. What was saved before that must arrive meanwhile.
@@ -243,11 +250,12 @@ impl Voyages {
             if self.has_preview(author) || self.has_preview(peer) || self.fleet.elapsed() < until {
                 continue;
             }
+            let note = self.note_on_previews(peer);
             for Made { doc, typed, deleted, .. } in self.made[..due].iter().filter(|it| it.author == author) {
                 let text = self.fleet.inspect(peer, |it| it.peek(doc).unwrap_or_default()).unwrap_or_default();
                 let missing = typed.iter().find(|&&it| !text.contains(it) && !self.maybe_deleted.contains(&it));
                 if let Some(it) = missing.or(deleted.iter().find(|&&it| text.contains(it))) {
-                    self.failures.push(format!("LATE: {peer} lacks what {author} did to {it:?} in {doc}"));
+                    self.failures.push(format!("LATE{note}: {peer} lacks what {author} did to {it:?} in {doc}"));
                 }
             }
         }

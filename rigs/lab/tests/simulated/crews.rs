@@ -490,27 +490,79 @@ fn a_crew_of_which_one_is_back_goes_on_syncing() {
 }
 
 #[test]
-#[should_panic(expected = "it was never removed")]
-fn known_issue_a_member_that_types_beside_stranded_text_is_reported() {
-    let (mut fleet, [.., camp]) = a_ship_that_cannot_claim();
+fn a_member_that_types_beside_stranded_text_is_not_reported() {
+    let (mut fleet, [base, ship, _, camp]) = a_ship_that_cannot_claim();
     fleet.append(camp, " Noted.");
+    fleet.delete(camp, "ce");
+    fleet.crash(camp, Crash::PowerLoss);
+    fleet.start(camp);
+    fleet.append(camp, " Cold.");
     fleet.heal();
     fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Fog. I. Noted. Cold.");
     assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
+    assert_eq!(fleet.inspect(camp, |it| it.report_count()), Some(0));
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
 }
 
-/// The mate has typed beside text that came and went while the ship's lid was shut, so the ship's preview has no marker for it.
-fn the_link_drops_during_a_preview(in_its_place: &str) {
-    let [base, ship, mate] = [0, 1, 2];
-    let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 1], "Day 1. End.") });
+#[test]
+fn a_member_that_typed_beside_stranded_text_is_reported_if_it_was_removed_meanwhile() {
+    let (mut fleet, [base, .., camp]) = a_ship_that_cannot_claim();
+    fleet.append(camp, " Noted.");
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// The camp types between the fog and the stranded ice, while the base puts the hail before the fog and deletes that.
+fn a_members_anchor_goes_while_its_edit_waits() -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, .., camp]) = a_ship_that_cannot_claim();
+    fleet.insert_after(camp, "Fog.", " Sun.");
+    fleet.insert_after(base, "Day 1.", " Hail.");
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    (fleet, [base, camp])
+}
+
+#[test]
+fn a_member_whose_edit_has_moved_with_stranded_text_is_told() {
+    let (mut fleet, [_, camp]) = a_members_anchor_goes_while_its_edit_waits();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Sun.".into(), Outcome::Moved)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "it was never removed")]
+fn known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted() {
+    let (mut fleet, [base, _]) = a_members_anchor_goes_while_its_edit_waits();
+    assert!(fleet.text(base).contains(" Hail. Sun."), "it was never removed");
+}
+
+/// The mate has typed beside text that came and went while the ship's lid was shut, so a preview for the ship has no marker for it.
+/// The shore knows that the mate has seen more, if that was in contact for long enough to acknowledge it.
+fn the_link_drops_during_a_preview(in_its_place: &str, has_acknowledged: bool, crew: [usize; 3]) {
+    let (base, [ship, cabin, mate]) = (0, crew);
+    // So that a preview takes longer to cross the ship than a word does.
+    let mut rng = SmallRng::seed_from_u64(1);
+    let rest = String::from_iter((0..300_000).map(|_| rng.random_range('0'..='9')));
+    let mut fleet =
+        Fleet::new(Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 1, 1], &format!("Day 1. End.{rest}")) });
     fleet.agree(base, Order::SetVoters(vec![base]));
     fleet.settle();
-    fleet.isolate(&[ship]);
+    fleet.isolate(&[ship, cabin]);
+    fleet.run_for(Duration::from_secs(600));
     fleet.insert_after(base, "Day 1.", " Fog.");
-    fleet.settle();
+    fleet.run_to_the_moment(|fleet| fleet.text(mate).contains(" Fog."));
+    if has_acknowledged {
+        fleet.settle();
+    }
     fleet.isolate(&[mate]);
     fleet.insert_after(mate, " Fog.", " Ice.");
-    let mut rng = SmallRng::seed_from_u64(1);
     let draft = (0..10_000).map(|at| Splice { position: rng.random_range(0..=at), deleted: 0, inserted: "x".into() });
     let now = fleet.read(base, Fleet::LOG).unwrap();
     fleet.edit(base, &now, draft.collect());
@@ -520,32 +572,39 @@ fn the_link_drops_during_a_preview(in_its_place: &str) {
     fleet.settle();
 
     fleet.toggle_watch(ship, Fleet::LOG, true);
-    fleet.connect(&[base, ship]);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
-    fleet.isolate(&[ship]);
-    fleet.connect(&[ship, mate]);
+    fleet.connect(&[base, ship, cabin]);
+    fleet.run_to_the_moment(|fleet| [ship, cabin].iter().all(|&it| fleet.text(it).starts_with("Log.")));
+    fleet.isolate(&[ship, cabin]);
+    fleet.connect(&crew);
     fleet.insert_after(ship, "Log.", " Ship.");
     fleet.append(mate, " Mate.");
     fleet.run_for(3 * A_MOMENT);
-    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(true));
-    let due = format!("Log. Ship. Day 1.{in_its_place} Ice. End. Mate.");
-    assert_eq!([ship, mate].map(|peer| fleet.text(peer)), [due.as_str(); 2], "they write apart");
+    let due = format!("Log. Ship. Day 1.{in_its_place} Ice. End.{rest} Mate.");
+    assert_eq!(crew.map(|peer| fleet.text(peer) == due), [true; 3], "they write apart");
+    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(!has_acknowledged));
 
     fleet.heal();
     fleet.settle();
-    assert_eq!(fleet.text(base), due);
+    assert!(fleet.text(base) == due);
     fleet.assert_promises_kept();
 }
 
 #[test]
 fn shipmates_go_on_syncing_if_the_link_drops_during_a_preview() {
-    the_link_drops_during_a_preview("");
+    for crew in [[1, 2, 3], [2, 1, 3], [1, 3, 2], [3, 1, 2], [2, 3, 1], [3, 2, 1]] {
+        the_link_drops_during_a_preview("", false, crew);
+    }
+}
+
+#[test]
+fn a_laptop_gets_no_preview_while_a_shipmate_that_has_seen_more_is_out_of_contact() {
+    the_link_drops_during_a_preview(" Sun.", true, [1, 2, 3]);
 }
 
 #[test]
 #[should_panic(expected = "they write apart")]
 fn known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker() {
-    the_link_drops_during_a_preview(" Sun.");
+    the_link_drops_during_a_preview(" Sun.", false, [1, 2, 3]);
 }
 
 #[test]
@@ -563,6 +622,49 @@ fn a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed() {
     fleet.connect(&[camp, hut]);
     fleet.settle();
     assert_eq!([camp, hut].map(|peer| fleet.text(peer)), ["Day 1. Ice."; 2]);
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+/// The only voter is in contact, but on a copy of its disk, and decides nothing while the hut is silent.
+#[test]
+fn stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing() {
+    let (mut fleet, [base, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.stop(hut);
+    let backup = fleet.backup(base);
+    fleet.restore_copy(base, &backup);
+    fleet.start(base);
+    fleet.run_for(3 * A_MOMENT);
+    fleet.append(ship, " Fire.");
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(stranded(&mut fleet, ship), 2);
+    assert_eq!([base, camp].map(|peer| fleet.text(peer)), ["Log. Day 1. Ice. Fire."; 2]);
+}
+
+#[test]
+fn an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. End.");
+    fleet.isolate(&[ship]);
+    fleet.run_for(Duration::from_secs(600));
+    fleet.append(ship, " Ice.");
+    fleet.insert_after(base, "Day 1.", " Fog.");
+    fleet.run_to_the_moment(|fleet| fleet.text(mate).contains(" Fog."));
+    fleet.isolate(&[mate]);
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!([ship, mate].map(|peer| fleet.text(peer)), ["Day 1. Fog. End. Ice."; 2]);
     fleet.heal();
     fleet.settle();
     fleet.assert_promises_kept();

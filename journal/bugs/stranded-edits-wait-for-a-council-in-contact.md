@@ -1,0 +1,15 @@
+# Stranded edits never left their site while a council that was in contact decided nothing
+
+- Class: promise
+- State: mended
+- Found by: an independent tester of the fixes for crews
+- Cases: none
+- Test: `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` in `rigs/lab/tests/simulated/crews.rs`
+
+**How it showed.** On real peers, a ship was admitted again just before the only voter was put back from a copy. After an hour with everyone in contact, 403 of the ship's edits were on no other site.
+
+**Cause.** Old copies went between sites only while no quorum was in contact. Voters that are in contact can still be unable to grant a claim.
+
+**Fix.** With a quorum in contact they go too, after five more minutes of its silence. A removed peer that is not admitted waits as long.
+
+**Cost.** A link so busy that no ledger entry crosses it for six minutes also carries old copies, with a quarter of its rate at most.

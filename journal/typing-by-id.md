@@ -88,4 +88,4 @@ peer, and `replica.test.ts` has scripted cases.
 
 After a gap, text that the user deleted may be missing because a colleague deleted it too, or because the peer has an old disk
 and will get it back. Listing both would raise false alarms. Sending every id that the peer holds with each text grows with the
-fleet's age. So the page names the newest id of each stream that it is deleting from, and the peer says which it lacks.
+fleet's age. So the page names the newest id of each stream that it is deleting from or typing beside, and the peer says which it lacks.

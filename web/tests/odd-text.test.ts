@@ -60,6 +60,16 @@ test.each([
   await peer.comesToShow(DOC, text);
 });
 
+test("trimming the spaces at the ends of lines joins none", async () => {
+  const peer = await peerWith("Fuel\r\nMail  \r\nIce");
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.press("ControlOrMeta+f");
+  await page.locator("input[name=re]").check();
+  await page.locator("input[name=search]").pressSequentially("\\s+$");
+  await page.locator("[name=replaceAll]").click();
+  await peer.comesToShow(DOC, "Fuel\r\nMail\r\nIce");
+});
+
 test("an emoji that comes in halves is saved whole, and a lone half is shown as it is saved", async () => {
   const peer = await peerWith("Seen: ");
   const page = await openDoc(peer, DOC);

@@ -8,7 +8,7 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { secondsSince } from "../peer/status";
+import { secondsSince, status } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { FolderTree } from "./folder-tree";
@@ -56,6 +56,9 @@ export function DocumentsPage() {
         </button>
       </div>
       {words.trim() ? <SearchResults words={words} /> : listings && <Library listings={listings} folder={folder} />}
+      {!words.trim() && !listings && status.value?.confirmed === false && (
+        <Empty title="Catching up">The documents will come by themselves.</Empty>
+      )}
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
     </div>
   );

@@ -27,7 +27,7 @@ function repairs(transaction: Transaction): ChangeSpec[] {
       list.push({ from: from - 1, to: from });
     }
     if (fromBefore < toBefore && splitsLineEnd(before, toBefore) && !splitsLineEnd(after, to)) {
-      const isDeleteKey = toBefore - fromBefore === 1 && from === to;
+      const isDeleteKey = transaction.isUserEvent("delete") && toBefore - fromBefore === 1 && from === to;
       list.push(isDeleteKey ? { from: to, to: to + 1 } : { from: to, insert: "\r" });
     }
     for (const { index } of usesCrlf ? inserted.toString().matchAll(/\n/g) : []) {

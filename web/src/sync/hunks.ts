@@ -61,17 +61,24 @@ export function identify(hunks: Hunk[], first: Span): Hunk[] {
   }));
 }
 
-/** The newest character of each stream that the hunks delete. A peer that has had it has had the earlier ones too. */
-export function newestDeleted(hunks: Hunk[]): Span[] {
+function named({ left, right, deletes }: Hunk): Span[] {
+  return [left ?? [], right ?? [], deletes].flat();
+}
+
+/** The newest character of each stream that the hunks name. A peer that has had it has had the earlier ones too. */
+export function newestNamed(hunks: Hunk[]): Span[] {
   const ends = new Map<string, number>();
-  for (const { stream, counter, length } of hunks.flatMap(({ deletes }) => deletes)) {
+  for (const { stream, counter, length } of hunks.flatMap(named)) {
     ends.set(stream, Math.max(ends.get(stream) ?? 0, counter + length));
   }
   return [...ends].map(([stream, end]) => ({ stream, counter: end - 1, length: 1 }));
 }
 
-/** Typing that the peer may have saved, and forgotten, can go in only where nothing has come between its neighbours. */
-export type Certainty = "not-saved" | "perhaps-saved";
+/**
+ * Typing that the peer may have saved, and forgotten, can go in only where nothing has come between its neighbours.
+ * Even that proves nothing on a disk that may be old.
+ */
+export type Certainty = "not-saved" | "perhaps-saved" | "perhaps-elsewhere";
 
 export interface Placing {
   changes: ChangeSet;
@@ -90,7 +97,7 @@ export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplet
   for (const hunk of hunks) {
     const ids = { stream: "typed", counter, length: countCodePoints(hunk.text) };
     counter += ids.length;
-    if (hunk.deletes.some(mayComeBack)) {
+    if (named(hunk).some(mayComeBack)) {
       unplaced.push(hunk);
       continue;
     }
@@ -111,13 +118,14 @@ export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplet
 }
 
 /** `targets` are what is left of the text that the hunk replaces. */
-function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Certainty): number | undefined {
+function positionOf(hunk: Hunk, targets: Range[], copy: Copy, certainty: Certainty): number | undefined {
+  const { runs, text } = copy;
   const left: number | undefined = hunk.left ? runs.find(hunk.left)[0]?.to : 0;
   const right: number | undefined = hunk.right ? runs.find(hunk.right)[0]?.from : runs.length;
   // A return after a removal can put the two the other way round.
   if (left > right) return undefined;
   const isUntouched = right - left === lengthOf(targets);
-  if (certainty === "perhaps-saved" && !isUntouched) return undefined;
+  if (certainty === "perhaps-elsewhere" || (certainty === "perhaps-saved" && !isUntouched)) return undefined;
   if (targets.length > 0) return targets[0].from;
 
   // Typing belongs with the neighbours on its own line. A line end that outlived them now ends some other line.
@@ -125,7 +133,14 @@ function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Cer
   const joinsLeft = !beginsLine && /[^\n]$/.test(hunk.before);
   const joinsRight = !endsLine && /^[^\r\n]/.test(hunk.after);
   if (joinsLeft || joinsRight) return (joinsLeft ? left : undefined) ?? (joinsRight ? right : undefined);
-  return endsLine ? (left ?? right) : (right ?? left);
+  if (endsLine || left === undefined || right === undefined) return left ?? right;
+
+  const { from, to } = copy.offsets({ from: left, to: right });
+  const between = text.sliceString(from, to);
+  const restOfLine = /^[^\r\n]*/.exec(between)![0];
+  if (beginsLine || restOfLine === "") return left + countCodePoints(restOfLine);
+  // Ahead of a colleague's entry it would run into their heading, and after it pass for theirs.
+  return /^#/m.test(between) ? undefined : right;
 }
 
 export function lengthOf(ranges: Range[]): number {

@@ -11,7 +11,7 @@ import { freshId } from "../peer/api";
 import type { Change, Edit, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";
-import { describe, type Hunk, identify, lengthOf, newestDeleted, place, standIns } from "./hunks";
+import { describe, type Hunk, identify, lengthOf, newestNamed, place, standIns } from "./hunks";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
 import { formatSpan, parseSpan, type Range, type Span } from "./runs";
@@ -161,7 +161,7 @@ export class Replica {
 
   /** What to ask the peer about before a `reset`, to tell text that it has deleted from text that it lacks. */
   expected(): string[] {
-    return newestDeleted(this.hunks()).map(formatSpan);
+    return newestNamed(this.hunks()).map(formatSpan);
   }
 
   /** Whether the edit that was saved under the sent one's id is some other, or may be, as far as `text` shows. */
@@ -181,7 +181,8 @@ export class Replica {
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
   reset(text: Watched, answer: Answer = "rejected"): Effect {
     const copy = Copy.of(text);
-    const effect = this.rebase(copy, answer, new Set(text.lacks?.map((ids) => parseSpan(ids).stream)));
+    const incomplete = new Set(text.lacks?.map((ids) => parseSpan(ids).stream));
+    const effect = this.rebase(copy, answer, incomplete, text.confirmed);
     this.trail = [];
     this.sharedAt = undefined;
     [this.saved, this.version] = [copy, text.version];
@@ -279,14 +280,14 @@ export class Replica {
   }
 
   /** Places what is still to be saved in `copy`, by id. */
-  private rebase(copy: Copy, answer: Answer, incomplete = new Set<string>()): Effect {
+  private rebase(copy: Copy, answer: Answer, incomplete = new Set<string>(), isConfirmed = true): Effect {
     const draft = this.draft();
     let [base, typing, hunks] = [this.saved, this.pending, draft.hunks];
     if (draft.sent && typeof answer === "object") {
       const ids = idsOfText(draft.sent.request, parseSpan(answer.savedAs));
       [base, typing, hunks] = [base.apply(this.sentChanges, [ids]), this.unsent, identify(draft.sent.rest, ids)];
     }
-    const certainty = answer === "forgotten" ? "perhaps-saved" : "not-saved";
+    const certainty = answer !== "forgotten" ? "not-saved" : isConfirmed ? "perhaps-saved" : "perhaps-elsewhere";
     const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;

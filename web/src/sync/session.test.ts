@@ -40,3 +40,38 @@ test("a retry that may have been saved on a lost disk is listed, and not typed i
 test("a first try that is turned down is sent again, whatever the peer has lost", () => {
   expect(turnDown(false)).toEqual({ again: 1, reasons: [] });
 });
+
+test.each([
+  ["after", 14],
+  ["before", 7],
+])("typing %s text that an old disk lacks is listed", (_side, from) => {
+  const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
+  const old = peer.read();
+  peer.edit([7, 0, "Day 2.\n"]);
+  replica.reset(peer.read());
+  replica.type(ChangeSet.of({ from, insert: "Fuel.\n" }, 14));
+  const { unplaced } = replica.reset({ ...old, lacks: replica.expected() });
+  expect([unplaced.map(({ text }) => text), replica.shown.toString()]).toEqual([["Fuel.\n"], "Day 1.\n"]);
+});
+
+test.each([
+  ["## Ship\n\n", "Fuel leak.", "\n## Shore\n\nAll well.", "## Ship\n\nFuel leak.\n## Shore\n\nAll well."],
+  ["Fuel", "\nFixed.", " leak.\n## Shore", "Fuel leak.\nFixed.\n## Shore"],
+  ["## Hut\n\n", "Fuel leak.", "## Shore\n\nAll well.", "## Hut\n\n## Shore\n\nAll well."],
+])("typing at the end of %j stays above a colleague's later entry, or is listed", (text, insert, theirs, wanted) => {
+  const [peer, replica] = [new ModelPeer(text), new Replica()];
+  replica.reset(peer.read());
+  replica.type(ChangeSet.of({ from: text.length, insert }, text.length));
+  peer.edit([text.length, 0, theirs]);
+  const { unplaced } = replica.reset(peer.read());
+  expect([replica.shown.toString(), unplaced.length]).toEqual([wanted, wanted.includes(insert) ? 0 : 1]);
+});
+
+test.each([true, false])("typing that may have been saved goes in again only on a confirmed disk: %s", (confirmed) => {
+  const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
+  replica.reset(peer.read());
+  replica.type(ChangeSet.of({ from: 7, insert: "Fuel.\n" }, 7));
+  replica.next(0);
+  const { unplaced } = replica.reset({ ...peer.read(), confirmed }, "forgotten");
+  expect([replica.shown.toString(), unplaced.length]).toEqual(confirmed ? ["Day 1.\nFuel.\n", 0] : ["Day 1.\n", 1]);
+});

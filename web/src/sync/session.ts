@@ -180,7 +180,8 @@ export class Session {
         else this.takeAnswer({ savedAs: message.ids });
         break;
       case "state":
-        this.isCalledFresh.value = message.fresh;
+        // Unless the peer is confirmed, its neighbour may be just as stale.
+        this.isCalledFresh.value = message.fresh && message.confirmed;
         break;
       case "error":
         if (message.maybe_saved_before && this.isRetry) return this.takeAnswer("forgotten");

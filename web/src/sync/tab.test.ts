@@ -211,6 +211,15 @@ test("a text is not fresh while its socket is silent", () => {
   socket.tell("Log: ", "a:0:5");
   vi.advanceTimersByTime(10_000);
   expect([session.isFresh.value, socket.sent.at(-1)!.type]).toEqual([false, "ping"]);
-  socket.say({ type: "state", fresh: true });
+  socket.say({ type: "state", fresh: true, confirmed: true });
   expect(session.isFresh.value).toBe(true);
+});
+
+test("a text is not fresh on the word of a neighbour that may be as stale", () => {
+  const { tab, connect } = openTab(new Profile());
+  const session = tab.open("log");
+  const socket = connect();
+  socket.tell("Runway open.", "a:0:12");
+  socket.say({ type: "state", fresh: true, confirmed: false });
+  expect(session.isFresh.value).toBe(false);
 });

@@ -1,0 +1,15 @@
+# The page saved a draft a second time on an old disk
+
+- Class: wrong
+- State: mended
+- Found by: a tester of the clients
+- Cases: none
+- Test: `typing that may have been saved goes in again only on a confirmed disk: %s` in `web/src/sync/session.test.ts`
+
+**How it showed.** A paste had reached the shore, but its tab closed before the answer. The folder was put back, and everyone then had the paste twice, with nothing listed.
+
+**Cause.** The page took an untouched place as proof that the first try had not been saved. An old disk has yet to get it back.
+
+**Fix.** Unless the peer is `confirmed`, such typing is listed.
+
+**Cost.** So is a draft of over a day ago, on a laptop that was started at sea.

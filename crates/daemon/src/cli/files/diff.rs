@@ -45,7 +45,17 @@ pub fn between<'a>(old: (&str, &[Line]), new: (&'a str, &[Line]), pairs: &[Pair]
         let rewritten = across_lines(&old.0[before.clone()], &new.0[after.clone()]);
         hunks.extend(rewritten.into_iter().map(|hunk| hunk.after(before.start)));
         if let Some((was, is)) = pair.map(|(was, is)| (old.1[was], new.1[is])).filter(|(was, is)| was != is) {
-            let (text, end) = new.0[after.end..][..is.bytes()].split_at(is.text.len());
+            let line = &new.0[after.end..][..is.bytes()];
+            // Another line altogether must not hang on this one's spaces and end, which a colleague may be deleting.
+            let old_words = HashSet::<&str>::from_iter(words(was.text));
+            if was.text.split_whitespace().nth(1).is_some()
+                && !is.is_blank()
+                && words(is.text).all(|it| !old_words.contains(it))
+            {
+                hunks.push(Hunk { old: 0..was.bytes(), new: line }.after(before.end));
+                continue;
+            }
+            let (text, end) = line.split_at(is.text.len());
             hunks.extend(by_word(was.text, text).into_iter().map(|hunk| hunk.after(before.end)));
             hunks.push(between_common_ends(was.end, end).after(before.end + was.text.len()));
         }

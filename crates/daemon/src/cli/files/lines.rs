@@ -8,6 +8,7 @@
 use super::common::{Pair, Stretch, common, rising, unique};
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 /// So many equal lines in a row are no accident, even if each of them repeats.
 const TELLING_RUN: usize = 3;
@@ -166,9 +167,48 @@ pub fn after_item_number(line: &str) -> &str {
     &line[item_number(line).len()..]
 }
 
+/// The equal lines. Where sections have the same lines, more would match if each took the place of its neighbour, so the
+/// lines that each text has just once come first, and what follows one of those stays with it.
+fn by_sections(old: &[&str], new: &[&str]) -> Vec<Pair> {
+    let plain = common(old, new);
+    let mut once = unique(old.iter(), new.iter());
+    once.retain(|&(at, _)| words(old[at]).next().is_some());
+    let mut anchors = Vec::from_iter(plain.iter().copied().filter(|pair| once.binary_search(pair).is_ok()));
+    let (most, heads) = (rising(&once), [old, new].map(headings));
+    // Any other line that has moved must not take the place of all the repeating lines that it has passed.
+    if most.len() > anchors.len() && most.iter().any(|pair| heads[0][pair.0] && anchors.binary_search(pair).is_err()) {
+        anchors = most;
+    }
+    let (mut pairs, mut is_headed) = (Vec::new(), false);
+    for (part, anchor) in Stretch::whole(old.len(), new.len()).split(anchors) {
+        let end = |side: usize, lines: &Range<usize>| lines.clone().find(|&at| heads[side][at]).unwrap_or(lines.end);
+        let ends = (end(0, &part.old), end(1, &part.new));
+        let own = Stretch { old: part.old.start..ends.0, new: part.new.start..ends.1 };
+        let rest = Stretch { old: ends.0..part.old.end, new: ends.1..part.new.end };
+        for part in if is_headed && !own.is_one_sided() { vec![own, rest] } else { vec![part] } {
+            let found = common(&old[part.old.clone()], &new[part.new.clone()]);
+            pairs.extend(found.into_iter().map(|pair| part.place(pair)));
+        }
+        pairs.extend(anchor);
+        is_headed = true;
+    }
+    pairs
+}
+
+/// Whether each line begins a section. In a text with no "#", those do that begin a paragraph and stand only once.
+fn headings(lines: &[&str]) -> Vec<bool> {
+    let mut heads = Vec::from_iter(lines.iter().map(|line| line.starts_with('#')));
+    if !heads.contains(&true) {
+        for (at, _) in unique(lines.iter(), lines.iter()) {
+            heads[at] = at == 0 || lines[at - 1].is_empty();
+        }
+    }
+    heads
+}
+
 /// The equal lines, but for those that may be equal by accident, as a blank line between two changed ones is.
 fn telling(old: &[&str], new: &[&str]) -> Vec<Pair> {
-    let pairs = common(old, new);
+    let pairs = by_sections(old, new);
     let runs = || pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b);
     let is_long = |run: &[Pair]| run.len() >= TELLING_RUN;
     let mut counts: HashMap<&str, usize> =

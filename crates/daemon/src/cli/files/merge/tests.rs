@@ -48,6 +48,24 @@ fn a_word_is_never_changed_on_a_line_that_only_looks_like_its_own() {
 }
 
 #[test]
+fn a_change_stays_under_its_heading_where_sections_have_the_same_lines() {
+    for heading in ["## ", "Hut "] {
+        // A capital stands for a section whose first box is ticked.
+        let section = |name: char| {
+            let (tick, name) = (if name.is_uppercase() { 'x' } else { ' ' }, name.to_ascii_lowercase());
+            format!("{heading}{name}\n[{tick}] Valve shut\n[ ] Radio check\n[ ] Stove off\n\n")
+        };
+        for [base, one, other, both] in
+            [["abc", "aBc", "bcd", "Bcd"], ["abc", "dab", "Abc", "dAb"], ["abc", "aB", "Abc", "AB"]]
+                .map(|texts| texts.map(|names| String::from_iter(names.chars().map(section))))
+        {
+            assert_eq!(merged(&base, &one, &other), (both.clone(), vec![]));
+            assert_eq!(merged(&base, &other, &one), (both, vec![]));
+        }
+    }
+}
+
+#[test]
 fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
     assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
     assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());

@@ -29,7 +29,7 @@ pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, Store};
 use log::{Doubt, Log};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
@@ -62,6 +62,12 @@ impl FileDisk {
             create(data)?;
         }
         let is_format_sound = format::is_sound(data)?;
+        // The store's head then decides, and nothing may be written until it has.
+        if !is_format_sound
+            && let Err(other @ DiskError::Format { .. }) = Store::open(Box::new(ScratchDisk::open_without(data, lost)?))
+        {
+            return Err(other);
+        }
         let blobs = table::open(data, lost)?;
         if !is_format_sound {
             tracing::warn!("the file `format` is damaged, and is written again");

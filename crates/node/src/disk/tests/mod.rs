@@ -83,6 +83,21 @@ fn flipped_bits_in_the_format_file_do_not_pass_for_another_version() {
 }
 
 #[test]
+fn another_versions_data_is_left_alone_though_its_format_file_is_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("data");
+    // One block, whose only byte is the store's format.
+    let (key, mut head) = (Kind::Head.slot(0).key(), vec![1, 0, 0, 0, 0, 0, 0, 13]);
+    driftline_protocol::fuzzing::reseal_blocks(key, &mut head);
+    FileDisk::open(&data).unwrap().blobs.write([(key, Some(head.into()))].into_iter().collect()).unwrap();
+    fs::write(data.join(FORMAT_FILE), "?").unwrap();
+    let files = || [FORMAT_FILE, BLOBS].map(|file| fs::read(data.join(file)).unwrap());
+    let before = files();
+    assert!(matches!(FileDisk::open(&data), Err(DiskError::Format { found: 13, .. })));
+    assert!(files() == before);
+}
+
+#[test]
 fn a_commit_that_failed_at_its_end_is_not_found_by_the_next_to_open_the_file() {
     let rng = &mut SmallRng::seed_from_u64(5);
     let (_folder, data, model) = filled(rng);

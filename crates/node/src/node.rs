@@ -34,6 +34,8 @@ pub struct Text {
     pub text: String,
     /// What to give [`Node::edit`] as the base of patches to this text.
     pub version: RevisionTag,
+    /// False from a start until this peer has caught up with another member. Until then the text may be old.
+    pub confirmed: bool,
 }
 
 /// What happens to one document, from the call to [`Node::watch`] until this is dropped.
@@ -68,7 +70,9 @@ impl Node {
     /// This peer's text, whether or not it is in contact with others.
     pub async fn read(&self, doc: &str) -> Result<Text, Problem> {
         match self.engine.request(Request::Read { doc: doc.into() }).await? {
-            Reply::Text { text, revision, .. } => Ok(Text { text, version: RevisionTag(revision) }),
+            Reply::Text { text, revision, confirmed, .. } => {
+                Ok(Text { text, version: RevisionTag(revision), confirmed })
+            }
             other => unreachable!("a read was answered with {other:?}"),
         }
     }

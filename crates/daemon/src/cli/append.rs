@@ -4,11 +4,12 @@
 use super::run::stop_signal;
 use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
-use crate::http::documents::{Append, Created, Saved};
+use crate::http::documents::{Append, Created, Document, Progress, Saved};
+use crate::http::status::Status;
 use anyhow::{Context, Result, anyhow};
 use driftline_node::folder::Folder;
-use driftline_node::problem::Problem;
-use driftline_node::{hex, random};
+use driftline_node::problem::{Code, Problem};
+use driftline_node::{Ids, hex, random};
 use futures_util::FutureExt;
 use std::io::{self, ErrorKind, Read, Write};
 use std::pin::{Pin, pin};
@@ -66,6 +67,7 @@ impl Input {
         let path = document_path(doc);
         let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
         patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
+        let mut last = None;
         loop {
             let first = tokio::select! {
                 biased;
@@ -92,9 +94,11 @@ impl Input {
                 let save = async |peer: &Client| {
                     // The peer may have come back with an older disk, which lacks the document.
                     create(peer).await?;
+                    require_the_end(peer, &path, last).await?;
                     peer.post::<Saved>(&format!("{path}/append"), &append).await
                 };
-                patiently(folder, peer, save).await.with_context(|| format!("cannot append to {doc}"))?;
+                last =
+                    Some(patiently(folder, peer, save).await.with_context(|| format!("cannot append to {doc}"))?.ids);
                 self.unsaved.drain(..ready);
             }
             if let Some(ending) = ending {
@@ -102,6 +106,23 @@ impl Input {
             }
         }
     }
+}
+
+/// Fails while an old disk is catching up. Its end is not the document's, so new lines could go before the `last`.
+async fn require_the_end(peer: &Client, path: &str, last: Option<Ids>) -> Result<()> {
+    let has_the_end = async || match last {
+        Some(ids) => anyhow::Ok(peer.get::<Progress>(&format!("{path}/reach?ids={}", String::from(ids))).await?.shown),
+        None => Ok(peer.get::<Status>("/v1/status?members=false").await?.confirmed),
+    };
+    if has_the_end().await? {
+        return Ok(());
+    }
+    match peer.get::<Document>(path).await {
+        Err(error) if Problem::code_of(&error).is_none_or(|code| code == Code::Joining) => return Err(error),
+        _ if last.is_none() || has_the_end().await? => {}
+        _ => drop(writeln!(io::stderr(), "note: the peer lacks earlier lines, which may come back after the next")),
+    }
+    Ok(())
 }
 
 /// A service's standard error is its log, from which a person can take the lines.

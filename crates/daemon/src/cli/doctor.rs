@@ -1,7 +1,7 @@
 //! `doctor`. It reads a stopped peer's folder and changes nothing in it, so it needs no key and no free space there.
 
 use super::Format;
-use super::files::Paths;
+use super::files::{Bases, Paths};
 use super::words::{count, harmless};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::{Dir, OpenOptions};
@@ -164,6 +164,7 @@ struct Out {
 
 fn open_folder(path: &Path) -> Result<Out> {
     let root = std::fs::create_dir_all(path).and_then(|()| Dir::open_ambient_dir(path, cap_std::ambient_authority()));
+    let root = root.and_then(|root| Bases::mark_as_salvage(&root).map(|()| root));
     Ok(Out { root: root.with_context(|| format!("cannot write in {}", path.display()))?, files: 0 })
 }
 

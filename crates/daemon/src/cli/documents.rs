@@ -12,7 +12,14 @@ use driftline_protocol::api::Outcome;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use std::io::IsTerminal;
 
+pub fn note_unless(confirmed: bool) {
+    if !confirmed {
+        eprintln!("note: this peer has not caught up with another since its start, so the text may be old");
+    }
+}
+
 pub async fn list(peer: &Client, format: Format) -> Result<()> {
+    note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
     format.print(&peer.get::<Vec<Listed>>("/v1/docs").await?, |all| {
         let rows = all.iter().map(|it| [it.name.clone(), it.live_bytes.to_string(), date(it.changed)]);
         table(["name", "bytes", "changed"], rows)
@@ -21,15 +28,14 @@ pub async fn list(peer: &Client, format: Format) -> Result<()> {
 
 pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
     let document: Document = peer.get(&document_path(doc)).await.with_context(|| format!("cannot read {doc}"))?;
-    if !document.confirmed {
-        eprintln!("note: this peer has not caught up with another since its start, so the text may be old");
-    }
+    note_unless(document.confirmed);
     print(&if std::io::stdout().is_terminal() { harmless_lines(&document.text) } else { document.text })
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
     let path = format!("/v1/search?q={}&limit={}", utf8_percent_encode(words, NON_ALPHANUMERIC), u32::MAX);
-    let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
+    let Status { damaged, confirmed, .. } = peer.get("/v1/status?members=false").await?;
+    note_unless(confirmed);
     for doc in damaged {
         eprintln!("note: {} is damaged here, and is not searched", harmless(&doc));
     }

@@ -171,7 +171,11 @@ pub struct Policy {
 }
 
 pub async fn policy(peer: &Client, Policy { warn_after, remove_after, never_remove, wait }: Policy) -> Result<()> {
-    let old = peer.get::<Fleet>("/v1/fleet").await?.policy;
+    // What is left out must stay as the council has it, and not as this peer last heard.
+    let old = match warn_after.is_some() != (remove_after.is_some() || never_remove) {
+        true => peer.get(&wait.path("policy")).await?,
+        false => peer.get::<Fleet>("/v1/fleet").await?.policy,
+    };
     let policy = fleet::Policy {
         warn_after_seconds: warn_after.unwrap_or(old.warn_after_seconds),
         remove_after_seconds: remove_after.or(old.remove_after_seconds).filter(|_| !never_remove),

@@ -64,11 +64,14 @@ pub struct GiveUp {
 pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()> {
     for doc in docs {
         let path = document_path(&doc);
+        let earlier = peer.get::<Vec<Loss>>("/v1/losses").await?.last().map(|loss| loss.number);
         let agreed = peer.post::<Agreed>(&format!("{path}/give-up?wait={}", wait.wait), &()).await;
         agreed.with_context(|| format!("cannot give up {doc}"))?;
         let losses: Vec<Loss> = peer.get("/v1/losses").await?;
         let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
-        let Loss { number, text, .. } = losses.into_iter().rfind(is_it).context("its text was dismissed meanwhile")?;
+        // The first is the text that could be read. Any others have edits that it did not show.
+        let mut texts = losses.into_iter().filter(|loss| Some(loss.number) > earlier).filter(is_it);
+        let Loss { number, text, .. } = texts.next().context("its text was dismissed meanwhile")?;
         let kept = count(text.chars().count(), "character");
         for (part, text) in pieces(&text).enumerate() {
             let append = Append { id: format!("give-up-{number}-{part}"), text: text.into() };
@@ -76,6 +79,9 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
             saved.with_context(|| format!("{doc} lacks some or all of its text now, and `driftline losses` has it"))?;
         }
         say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
+        if texts.next().is_some() {
+            say("This disk had more of it, which could not be shown. That is in `driftline losses`.")?;
+        }
     }
     Ok(())
 }

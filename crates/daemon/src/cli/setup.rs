@@ -115,6 +115,7 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
                 find_again,
                 "{shown} already holds a member; run it, or to join anew, move that folder away or choose another --dir"
             );
+            known.peers.retain(|old| ticket.contacts.iter().all(|new| new.key != old.key));
             known.peers.splice(..0, ticket.contacts);
             // The roster on its disk is older than this news, and must not replace it.
             folder.save_contacts(&Contacts { as_of: ticket.issued.max(known.as_of + 1), ..known })?;

@@ -181,7 +181,7 @@ async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&
     let mut lines =
         vec![("Cleanup", held_up), ("", format!("That keeps {kept} here, about {}.", bytes(fleet.cost.bytes)))];
     let there = fleet.blockers.iter().filter(|blocker| blocker.site == first.site);
-    let names = there.map(|blocker| blocker.name.clone()).collect();
+    let names = there.map(|blocker| blocker.key.clone()).collect();
     let preview: Expelled = peer.post("/v1/fleet/remove", &Expel { names, preview: true, ..Expel::default() }).await?;
     let (who, frees) = (list(&preview.names), count(preview.frees.markers, "marker"));
     lines.push(("", format!("Removing {who} would free about {frees} ({}).", bytes(preview.frees.bytes))));

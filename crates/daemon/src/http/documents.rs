@@ -32,7 +32,8 @@ pub struct Listed {
 /// List the documents
 #[utoipa::path(get, path = "/v1/docs", responses((status = OK, body = [Listed])))]
 pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
-    let mut listings = app.engine.inspect(|node| Ok(node.peer.documents()?)).await?;
+    let mut listings =
+        app.engine.inspect(|node| Ok(node.peer.may_list().and_then(|()| node.peer.documents())?)).await?;
     listings.sort_by(|a, b| a.name.cmp(&b.name));
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),

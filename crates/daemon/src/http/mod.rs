@@ -97,7 +97,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(operate::retire))
         .routes(routes!(operate::revoke))
         .routes(routes!(operate::set_voters))
-        .routes(routes!(operate::set_policy))
+        .routes(routes!(operate::policy, operate::set_policy))
         .routes(routes!(operate::restore))
         .routes(routes!(sign_in::issue_code))
         .routes(routes!(sign_in::sign_in))

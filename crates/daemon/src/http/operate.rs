@@ -7,7 +7,7 @@ use super::{Answer, App, Body, cleanup};
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
-use driftline_node::problem::Code;
+use driftline_node::problem::{Code, Problem};
 use driftline_node::random;
 use driftline_protocol::identity::{Invitation, PeerId};
 use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
@@ -40,6 +40,11 @@ pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> An
     let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
     let why = why.map_or("ask again".into(), |wait| wait.clause());
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
+}
+
+/// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
+async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
+    submit(app, wait, Motion::Remove { peers: Vec::new(), reason: String::new() }).await.map(drop)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -154,8 +159,7 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
     }
     let (began, mut seconds) = (Instant::now(), wait.wait.unwrap_or(WAIT_SECONDS));
     if !whom.are_all_keys() {
-        // This peer's roster may be old. Once it has the answer to a motion that changes nothing, it is not.
-        let _ = submit(&app, wait, Motion::Remove { peers: Vec::new(), reason: String::new() }).await?;
+        catch_up(&app, wait).await?;
         (expelled, peers) = look(whom, Some(peers)).await?;
         seconds = seconds.saturating_sub(began.elapsed().as_secs() as u32);
     }
@@ -207,6 +211,13 @@ pub(super) async fn set_voters(
         .inspect(move |node| it.names.iter().map(|name| whom::named(node.ledger()?.roster(), name)).collect());
     let voters = voters.await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
+}
+
+/// Ask the council how long a member may be silent
+#[utoipa::path(get, path = "/v1/fleet/policy", params(Wait), responses((status = OK, body = Policy)))]
+pub(super) async fn policy(State(app): State<App>, Query(wait): Query<Wait>) -> Answer<Policy> {
+    catch_up(&app, wait).await?;
+    app.engine.inspect(|node| Ok(node.ledger()?.policy().into())).await.map(Json)
 }
 
 /// Say how long a member may be silent

@@ -2,11 +2,11 @@
 
 use crate::station::{Station, fleet, until};
 use driftline::client::document_path;
-use driftline::http::documents::{Compared, Created, Listed, Saved};
+use driftline::http::documents::{Compared, Created, Listed, Progress, Saved};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixStream;
@@ -97,7 +97,7 @@ async fn an_export_overwrites_no_file_that_it_did_not_write() {
     ada.refuses("export work", "--replace");
     assert_eq!(fs::read_to_string(ada.path("work/log")).unwrap(), "A week of my own notes.\n");
 
-    // An export that is stopped leaves a file with no base, and the next one still knows it for its own.
+    // If a file has lost its base, the next export still knows it for its own.
     ada.says("export work --replace");
     for entry in fs::read_dir(ada.path("work/.driftline-bases")).unwrap() {
         let path = entry.unwrap().path();
@@ -563,4 +563,101 @@ async fn nor_after_its_council_was_restored() {
     ada.says("import backup --replace");
     write(&ada, "log", "Day 2.\n").await;
     ada.says("export backup");
+}
+
+#[tokio::test]
+async fn an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up() {
+    let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "1\n").await;
+    for station in [&mut ada, &mut bo] {
+        keep_a_copy(station).await;
+    }
+    let ids = String::from(ada.append("2", "2\n").await.unwrap().ids);
+    cy.shows("1\n2\n").await;
+    // In real time, an old disk waits for four minutes.
+    for station in [&mut ada, &mut bo, &mut cy] {
+        station.stop();
+        station.clock_scale = 1;
+    }
+    for station in [&mut ada, &mut bo] {
+        fs::remove_dir_all(station.path("peer")).unwrap();
+        copy(station, "old", "peer");
+        station.start().await;
+    }
+    ada.reaches("it has company", |status| status.in_contact == 2).await;
+    for line in ["ls", "search 2", "export new"] {
+        ada.refuses(line, "");
+    }
+    let mut append = ada.command("append log").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    append.stdin.take().unwrap().write_all(b"3\n").unwrap();
+    let note = BufReader::new(append.stderr.as_mut().unwrap()).lines().next();
+    assert!(note.is_some_and(|note| note.unwrap().contains("tried again")), "it did not wait");
+    cy.start().await;
+    let progress = async || ada.client().get::<Progress>(&format!("/v1/docs/log/reach?ids={ids}")).await.unwrap();
+    until("it has the second line", async || progress().await.shown.then_some(())).await;
+    for station in [&mut bo, &mut cy, &mut ada] {
+        station.stop();
+    }
+    ada.clock_scale = 20;
+    ada.start().await;
+    assert!(append.wait().unwrap().success());
+    ada.shows("1\n2\n3\n").await;
+}
+
+#[tokio::test]
+async fn a_lone_old_disk_says_that_its_list_its_search_and_its_export_may_be_old() {
+    let [ada, _bo] = with_an_old_disk().await;
+    for line in ["ls", "search Day", "export new"] {
+        let output = ada.output(line, "");
+        assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("may be old"), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "Day 1.\nCode 4711.\n").await;
+    bo.stop();
+    bo.start_at_sea(["ada"]).await;
+    write(&bo, "sea", "Soundings.\n").await;
+    bo.stop();
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "delete", "patches": [[7, 11, ""]]})).await.unwrap();
+    bo.says(&format!("doctor --salvage {}", ada.path("salvage").display()));
+    ada.refuses("import salvage", "differs from this salvaged file");
+    assert_eq!(everything(&ada).await, [("log".into(), "Day 1.\n".into()), ("sea".into(), "Soundings.\n".into())]);
+    ada.says("import salvage/log --replace");
+    ada.shows("Day 1.\nCode 4711.\n").await;
+}
+
+#[tokio::test]
+async fn a_copy_from_when_the_founder_was_alone_does_not_type_the_fleets_text_again() {
+    let [mut ada] = fleet(["ada"], "Day 1.\n").await;
+    keep_a_copy(&mut ada).await;
+    write(&ada, "log", "Day 2.\n").await;
+    ada.says("export backup");
+    put_the_copy_back(&mut ada).await;
+    ada.refuses("import backup --replace", "saved edits that this peer lacks");
+}
+
+#[tokio::test]
+async fn an_export_inside_an_imported_folder_is_left_out() {
+    let [ada] = fleet(["ada"], "Day 1.\n").await;
+    ada.says("export work/manuals");
+    put_file(&ada, "work/notes", "Mine.\n");
+    ada.says("import work");
+    assert_eq!(everything(&ada).await, [("log".into(), "Day 1.\n".into()), ("notes".into(), "Mine.\n".into())]);
+}
+
+#[tokio::test]
+async fn a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "Jobs:\nDig out the west door\nCheck radio\n").await;
+    ada.says("export work");
+    ada.stop();
+    ada.start_at_sea(["bo"]).await;
+    bo.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "done", "patches": [[6, 22, ""]]})).await.unwrap();
+    put_file(&ada, "work/log", "Jobs:\nOrder 2 40 l drums\nCheck radio\n");
+    ada.says("import work");
+    ada.stop();
+    ada.start().await;
+    let has_come = |text: &String| text.contains("Order");
+    let text = until("it arrives", async || bo.read("log").await.ok().map(|it| it.text).filter(has_come)).await;
+    assert_eq!(text, "Jobs:\nOrder 2 40 l drums\nCheck radio\n");
 }

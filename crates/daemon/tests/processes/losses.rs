@@ -1,7 +1,10 @@
 //! Damage that gets past the files' own protection: what a user is told, and what an operator can do.
 
+use crate::council::hears_of;
 use crate::damage::{flip, start_on_a_full_disk};
 use crate::station::{Station, fleet, until};
+use driftline_node::{hex, random};
+use driftline_protocol::api::Reach;
 use std::fs;
 
 /// Stops the peer, and damages this text beyond repair.
@@ -102,4 +105,32 @@ async fn a_document_that_was_given_up_does_not_replace_its_backup() {
     let ada = alone_and_damaged().await;
     ada.says("give-up log");
     ada.refuses("export backup", "saved edits that this peer lacks");
+}
+
+#[tokio::test]
+async fn a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out() {
+    let [mut ada, mut mate, mut camp] = fleet(["ada", "mate", "camp"], "Three years.\n").await;
+    ada.says("voters ada mate");
+    hears_of(&ada, &["ada", "mate"]).await;
+    ada.reaches("it is compacted", |status| status.reach == Reach::Everyone).await;
+    camp.stop();
+    let (mut text, line) = (String::from("Three years.\n"), || format!("{}\n", hex(&random::<3000>())));
+    let lines = [line(), line(), line()];
+    for (number, line) in lines.iter().enumerate() {
+        for (author, line) in [(&mate, &line[..]), (&ada, "A sound entry.\n")] {
+            author.append(&number.to_string(), line).await.unwrap();
+            text += line;
+            ada.shows(&text).await;
+            mate.shows(&text).await;
+        }
+    }
+    mate.stop();
+    ada.stop();
+    ada.start().await;
+    destroy(&mut ada, &lines[1][..32]);
+    ada.start().await;
+    let restores = async || ada.output("restore-council --reason lost --yes", "").status.success().then_some(());
+    until("it has a council", restores).await;
+    until("it is given up", async || ada.output("give-up log", "").status.success().then_some(())).await;
+    assert!(ada.read("log").await.unwrap().text.starts_with("Three years.\n"));
 }

@@ -1,10 +1,12 @@
 //! Wrong addresses, copied folders, taken names and the wrong ticket.
 
+use crate::council::hears_of;
 use crate::station::{Station, fleet, until};
 use driftline::http::fleet::{Fleet, Member};
 use driftline_node::Settings;
-use driftline_protocol::wait::Remedy;
-use std::process::Command;
+use driftline_protocol::wait::{Remedy, Work};
+use rustix::process::{Signal, kill_process};
+use std::process::{Command, Stdio};
 
 async fn member(via: &Station, what: &str, is_it: impl Fn(&Member) -> bool) -> Member {
     until(what, async || via.client().get::<Fleet>("/v1/fleet").await.ok()?.members.into_iter().find(&is_it)).await
@@ -114,4 +116,58 @@ async fn join_catches_a_site_that_differs_from_another_only_in_case() {
     let ticket = ada.says("invite");
     bo.refuses(&format!("join {ticket} --name bo --site Ålesund"), "spells that site \"ålesund\"");
     bo.says(&format!("join {ticket} --name bo --site ålesund"));
+}
+
+#[tokio::test]
+async fn status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup() {
+    let [ada, _bo, _cy, mut met, mut spare] = fleet(["ada", "bo", "cy", "met", "spare"], "one").await;
+    ada.says("voters ada bo cy");
+    hears_of(&ada, &["ada", "bo", "cy"]).await;
+    met.stop();
+    ada.says("retire met");
+    let (settings, key) = (Settings { name: "met".into(), ..spare.settings.clone() }, spare.status().await.key);
+    restart_with(&mut spare, settings).await;
+    member(&ada, "it has the name", |it| it.key == key && it.name == "met").await;
+    spare.stop();
+    ada.append("2", " two").await.unwrap();
+    ada.reaches("it holds up cleanup", |status| status.blockers == ["met"]).await;
+    assert!(ada.says("status").contains("Removing met would free"));
+}
+
+#[tokio::test]
+async fn half_a_policy_is_not_completed_from_an_old_ledger() {
+    let [ada] = fleet(["ada"], "one").await;
+    ada.says("voters ada");
+    ada.says("policy --remove-after 7d");
+    let mut ship = Station::new("ship");
+    let (ticket, Settings { listen, http, .. }) = (ada.says("invite --operator"), &ship.settings);
+    ship.says(&format!("join {ticket} --name ship --listen {listen} --http {http}"));
+    ship.start().await;
+    ship.shows("one").await;
+    ship.stop();
+    ada.says("policy --never-remove");
+    kill_process(ada.pid(), Signal::STOP).unwrap();
+    ship.start().await;
+    let asking = ship.command("policy --warn-after 1d").stdout(Stdio::null()).spawn();
+    ship.reaches("it has asked", |status| status.waits.iter().any(|wait| wait.what.contains(&Work::Motion))).await;
+    kill_process(ada.pid(), Signal::CONT).unwrap();
+    assert!(asking.unwrap().wait().unwrap().success());
+    assert!(ada.says("policy").contains("only by an operator"));
+}
+
+#[tokio::test]
+async fn a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address() {
+    let [mut ada, mut ship] = fleet(["ada", "ship"], "one").await;
+    ada.says("voters ada");
+    hears_of(&ship, &["ada"]).await;
+    ship.stop();
+    ada.says("remove ship");
+    let mut moved = Settings { listen: (ada.settings.listen.ip(), 17711).into(), ..ada.settings.clone() };
+    moved.addresses.insert("ship".into(), format!("{}:17703", ship.settings.listen.ip()));
+    restart_with(&mut ada, moved).await;
+    member(&ada, "it has moved", |it| it.address.as_ref().is_some_and(|it| it.ends_with(":17711"))).await;
+    ship.says(&format!("join {} --find-again", ada.says("invite")));
+    ship.start().await;
+    ship.append("2", " two").await.unwrap();
+    ada.shows("one two").await;
 }

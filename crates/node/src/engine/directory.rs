@@ -61,7 +61,12 @@ impl Directory {
             let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
-            let known = advertised.into_iter().chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
+            // After `join --find-again`, either of a contact and its entry in the roster may be the newer.
+            let rivals = self.roster.iter().filter(|other| other.key == it.key && *other != it);
+            let others =
+                rivals.flat_map(|other| [&other.address, &other.local_address]).filter(|it| !advertised.contains(it));
+            let known =
+                advertised.into_iter().chain(others).chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
             let overridden = self.overrides.get(&it.name);
             let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
             let for_other_sites = if is_one_network { &it.local_address } else { &it.address };

@@ -144,8 +144,13 @@ impl Inspector<'_> {
     /// The names of [`Inspector::documents`], at no cost.
     pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
         let documents = &self.0.replica.documents;
-        let names = || documents.catalog.docs().map(|doc| documents.name(doc).clone()).collect();
-        (!self.0.is_joining()).then(names).ok_or(Rejection::Joining)
+        self.may_list().map(|()| documents.catalog.docs().map(|doc| documents.name(doc).clone()).collect())
+    }
+
+    /// Like a read, a list for a user waits while an old disk catches up.
+    pub fn may_list(&self) -> Result<(), Rejection> {
+        let is_early = self.0.is_joining() || self.0.currency.holds_back(self.0.env.now, None, &self.0.situation());
+        if is_early { Err(Rejection::Joining) } else { Ok(()) }
     }
 
     /// The text, without keeping a view.

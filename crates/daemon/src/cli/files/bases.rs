@@ -1,20 +1,22 @@
 //! What a folder remembers about its files. It lies in a hidden folder inside, so that it moves and is copied with them.
 //!
 //! A file's **base** is the text that the file had when the document last had all its changes. A wrong base would make
-//! `import` undo or repeat an edit, while one that is known to be gone only makes it refuse. So a base is forgotten before
-//! its file is replaced, and an edit is written down before it is sent.
+//! `import` undo or repeat an edit, while one that is known to be gone only makes it refuse. So a new base is written down
+//! before its file is replaced, and an edit before it is sent.
 
 use crate::http::documents::{Edit, Edition};
 use cap_std::fs::{Dir, File, MetadataExt, OpenOptions, OpenOptionsExt};
+use rustix::fs::{RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub const BASES: &str = ".driftline-bases";
 /// Begins each base.
 const FORMAT: u8 = 3;
 const DRAFT: &str = "draft";
+const SALVAGE: &str = "salvage";
 
 #[derive(Serialize, Deserialize)]
 pub struct Base {
@@ -36,6 +38,15 @@ impl Base {
     }
 }
 
+#[derive(Debug, PartialEq)]
+pub enum Replaced {
+    Yes,
+    /// It was saved to meanwhile.
+    No,
+    /// It was saved to at the last moment, and that is now this file.
+    AndKept(PathBuf),
+}
+
 /// Only one command at a time has a folder's bases open for writing.
 pub struct Bases {
     root: Dir,
@@ -50,6 +61,13 @@ impl Bases {
         let bases = Bases::open_to_read(root)?;
         let lock = bases.dir.open_with("lock", OpenOptions::new().create(true).append(true))?.into_std();
         take_turn(&lock, "another import or export in this folder")?;
+        for entry in bases.dir.entries()? {
+            entry?
+                .file_name()
+                .to_str()
+                .filter(|name| name.ends_with(".new"))
+                .map_or(Ok(()), |new| bases.settle(new))?;
+        }
         Ok(Bases { lock: Some(lock), ..bases })
     }
 
@@ -64,7 +82,8 @@ impl Bases {
     /// Fails if the file has a base that cannot be read, or has had one.
     pub fn get(&self, file: &Path) -> io::Result<Option<Base>> {
         match self.read(&key(file, "base"))? {
-            None if self.dir.exists(key(file, "exported")) => Err(io::Error::other("an export was stopped")),
+            _ if self.dir.exists(key(file, "new")) => Err(io::Error::other("an export was stopped")),
+            None if self.dir.exists(key(file, "exported")) => Err(io::Error::other("it is gone")),
             base => Ok(base),
         }
     }
@@ -101,33 +120,85 @@ impl Bases {
         self.is_public(file) || self.dir.metadata(key(file, "base")).is_ok_and(|it| it.mode() & 0o077 == 0)
     }
 
-    /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if a stop left no base.
+    /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if the base is gone.
     pub fn was_exported(&self, file: &Path, text: &[u8]) -> bool {
         let hashes = self.dir.read(key(file, "exported")).unwrap_or_default();
         hashes.chunks(blake3::OUT_LEN).any(|hash| blake3::hash(text) == *hash)
     }
 
-    /// Durably replaces `file` in `root` with `text`, or else leaves it as it was. It has no base afterwards.
-    pub fn replace_file(&self, file: &Path, text: &str) -> io::Result<()> {
-        let (root, folder) = (&self.root, Path::new(".").join(file.parent().unwrap_or(file)));
+    /// Durably gives `file` in `root` the text of `base`, and that base, or else leaves both as they were.
+    /// It said `seen`, and whatever has been saved to it since is not destroyed.
+    pub fn replace_file(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<Replaced> {
         let replace = || {
-            let old = root.metadata(file).ok();
-            let mut draft = self.create(DRAFT, old.is_none())?;
-            old.map_or(Ok(()), |old| draft.set_permissions(old.permissions()))?;
-            draft.write_all(text.as_bytes())?;
-            draft.sync_all()?;
-            let mut hashes = self.create(&key(file, "exported"), !root.exists(file) || self.is_public(file))?;
-            for text in [&root.read(file).unwrap_or_default(), text.as_bytes()] {
-                hashes.write_all(blake3::hash(text).as_bytes())?;
-            }
-            hashes.sync_all()?;
-            self.remove(&key(file, "base"))?;
-            self.withdraw(file)?;
-            root.create_dir_all(&folder)?;
-            self.dir.rename(DRAFT, root, file)?;
-            root.open(&folder)?.sync_all()
+            self.prepare(file, seen, base)?;
+            if self.root.read(file).ok().as_deref() == seen { self.swap_in(file, seen) } else { Ok(Replaced::No) }
         };
-        replace().inspect_err(|_| drop(self.remove(DRAFT)))
+        let replaced = replace();
+        let settled = self.settle(&key(file, "new"));
+        replaced.and_then(|replaced| settled.map(|()| replaced))
+    }
+
+    fn prepare(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<()> {
+        let old = self.root.metadata(file).ok();
+        let mut draft = self.create(DRAFT, old.is_none())?;
+        old.map_or(Ok(()), |old| draft.set_permissions(old.permissions()))?;
+        draft.write_all(base.text.as_bytes())?;
+        draft.sync_all()?;
+        let mut hashes = self.create(&key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
+        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
+            hashes.write_all(blake3::hash(text).as_bytes())?;
+        }
+        hashes.sync_all()?;
+        self.write(&key(file, "new"), file, base)?.sync_all()?;
+        self.sync()
+    }
+
+    /// Ends a replacement, also one that was stopped. The `new` base holds unless its text is still the draft.
+    fn settle(&self, new: &str) -> io::Result<()> {
+        let is_swapped = match self.read(new) {
+            Ok(Some(base)) => match self.dir.read(DRAFT) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                draft => draft.ok().is_none_or(|draft| draft != base.text.as_bytes()),
+            },
+            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error),
+            _ => false,
+        };
+        if is_swapped {
+            self.remove(&new.replace(".new", ".next"))?;
+            self.dir.rename(new, &self.dir, new.replace(".new", ".base"))?;
+            self.sync()?;
+        }
+        self.remove(new)?;
+        let _or_it_is_not_there = self.dir.remove_file(DRAFT);
+        Ok(())
+    }
+
+    /// Another program may still save just before the swap, or just after it through a handle that it had.
+    fn swap_in(&self, file: &Path, seen: Option<&[u8]>) -> io::Result<Replaced> {
+        let folder = Path::new(".").join(file.parent().unwrap_or(file));
+        self.root.create_dir_all(&folder)?;
+        let (parent, name) = (self.root.open(folder)?, file.file_name().unwrap_or_default());
+        // There may be nothing to swap with, or the file system may not know how.
+        if renameat_with(&self.dir, DRAFT, &parent, name, RenameFlags::EXCHANGE).is_err() {
+            self.dir.rename(DRAFT, &self.root, file)?;
+        }
+        parent.sync_all()?;
+        let Some(saved) = self.dir.read(DRAFT).ok().filter(|saved| Some(&saved[..]) != seen) else {
+            return Ok(Replaced::Yes);
+        };
+        let kept = file.with_file_name(format!("saved-during-export-{}", &blake3::hash(&saved).to_hex()[..8]));
+        self.dir.rename(DRAFT, &self.root, &kept)?;
+        parent.sync_all().map(|()| Replaced::AndKept(kept))
+    }
+
+    /// Notes that this folder is a salvage, whose files may have text that others have deleted since.
+    pub fn mark_as_salvage(root: &Dir) -> io::Result<()> {
+        root.create_dir_all(BASES)?;
+        root.open_dir(BASES)?.write(SALVAGE, "")
+    }
+
+    pub fn is_salvage(&self) -> bool {
+        self.dir.exists(SALVAGE)
     }
 
     /// Whether every user may read `file`, once inside the folder.
@@ -185,4 +256,45 @@ pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
 fn key(file: &Path, kind: &str) -> String {
     let parts: Vec<_> = file.iter().map(|part| part.as_encoded_bytes()).collect();
     format!("{}.{kind}", &blake3::hash(&parts.join(&b'/')).to_hex()[..32])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn base(text: &str) -> Base {
+        Base { fleet: String::new(), peer: String::new(), text: text.into(), edition: Edition::default(), edit: None }
+    }
+
+    #[test]
+    fn a_file_keeps_the_right_base_wherever_its_export_is_stopped() {
+        for (is_swapped, text) in [(false, "old"), (true, "new")] {
+            let folder = tempfile::tempdir().unwrap();
+            let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+            let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
+            bases.replace_file(file, None, &base("old")).unwrap();
+            bases.prepare(file, seen, &base("new")).unwrap();
+            if is_swapped {
+                bases.swap_in(file, seen).unwrap();
+            }
+            drop(bases);
+            assert_eq!(root.read_to_string(file).unwrap(), text);
+            root.write(file, "edited").unwrap();
+            assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, text);
+        }
+    }
+
+    #[test]
+    fn what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
+        root.write(file, "old and mine").unwrap();
+        assert_eq!(bases.replace_file(file, seen, &base("new")).unwrap(), Replaced::No);
+        assert!(root.read(file).unwrap() == b"old and mine" && !bases.was_exported(file, b"old and mine"));
+
+        bases.dir.write(DRAFT, "new").unwrap();
+        let Replaced::AndKept(kept) = bases.swap_in(file, seen).unwrap() else { panic!("it is gone") };
+        assert_eq!([file, &kept].map(|it| root.read_to_string(it).unwrap()), ["new", "old and mine"]);
+    }
 }

@@ -1,14 +1,15 @@
 //! `export`. A file is replaced whole or not at all, and never over changes that have not been imported,
 //! over saved edits that this peer lacks, or with what is left of a damaged document.
 
-use super::bases::{Base, Bases};
+use super::bases::{Base, Bases, Replaced};
 use super::names::Paths;
 use super::{Outcome, compare, finish_all};
+use crate::cli::documents::note_unless;
 use crate::client::Client;
 use crate::http::documents::{Compared, Listed};
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
 use clap::Args;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,8 @@ pub struct Export {
 impl Export {
     pub async fn run(&self, peer: &Client) -> Result<()> {
         let (fleet, all): (Fleet, Vec<Listed>) = (peer.get("/v1/fleet").await?, peer.get("/v1/docs").await?);
-        let Status { key, .. } = peer.get("/v1/status?members=false").await?;
+        let Status { key, confirmed, .. } = peer.get("/v1/status?members=false").await?;
+        note_unless(confirmed);
         let open = || {
             std::fs::create_dir_all(&self.path)?;
             let root = Dir::open_ambient_dir(&self.path, cap_std::ambient_authority())?;
@@ -48,10 +50,10 @@ impl Export {
                     let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
                     ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
                 }
-                let outcome = self.write(&root, &bases, &file, old.as_ref(), &held)?;
-                let Compared { text, edition, discarded, .. } = held;
+                let (text, edition) = (held.text.clone(), held.edition.clone());
                 let new = Base { fleet: fleet.id.clone(), peer: key.clone(), text, edition, edit: None };
-                let is_kept = matches!(outcome, Outcome::Unchanged) && !discarded && bases.is_as_private_as(&file);
+                let outcome = self.write(&root, &bases, &file, old.as_ref(), &new, &held)?;
+                let is_kept = matches!(outcome, Outcome::Unchanged) && !held.discarded && bases.is_as_private_as(&file);
                 if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
                     bases.accept(&file, &new)?;
                 }
@@ -62,7 +64,15 @@ impl Export {
         finish_all("Exporting", "Exported", exports).await
     }
 
-    fn write(&self, root: &Dir, bases: &Bases, file: &Path, old: Option<&Base>, held: &Compared) -> Result<Outcome> {
+    fn write(
+        &self,
+        root: &Dir,
+        bases: &Bases,
+        file: &Path,
+        old: Option<&Base>,
+        new: &Base,
+        held: &Compared,
+    ) -> Result<Outcome> {
         let (on_disk, path) = (root.read(file).ok(), self.path.join(file));
         if on_disk.as_deref() == Some(held.text.as_bytes()) {
             return Ok(Outcome::Unchanged);
@@ -92,8 +102,17 @@ impl Export {
                 path.display()
             );
         }
-        bases.replace_file(file, &held.text)?;
-        Ok(Outcome::Changed)
+        match bases.replace_file(file, on_disk.as_deref(), new)? {
+            Replaced::Yes => Ok(Outcome::Changed),
+            Replaced::No => {
+                bail!("{} has just been changed; import it first, or overwrite it with --replace", path.display())
+            }
+            Replaced::AndKept(kept) => Ok(Outcome::Warning(format!(
+                "{} was changed just as it was replaced; that change is not imported, and is in {}",
+                path.display(),
+                self.path.join(kept).display()
+            ))),
+        }
     }
 }
 

@@ -147,6 +147,15 @@ impl Importer<'_> {
 
     /// For a file that has no base.
     async fn add(&self, text: &str, sent: Sent) -> Result<Outcome> {
+        if sent == Sent::Never && self.bases.is_some_and(Bases::is_salvage) {
+            let held = compare(self.peer, self.name, None).await;
+            ensure!(
+                held.map_or_else(|error| Problem::code_of(&error) == Some(Code::NoSuchDocument), |it| it.text == text),
+                "the document {} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
+                 copy what should stay, or overwrite the document with --replace",
+                self.name
+            );
+        }
         let held = match self.is_confirmed || self.expects_no_edits() {
             true => self.read_or_create(None).await?,
             false => match compare(self.peer, self.name, None).await {
@@ -179,7 +188,7 @@ impl Importer<'_> {
     }
 
     fn expects_no_edits(&self) -> bool {
-        self.options.force || self.fleet.members.len() == 1
+        self.options.force || self.fleet.members.len() == 1 && self.is_confirmed
     }
 
     /// What the base has and the document lacks counts as deleted. But it may never have come, if the peer that exported

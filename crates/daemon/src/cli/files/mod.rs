@@ -14,6 +14,7 @@ mod merge;
 mod names;
 mod source;
 
+pub use bases::Bases;
 pub use export::Export;
 pub use import::Import;
 pub use names::Paths;

@@ -76,13 +76,16 @@ fn folders_of(given: &Path) -> PathBuf {
     given.parent().filter(|_| is_plain).into_iter().flatten().filter(|part| *part != ".").collect()
 }
 
-/// Hidden files and links are left out.
+/// Hidden files, links and other exports are left out.
 fn list(root: &Dir, folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
     for entry in root.read_dir(Path::new(".").join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
         match kind {
             _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
+            kind if kind.is_dir() && root.exists(path.join(BASES)) => {
+                eprintln!("note: {path:?} is left out, since it has bases of its own; import it by itself")
+            }
             kind if kind.is_dir() => list(root, &path, files)?,
             kind if kind.is_file() => files.push(path),
             _ => eprintln!("note: {path:?} is left out, since it is a link or a device"),

@@ -6,14 +6,15 @@ use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
 use crate::http::documents::{Append, Created, Document, Progress, Saved};
 use crate::http::status::Status;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use driftline_node::folder::Folder;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{Ids, hex, random};
 use futures_util::FutureExt;
+use std::cell::OnceCell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::pin::{Pin, pin};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{self, Receiver};
 use tokio::time::sleep;
 
@@ -24,6 +25,8 @@ const READ_BYTES: usize = 4 << 10;
 /// pipe fills, and its writer has to wait.
 const READS_AHEAD: usize = 1 << 16;
 const PAUSE: Duration = Duration::from_millis(250);
+/// For an old disk to find a member that has the earlier lines.
+const TIME_TO_MEET: Duration = Duration::from_secs(30);
 /// After a signal, for the peer to take the rest.
 const TIME_TO_STOP: Duration = Duration::from_secs(5);
 
@@ -91,10 +94,11 @@ impl Input {
             if ready > 0 {
                 let text = String::from_utf8_lossy(&self.unsaved[..ready]).into_owned();
                 let append = Append { id: hex(&random::<12>()), text };
+                let missed = OnceCell::new();
                 let save = async |peer: &Client| {
                     // The peer may have come back with an older disk, which lacks the document.
                     create(peer).await?;
-                    require_the_end(peer, &path, last).await?;
+                    require_the_end(peer, &path, last, &missed).await?;
                     peer.post::<Saved>(&format!("{path}/append"), &append).await
                 };
                 last =
@@ -109,7 +113,8 @@ impl Input {
 }
 
 /// Fails while an old disk is catching up. Its end is not the document's, so new lines could go before the `last`.
-async fn require_the_end(peer: &Client, path: &str, last: Option<Ids>) -> Result<()> {
+/// Those were first `missed` then.
+async fn require_the_end(peer: &Client, path: &str, last: Option<Ids>, missed: &OnceCell<Instant>) -> Result<()> {
     let has_the_end = async || match last {
         Some(ids) => anyhow::Ok(peer.get::<Progress>(&format!("{path}/reach?ids={}", String::from(ids))).await?.shown),
         None => Ok(peer.get::<Status>("/v1/status?members=false").await?.confirmed),
@@ -120,6 +125,9 @@ async fn require_the_end(peer: &Client, path: &str, last: Option<Ids>) -> Result
     match peer.get::<Document>(path).await {
         Err(error) if Problem::code_of(&error).is_none_or(|code| code == Code::Joining) => return Err(error),
         _ if last.is_none() || has_the_end().await? => {}
+        Ok(Document { confirmed: false, .. }) if missed.get_or_init(Instant::now).elapsed() < TIME_TO_MEET => {
+            bail!("the peer lacks earlier lines, and may yet get them back")
+        }
         _ => drop(writeln!(io::stderr(), "note: the peer lacks earlier lines, which may come back after the next")),
     }
     Ok(())

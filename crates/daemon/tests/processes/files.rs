@@ -661,3 +661,25 @@ async fn a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole() {
     let text = until("it arrives", async || bo.read("log").await.ok().map(|it| it.text).filter(has_come)).await;
     assert_eq!(text, "Jobs:\nOrder 2 40 l drums\nCheck radio\n");
 }
+
+#[tokio::test]
+async fn append_waits_for_its_earlier_lines_on_an_old_disk_that_has_met_nobody_yet() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "1\n").await;
+    keep_a_copy(&mut ada).await;
+    let mut append = ada.command("append log").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = append.stdin.take().unwrap();
+    input.write_all(b"2\n").unwrap();
+    bo.shows("1\n2\n").await;
+    // By this one's answer, it has heard that the last was saved.
+    input.write_all(b"3\n").unwrap();
+    bo.shows("1\n2\n3\n").await;
+    bo.stop();
+    put_the_copy_back(&mut ada).await;
+    input.write_all(b"4\n").unwrap();
+    drop(input);
+    let mut notes = BufReader::new(append.stderr.as_mut().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().contains("may yet get them back")));
+    bo.start().await;
+    assert!(append.wait().unwrap().success());
+    bo.shows("1\n2\n3\n4\n").await;
+}

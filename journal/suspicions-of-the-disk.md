@@ -34,5 +34,5 @@ All on the release build of 9b56c233, unless they say otherwise.
 | The story `lone_voter_damage`, from seed 14018240 | 30 runs, 15,142 saved edits, none failed. |
 | `driftline-promises damage driftline --jobs 4` | 3,000 trials. None lost a keystroke or failed. |
 | 10,000 fuzz seeds from 2390128996 | One failed, and not from damage: in 2390135830 a retry after a lost disk is answered `NoSuchEdit`. |
-| 2,500 fuzz seeds from 3231231630, with those fixes | All passed. |
+| 2,500 fuzz seeds from 3231231630, and 1,500 more fresh ones, with those fixes | All passed. |
 | Fuzz seeds 6523291, 6523559, 6525040, 6526186 and 6526234, which had failed on work in progress | All pass, also at c49edcfa. Their histories are gone, so their causes are not known. |

@@ -13,3 +13,5 @@ differ only in the lost edit's anchor leave the same bytes, and have the passage
 **Fix.** None is possible once the bytes are gone. It is not silent: the insert is reported as `moved`, and the damage as a loss.
 
 **Cost.** None.
+
+**Independent reading.** The argument holds. But [one such move is not told to its author](move-at-a-write-off-is-not-told-to-its-author.md), who has only the loss.

@@ -14,3 +14,5 @@ which was of the start before.
 [the start waits](unreadable-key-ended-the-process.md).
 
 **Cost.** If a file that was edited or copied since the last start stays unreadable, a person must empty it before the peer runs.
+
+**Independent reading.** A real peer was started ten times on an edited `config.toml` or `api-token`, with up to three of its first reads of that file failing. It came up each time, and kept the edit.

@@ -22,3 +22,5 @@
 | After | 229, 237, 288 | 3.0, 2.8, 3.2 | 91, 90, 95 | 4,082, 3,920, 4,275 | passes, in all three |
 
 **Cost.** Up to 10 MB more memory during a flush. `save_p99` stays high where 600 peers share a disk, since each commit has two syncs. It is an aim, and no gate.
+
+**Independent reading.** The larger round of parity, by reading only: a round still leaves out just the pages that are about to be written. It can hold 12 MiB of them in memory, where it held 2.

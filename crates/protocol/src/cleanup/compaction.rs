@@ -59,12 +59,14 @@ pub struct Compactor {
     to_purge: Vec<DocId>,
     /// The markers that were compacted away stay in the store's log and layers until its next flush.
     flush_after: bool,
+    /// The last review put work off because there were edits that are not stable.
+    was_busy: bool,
 }
 
 impl Compactor {
     pub(super) fn new(now: Time) -> Compactor {
-        let (to_compact, to_purge) = Default::default();
-        Compactor { review_at: now + REVIEW_WAIT, step_at: Time::NEVER, to_compact, to_purge, flush_after: false }
+        let (to_compact, to_purge, flush_after, was_busy) = Default::default();
+        Compactor { review_at: now + REVIEW_WAIT, step_at: Time::NEVER, to_compact, to_purge, flush_after, was_busy }
     }
 
     /// When the next review or step is due.
@@ -77,6 +79,13 @@ impl Compactor {
     pub fn review_soon(&mut self, env: &mut Env, documents: &Documents) {
         let wait = if is_quiet(documents) { PAUSE } else { env.rng.random_range(CHECKPOINT_WAIT) };
         self.review_at = self.review_at.min(env.now + wait);
+    }
+
+    /// The edits that it waited for may have been withdrawn, and then no checkpoint need follow.
+    pub(super) fn read_ledger(&mut self, documents: &Documents) {
+        if self.was_busy && is_quiet(documents) {
+            self.review_at = Time::default();
+        }
     }
 
     fn review_later(&mut self, now: Time) {
@@ -93,6 +102,7 @@ impl Compactor {
         self.review_at = Time::NEVER;
         documents.views.note_reviewed();
         let is_quiet = is_quiet(documents);
+        self.was_busy = !is_quiet;
         let is_due =
             |meta: &Metadata| !meta.is_damaged() && !meta.is_clean() && (is_quiet || pays(env, documents, meta));
         self.to_compact =

@@ -39,6 +39,7 @@ impl Cleanup {
     /// Follows a reading of the ledger, once the dead are withdrawn.
     pub fn read_ledger(&mut self, documents: &Documents) {
         self.acknowledger.read_ledger(documents);
+        self.compactor.read_ledger(documents);
         self.gate.recheck();
     }
 

@@ -157,3 +157,23 @@ fn a_give_up_does_not_blame_the_disk_of_a_member_whose_edit_was_in_no_cut() {
     assert_eq!((losses, fleet.reports(SHIP)), (vec![Lost::GivenUp("Day 1. Soundings.".into())], Vec::new()));
     fleet.assert_promises_kept();
 }
+
+/// The log's markers wait for company while an edit is uncut. The give-up takes that edit back, and no checkpoint follows.
+#[test]
+fn markers_go_when_a_give_up_takes_back_the_only_uncut_edit() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], &format!("wind 40 kn{}", ".".repeat(100)));
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.create(ship, "ice");
+    fleet.settle();
+    let stable = |fleet: &mut Fleet| fleet.inspect(base, |it| it.ledger().unwrap().stable().cut.clone());
+    let before = stable(&mut fleet);
+    fleet.delete(base, "40");
+    fleet.run_to_the_moment(|fleet| stable(fleet) != before);
+    let ice = fleet.read(ship, "ice").unwrap();
+    fleet.append_to(ship, &ice, "Floes.");
+    fleet.run_for(Duration::from_secs(29));
+    assert!(fleet.markers(ship) > 0);
+    fleet.order(base, Order::GiveUp("ice".into()));
+    fleet.run_for(Duration::from_secs(300));
+    assert_eq!(fleet.markers(ship), 0);
+}

@@ -1,7 +1,7 @@
 //! The sender's side of [resuming](super::resume): the very bases that neighbours have parts of.
 //!
-//! One stays on the disk until it has arrived, or its receiver subscribes with no part of it, acknowledges a
-//! later checkpoint, or is out for good. Receivers of the same bytes share a slot.
+//! One stays on the disk until it has arrived, or its receiver subscribes with no part of it, is out for good, or (unless it is
+//! a repair) acknowledges a later checkpoint. Receivers of the same bytes share a slot.
 //!
 //! Cleanup does not wait for a removed peer, so it can pass a base that is on its way to one. The next would be whole again,
 //! and be passed in its turn. So the ids in a slow whole base are kept too, and a delta can then name those that have gone.

@@ -31,7 +31,7 @@ pub struct Label {
     pub doc: String,
     /// Once the document has that, the part goes.
     pub brings: Brings,
-    /// The document was damaged, and so lacks that whichever checkpoint it is said to hold.
+    /// The document was damaged, which the next start must find out again.
     pub mends: bool,
 }
 
@@ -150,9 +150,7 @@ impl Label {
         let Some(doc) = documents.catalog.find(&self.doc) else { return false };
         let meta = &documents.catalog[doc];
         match self.brings {
-            Brings::Base(at) if self.mends || meta.is_damaged() || meta.fetch == Fetch::WholeBase => {
-                at < meta.least_base()
-            }
+            Brings::Base(at) if meta.is_damaged() || meta.fetch == Fetch::WholeBase => at < meta.least_base(),
             Brings::Base(at) => at <= documents.level(doc).index,
             Brings::Change(ids) => documents.holds(doc, ids),
         }

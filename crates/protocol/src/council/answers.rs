@@ -1,7 +1,7 @@
 //! Keeping the policy from removing a member that is catching up.
 //!
 //! It can acknowledge nothing until all has crossed, which may take longer than the policy allows. So once it is warned, it
-//! tells the leader whenever something is on its way. The ledger records that, and counts its silence from there.
+//! tells the leader whenever something is on its way, to it or from it. The ledger records that, and counts its silence from there.
 
 use super::message::Message;
 use super::turn::Turn;

@@ -193,11 +193,9 @@ impl Link {
         is_heard.then_some(&self.intake.freshness)
     }
 
-    /// Whether a debt is being paid to this peer, by the neighbour or from further off, or a large change is leaving it.
+    /// Whether a debt is being paid to this peer, by the neighbour or from further off.
     pub fn is_catching_up(&self, network: &Network) -> bool {
-        let is_crossing =
-            self.intake.is_advancing() || self.backlog.documents > 0 || self.batcher.sending_since().is_some();
-        is_crossing && self.freshness(network).is_some()
+        (self.intake.is_advancing() || self.backlog.documents > 0) && self.freshness(network).is_some()
     }
 
     /// Such a neighbour sends no documents, and never says what it owes.

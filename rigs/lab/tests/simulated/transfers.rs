@@ -214,6 +214,27 @@ fn the_policy_does_not_remove_a_ship_that_is_catching_up_either_way() {
     }
 }
 
+/// Its row counts only once a cut has its edits, and they need not be large, or leave by a link of its own.
+#[test]
+fn the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore() {
+    for (author, letters) in [(1, 2_000), (2, 2_000), (1, usize::MAX), (2, usize::MAX)] {
+        let policy = Policy { warn_after: CONTACT, remove_after: Some(3 * CONTACT), awaits_hand_in: true };
+        let plan = Plan::new(&[0, 1, 1, 0, 0], "Day 1.");
+        let mut fleet = Fleet::new(Plan { site_kbit: vec![50_000, 8], audit_chance: 0.0, ..plan });
+        fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+        fleet.agree(SHORE, Order::SetPolicy(policy));
+        fleet.expect_removals();
+        fleet.settle();
+        let text = noise(10.0, 8);
+        text.as_bytes().chunks(letters).for_each(|it| fleet.append(author, str::from_utf8(it).unwrap()));
+        fleet.splice(SHORE, 0..0, "News. ");
+        assert!(fleet.run_until(|fleet| has(fleet, SHORE, &text)));
+        fleet.settle();
+        assert_eq!(count(&mut fleet, "policy-removal"), 0, "peer {author}, with {letters} letters an edit");
+        fleet.assert_promises_kept();
+    }
+}
+
 #[test]
 fn the_policy_removes_a_ship_that_falls_silent_halfway() {
     let mut fleet = under_a_policy(8, 3 * CONTACT);
@@ -290,6 +311,54 @@ fn a_long_base_mends_a_damaged_ship_that_goes_on_acknowledging() {
     assert!(arrives(&mut fleet, SHIP, &text, 6, night), "{:?}", fleet.counts());
     assert!(count(&mut fleet, "base resumed") > 0);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn the_part_of_a_repair_goes_once_another_neighbour_has_mended_the_document() {
+    let (mate, text) = (2, noise(2.0, 22));
+    let plan = Plan { site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Day 1.") };
+    let mut fleet = Fleet::new(plan);
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    write_ashore(&mut fleet, &text);
+    fleet.settle();
+    [SHIP, mate].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.damage_base(SHIP, 0);
+    assert!(!arrives(&mut fleet, SHIP, &text, 1, |fleet| fleet.stop(SHIP)));
+    assert!(count(&mut fleet, "part of a transfer kept") > 0);
+    fleet.stop(SHORE);
+    fleet.heal();
+    [SHIP, mate].into_iter().for_each(|peer| fleet.start(peer));
+    assert!(fleet.run_until(|fleet| has(fleet, SHIP, &text)));
+    fleet.start(SHORE);
+    fleet.run_for(NIGHT);
+    fleet.stop(SHIP);
+    assert!(!flips_a_bit(&mut fleet, SHIP, Kind::Partial));
+}
+
+/// At first they are many, and are to come last. By the next contact the base is coded anew, and the older ones have expired.
+#[test]
+fn a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last() {
+    let (mut fleet, text, hour) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22), 60 * CONTACT);
+    fleet.append(SHORE, &text);
+    for (lines, hours) in [(0..300, 20), (300..310, 1)] {
+        lines.for_each(|line| _ = fleet.append_as(SHIP, &format!("line {line}"), " Checked."));
+        fleet.run_for(hours * hour);
+    }
+    fleet.restore(SHIP, &Backup::default());
+    assert!(!arrives(&mut fleet, SHIP, &text, 1, |fleet| fleet.stop(SHIP)));
+    fleet.run_for(12 * hour);
+    // They are swept when a document that was read falls idle.
+    fleet.text(SHORE);
+    fleet.run_for(hour);
+    fleet.stop(SHORE);
+    assert!(flips_a_bit(&mut fleet, SHORE, Kind::Kept));
+    fleet.heal();
+    [SHORE, SHIP].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert!(count(&mut fleet, "base resumed") > 0);
+    let before = fleet.text(SHIP).len();
+    assert!(fleet.append_as(SHIP, "line 305", " Checked.").is_some());
+    assert_eq!(fleet.text(SHIP).len(), before, "a retry took effect again");
 }
 
 #[test]

@@ -15,3 +15,5 @@ that: for minutes it sent two or three times what the link carried, and each los
 **Fix.** The pause counts all that was sent since the newest packet that is known to have arrived (`Feedback::later_bytes`). The test was the expected failure, at the same limit.
 
 **Cost.** After a fall to 2 kbit/s behind a queue of a minute, data may pause for longer.
+
+**Independent reading.** Read, and run at all the 200 moments of the former expected failure. All pass.

@@ -13,3 +13,5 @@
 a campaign's time goes on doubling after every eight failures, to six minutes.
 
 **Cost.** In a deep tree, a leader that is silent and seems in contact is replaced that much later.
+
+**Independent reading.** Read, and its case run again. Only waits change. Nothing was found.

@@ -12,3 +12,5 @@
 **Fix.** It is also listed again when a reading of the ledger leaves a busy peer with nothing that is not stable (`cleanup/compaction.rs`).
 
 **Cost.** None.
+
+**Independent reading.** Read. It only brings a review forward, and discards nothing by itself. Nothing was found.

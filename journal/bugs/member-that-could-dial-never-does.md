@@ -12,3 +12,5 @@
 **Fix.** Every member searches, for absent members and for removed peers. One that has an address does so every five to ten minutes in a fleet of under 32, and every three to six hours among 600.
 
 **Cost.** So often, while anyone is absent or removed, one or two solicitations and their dials.
+
+**Independent reading.** Read, and its case and `make test-networks` run again. Nothing was found.

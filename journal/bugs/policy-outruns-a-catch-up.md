@@ -16,3 +16,6 @@ The first form recorded each answer by itself. Under a policy of 80 s, that fill
 
 **Cost.** Cleanup waits for as long as a member keeps catching up, also on a link that is too thin for it ever to finish, unless an operator removes it. A slow whole base has its sender load the document once more.
 The formats of the disk and the wire have changed.
+
+**Independent reading.** Read, and tried on real peers and in the simulator. A member was still removed [while its own edits crossed](policy-outruns-a-hand-in.md).
+By reading only: a leader that restarts forgets the answers of the last hour, and a member whose parent is catching up from another branch gives none. The simulator did not get into that second state.

@@ -13,3 +13,5 @@
 `a_ship_with_short_contacts_keeps_a_sound_hub_through_a_transfer` shows the other side.
 
 **Cost.** None.
+
+**Independent reading.** Read, and its case and `make test-networks` run again. Nothing was found.

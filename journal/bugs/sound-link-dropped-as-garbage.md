@@ -13,3 +13,5 @@
 a message that is on its way for two hours, while updates go on flowing the other way, still ends the link.
 
 **Cost.** A message of a few bytes each way, about every two minutes while edits flow. The wire format changes.
+
+**Independent reading.** Read, with updates in both directions and a neighbour that passes no documents in mind. Nothing was found.

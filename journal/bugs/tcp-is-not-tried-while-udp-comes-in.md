@@ -14,3 +14,5 @@ Offers count because the end that can dial may be in the better tree, and have n
 Only members are counted, so a removed peer that cannot dial is not looked for by TCP while its UDP comes in.
 
 **Cost.** One more solicitation in 20 s to a caller that keeps asking and does not join.
+
+**Independent reading.** Read for solicitations that echo between two peers that each take the other for deaf. Its case and `make test-networks` were run again. Nothing was found.

@@ -16,3 +16,7 @@ the cut that each new link carries, which now goes by a log that both ends keep.
 
 **Cost.** A slow transfer is written once more at each end. A large change is coded without what its link has learnt. A base that passes for short is coded twice if it is not.
 A link that needs a log of cuts takes a round trip more to start. A base that is kept for a removed ship, with any text that has been deleted since, stays on its sender's disk until that ship returns or is retired. The formats of the disk and the wire have changed.
+
+**Independent reading.** Read for a splice of two different things: the hash is of the very bytes that are left out, and a delta's checksum covers the whole resulting text.
+On real peers, six runs of 14 short contacts between a ship and two hubs, with kills at either end, removals, deletes and pastes of 400 kB, and a checksum in each line: no wrong line was ever read, and all ended alike.
+Found: [the same documents filled every contact](same-documents-fill-every-contact.md), and [the part of a repair stayed](part-of-a-repair-stayed.md).

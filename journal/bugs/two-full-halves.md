@@ -12,3 +12,5 @@
 **Fix.** A base is taken at any length. Nothing is allocated for it before it arrives.
 
 **Cost.** A member that sets out to fill its neighbour's memory with one base is no longer stopped at 1 GiB. It could always do that with changes.
+
+**Independent reading.** Read, and its case run again. Nothing was found.

@@ -148,7 +148,12 @@ impl Feed {
         let mut feed = Feed { serial, read, theirs, marker_queue, ..Feed::default() };
         let nothing = Checkpoint::default();
         // A document that this peer has never heard of is empty at every checkpoint that it holds.
-        for doc in documents.catalog.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
+        let mut docs = Vec::from_iter(documents.catalog.docs().chain(feed.theirs.lost.keys().copied()));
+        // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
+        docs.sort_by_cached_key(|doc| {
+            feed.theirs.ahead.get(doc).map(|at| at.index).filter(|&at| cost::needs_base(documents, *doc, at))
+        });
+        for doc in docs {
             if feed.lacks_any_of(doc, documents) {
                 feed.owe(doc, &nothing, wanted);
             }

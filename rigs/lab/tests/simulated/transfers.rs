@@ -2,8 +2,10 @@
 
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::State;
 use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_text::Splice;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
@@ -277,6 +279,47 @@ fn a_ship_that_is_removed_between_all_its_contacts_hands_in_a_long_paste() {
     removed_again(&mut fleet);
     assert!(arrives(&mut fleet, SHORE, &text, 8, removed_again));
     fleet.assert_promises_kept();
+}
+
+/// Each document is short, but together they outlast a contact. All change between two, and cleanup passes the ship by.
+fn removed_with_many_documents(contacts: usize) -> (Fleet, Vec<String>) {
+    let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
+    let names = Vec::from_iter((0..120).map(|number| format!("doc {number}")));
+    fleet.expect_removals();
+    fleet.stop(SHIP);
+    for (name, text) in names.iter().zip(text.as_bytes().chunks(text.len() / names.len())) {
+        fleet.create(SHORE, name);
+        let empty = fleet.read(SHORE, name).unwrap();
+        fleet.append_to(SHORE, &empty, str::from_utf8(text).unwrap());
+    }
+    for _ in 0..contacts {
+        fleet.stop(SHIP);
+        for name in &names {
+            let now = fleet.read(SHORE, name).unwrap();
+            fleet.edit(SHORE, &now, vec![Splice { position: 0, deleted: 1, inserted: "x".into() }]);
+        }
+        fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+        fleet.run_for(NIGHT);
+        fleet.start(SHIP);
+        fleet.run_for(CONTACT);
+    }
+    fleet.isolate(&[SHIP]);
+    (fleet, names)
+}
+
+#[test]
+fn a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn() {
+    let (mut fleet, names) = removed_with_many_documents(6);
+    let lacking = names.iter().filter(|name| fleet.read(SHIP, name).is_none_or(|it| it.text.is_empty())).count();
+    assert_eq!(lacking, 0);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "it is never done")]
+fn known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time() {
+    let (mut fleet, _) = removed_with_many_documents(8);
+    assert_eq!(fleet.state(SHIP), Some(State::Member), "it is never done");
 }
 
 #[test]

@@ -12,3 +12,5 @@
 **Fix.** It searches for the first range, and stops at the piece's end.
 
 **Cost.** None.
+
+**Independent reading.** Read, and its case run again. Nothing was found.

@@ -12,3 +12,5 @@
 **Fix.** It is cleared whenever the peer reads that it is a member.
 
 **Cost.** None.
+
+**Independent reading.** Read, and its case run again. Nothing was found.

@@ -11,6 +11,6 @@ So was the author of one large paste, whose shipmate was the gateway.
 
 **Cause.** A row counts only once a cut has its member's edits. [The answer to the policy](policy-outruns-a-catch-up.md) covered only a change of over 8 KiB that was leaving by the member's own link.
 
-**Fix.** A warned member also answers whenever it has acknowledged more than the table says (`Peer::is_catching_up`). That needs no knowledge of any link.
+**Fix.** A warned member also answers whenever it has acknowledged more than the table says (`peer/poll.rs`). That needs no knowledge of any link.
 
 **Cost.** A member that is in contact with the leader, and whose edits can never reach a majority of the voters, holds up cleanup until an operator removes it.

@@ -19,3 +19,7 @@
 | The story `policy`, 30 runs from 944771350 | 9b56c233 | All pass, with 60,157 saved edits. |
 | The cases of `make test-networks` | With the fix to the policy | All 25 hold. |
 | 2,000 fuzz seeds from 987618036 | With the fix to the policy | 987618546 fails, as it does on 9b56c233: a peer does not announce a removal. It was not traced. |
+| 2,000 fuzz seeds from 70607160 | With all the fixes of this reading | All pass. |
+| `rigs/cases/run delivery` | The same | As above. |
+| The stories `policy`, `short_contacts` and `newcomer`, six runs each from 798269737 | The same | The first two pass. `newcomer` fails each time, for want of that proof. |
+| `peak-short.toml`, simulated, one run | The same | It passes, with a `delay_p99` of 2.1 s and 4.30 bytes an edit. |

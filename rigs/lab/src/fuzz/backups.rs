@@ -61,6 +61,9 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
         counts: BTreeMap::new(),
     };
     weeks.fleet.settle();
+    if founders == peers && generator(seed, "backups", 1).random_bool(0.1) {
+        weeks.forget_a_return();
+    }
     for disaster in 0..weeks.rng.random_range(1..=3) {
         (0..weeks.rng.random_range(2..5)).for_each(|_| weeks.day());
         // A backup may by now be of days that the fleet has gone back on.
@@ -127,6 +130,28 @@ impl Weeks {
 
     fn text(&mut self, peer: usize) -> String {
         self.fleet.inspect(peer, |inspector| inspector.peek(Fleet::LOG).ok()).flatten().unwrap_or_default()
+    }
+
+    /// All but a ship are put back to when that was removed, and it is away again. Chance alone hardly ever draws this.
+    fn forget_a_return(&mut self) {
+        let ship = self.invited - 1;
+        self.fleet.agree(0, Order::SetVoters((0..ship).collect()));
+        self.fleet.settle();
+        self.fleet.stop(ship);
+        self.fleet.agree(0, Order::Remove(vec![ship]));
+        self.fleet.settle();
+        let backups = Vec::from_iter((0..ship).map(|peer| self.fleet.backup(peer)));
+        self.fleet.start(ship);
+        self.fleet.settle();
+        self.write(ship);
+        self.fleet.settle();
+        self.fleet.stop(ship);
+        backups.iter().enumerate().for_each(|(peer, backup)| self.fleet.restore_folder(peer, backup));
+        (0..ship).for_each(|peer| self.fleet.start(peer));
+        self.write(0);
+        self.fleet.run_for(TIME_TO_MEET);
+        self.meet_and_follow_advice();
+        self.counts.insert("fuzz: copies have forgotten a return", 1);
     }
 
     /// The first peer's disk is never emptied, since somebody must have a ledger.

@@ -139,3 +139,16 @@ report was also judged as though it had the other outcome, in 1,500 seeds from 7
 | A real fleet is founded with the addresses that its peers will have (a072e18) | Yes: the lab's wrong guess made every peer change the roster as a run began. | What such a change costs, which no real run now shows. | Kept. Bytes of real runs before and after it cannot be compared. |
 | The check from outside lets a `provisional` report be wrongly `exact` (1592cc3) | The report was: it claimed more than a peer can know, and now says so. | One that stays provisional for long, though not to the end. The page does not show the mark. | Kept. This reader made it, and another checked it. |
 | A crew of four must hear of its removal in under twice the time of one peer (5822b79) | There was none. | Nothing: no other test or check changed with it. | Kept. |
+
+## Does it catch the old bugs of backups?
+
+Each fix was taken out by itself, and fresh seeds were run.
+
+| Taken out | Mode | Seeds that fail |
+|---|---|--:|
+| Telling histories apart by their terms and cuts | `--backups` | 14 of 600 |
+| A council of copies waits for a newer ledger | `--backups` | 0 of 2,400, and 7 of 300 once a forgotten return was drawn |
+| Knowing a retry by its stub | | 38 of 150 |
+| Reporting the text of a give-up | | 14 of 100 |
+| Reporting text that a write-off takes from a peer that has it | | **0 of 650**. It hardly draws that, and it is left to scripted tests. |
+| A row proves a revert only if it is from this start's time | | 11 of 60 |

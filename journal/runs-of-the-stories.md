@@ -419,3 +419,20 @@ The four newer stories, from `rigs/stories`:
 | 767530343 | `short_contacts` | 386 | **failed** | N6, S2 | 21 |
 
 `driftline-promises run driftline --first 1900160071 --seeds 24 --jobs 3`: all 24 passed, with 324,738 saved edits.
+
+## Old disks at 9b56c23, by a fifth reader
+
+This reader wrote none of that build. `rigs/stories`, release build, a busy machine, seeds 637070943–637071062. No run was repeated, and every story reached its state.
+
+| Story | Runs | Saved edits | Failed | Broken promises |
+|---|--:|--:|--:|---|
+| `retry_on_lost_disk` | 30 | 5,378 | 0 | |
+| `lone_voter_copy` | 30 | 22,660 | 0 | |
+| `old_disk` | 30 | 50,268 | **1** | T4 |
+| `lost_cut` | 30 | 39,530 | **17** | F2 |
+
+- **`old_disk` 637070985.** Two members showed what a restored laptop had typed on its old disk, and typed on that old copy. Their eight edits were kept, and reported. That is [an open bug](bugs/bystander-waits-for-a-claim.md).
+- **`lost_cut`.** In all 17, every character that an answer lacked had been shown only by the three voters whose disks were then lost together. [No program can bring that back](bugs/old-disk-passed-for-current.md).
+  What can be kept held in all 30: no answer in contact lacked what a surviving disk had shown.
+
+`rigs/cases/run backups`, with the two fixes that this reading led to: 21 hold, and `original_folder_comes_back` fails as [it must](bugs/original-folder-comes-back.md).

@@ -30,3 +30,4 @@ These have not had a reader yet.
 - **`random_lives_lose_no_text_and_end_alike`** lets the keystrokes with which a life ended before its snapshot stand twice, which is [the cost of losing none](../bugs/two-lives-lost-the-keystrokes-they-shared.md).
 - **`a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited`** went with [what it tested](../bugs/undoing-a-double-lost-both-copies.md).
 - **The stories' judge** tags a breach of F2 as `only-lost-disks-had-it` if every peer that had shown the text has since lost its disk. It is still a breach.
+- **`fuzz --backups`** begins a tenth of its fleets without newcomers by putting the voters back to before a ship's return. Its demands are the same.

@@ -43,7 +43,9 @@ pub(super) fn select(
         true
     } else {
         let mut differs = || !theirs.copy.reordered(&stranded::old_copy(&mut env.store, doc)).is_empty();
-        !ours.includes(&ids) || *precedence == Precedence::Theirs && differs()
+        // One that is behind cannot show the difference yet, and theirs will not come again.
+        let is_behind = documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc]);
+        !ours.includes(&ids) || *precedence == Precedence::Theirs && (is_behind || differs())
     }
 }
 

@@ -17,6 +17,15 @@ fn crews_that_come_and_go_keep_what_they_typed_and_deleted() {
     assert!(tally.failures.is_empty(), "{tally}");
 }
 
+/// A change to the protocol may give these seeds other histories.
+#[test]
+fn an_old_copy_that_is_behind_takes_its_parents_order() {
+    for seed in [551203495, 551204312] {
+        let tally = fuzz::run(seed..seed + 1, fuzz::run_voyages, &AtomicU64::new(0));
+        assert!(tally.failures.is_empty(), "{tally}");
+    }
+}
+
 #[test]
 fn a_crew_goes_on_syncing_after_one_of_it_is_removed_again() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");

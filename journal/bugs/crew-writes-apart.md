@@ -16,3 +16,6 @@ The voyages now hold all who are in contact to one text, whatever their standing
 
 **Independent reading.** 3,000 voyages from 7310000 had two `APART`. One was [an old copy that was not refreshed](old-copy-that-cannot-catch-up-is-not-refreshed.md). In the other, 7312617, two peers were
 linked through shipmates that had [only previews](shipmates-write-apart-on-a-preview.md).
+
+Of 15 more seeds that another reader found, 12 pass now: see also [two orders](old-copies-keep-two-orders.md) and [a refused preview](refused-preview-silences-a-shipmate.md). 771208591 is beside a preview.
+Two were not traced to their end: in 771208272 two removed shipmates that have caught up differently show different texts, and in 771204684 a preview does not show an edit that the old copy before it did.

@@ -23,6 +23,8 @@ const MAX_UNHEARD_BYTES: usize = 16 << 20;
 const PROMPT_REFUSALS: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 12;
+/// A shipmate may have only a preview that does not fit, and get the base at any moment. To ask it costs little.
+const MAX_LOCAL_DOUBLINGS: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stage {
@@ -45,6 +47,7 @@ pub struct Intake {
     pub ask_at: Time,
     /// How many bases in a row did not fit.
     refusals: u32,
+    is_local: bool,
     /// By lane, each with its bytes of stubs; and by channel.
     pub(super) bases: [Option<Arriving<(NetChange, usize)>>; 2],
     pub(super) changes: [Option<ArrivingChange>; 2],
@@ -57,6 +60,10 @@ pub struct Intake {
 }
 
 impl Intake {
+    pub fn new(is_local: bool) -> Intake {
+        Intake { is_local, ..Intake::default() }
+    }
+
     pub fn reset(&mut self) {
         (self.stage, self.bases, self.changes, self.installing, self.part_of_installing) = Default::default();
         self.freshness.forget();
@@ -134,7 +141,8 @@ impl Intake {
         docs.counts().bump("unfit base");
         self.refusals += 1;
         if let Some(doublings) = self.refusals.checked_sub(PROMPT_REFUSALS) {
-            self.ask_at = docs.now() + FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS));
+            let most = if self.is_local { MAX_LOCAL_DOUBLINGS } else { MAX_DOUBLINGS };
+            self.ask_at = docs.now() + FIRST_PAUSE * (1 << doublings.min(most));
         }
         self.reset();
     }

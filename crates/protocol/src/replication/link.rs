@@ -118,7 +118,7 @@ impl Link {
             has_retracted: false,
             batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
             feed: None,
-            intake: Intake::default(),
+            intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
             live: ChannelReader::new(&cx.docs),
             bulk: None,

@@ -642,9 +642,20 @@ fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document(
 
 #[test]
 fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
+    let asked = refuse_bases_for_an_hour(Intake::new(false));
+    assert!(asked < 20, "it asked {asked} times in an hour");
+}
+
+#[test]
+fn a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute() {
+    let asked = refuse_bases_for_an_hour(Intake::new(true));
+    assert!((60..130).contains(&asked), "it asked {asked} times in an hour");
+}
+
+fn refuse_bases_for_an_hour(mut intake: Intake) -> u32 {
     let ((mut env, mut replica), ledger) = (open(MemoryDisk::new(), 0, Wall::default()), found(3));
     replica.read_ledger(&mut env, &ledger, Some(ME));
-    let (doc, mut intake, mut asked) = (replica.documents.catalog.intern(&mut env, "log"), Intake::default(), 0);
+    let (doc, mut asked) = (replica.documents.catalog.intern(&mut env, "log"), 0);
     while env.now - Time::default() < Duration::from_secs(3600) {
         let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
@@ -654,7 +665,8 @@ fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
         assert_eq!(replica.documents.catalog[doc].fetch, Fetch::WholeBase);
         (env.now, asked) = (intake.ask_at.max(env.now + Duration::from_secs(1)), asked + 1);
     }
-    assert!(intake.keeps_refusing() && asked < 20, "it asked {asked} times in an hour");
+    assert!(intake.keeps_refusing());
+    asked
 }
 
 #[test]

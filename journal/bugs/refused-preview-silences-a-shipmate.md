@@ -1,0 +1,15 @@
+# A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come
+
+- Class: promise
+- State: mended
+- Found by: the fuzzer
+- Cases: none
+- Test: `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` in `crates/protocol/src/peer/tests/replica.rs`
+
+**How it showed.** As `APART` in voyage 771205009. A laptop's parent had caught up with the fleet, and the laptop did not subscribe to it.
+
+**Cause.** It had refused that parent's preview 14 times during an outage, and the pause before a subscription doubles with each refusal, up to 68 minutes.
+
+**Fix.** Within a site the pause stops at 32 s.
+
+**Cost.** A preview that does not fit may cross the site's network twice a minute.

@@ -19,3 +19,4 @@ linked through shipmates that had [only previews](shipmates-write-apart-on-a-pre
 
 Of 15 more seeds that another reader found, 12 pass now: see also [two orders](old-copies-keep-two-orders.md) and [a refused preview](refused-preview-silences-a-shipmate.md). 771208591 is beside a preview.
 Two were not traced to their end: in 771208272 two removed shipmates that have caught up differently show different texts, and in 771204684 a preview does not show an edit that the old copy before it did.
+Nor was 6640850, the one `APART` in 1,200 seeds from 6640000, which shows two orders and also fails at 9b56c23.

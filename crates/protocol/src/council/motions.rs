@@ -117,7 +117,7 @@ impl Motions {
         // the seat. If it did so at once, a stolen laptop could keep its seat by asking again and again.
         // The same goes for this peer's own profile: on a copied disk it acknowledges nothing until that is in the roster.
         let makes_a_successor =
-            |it: &Motion| matches!(it, Motion::Return | Motion::Join { .. } | Motion::SetProfile(_));
+            |it: &Motion| matches!(it, Motion::Return { .. } | Motion::Join { .. } | Motion::SetProfile(_));
         let request = self.pending.iter().find(|it| makes_a_successor(&it.motion));
         let is_holding_up = request.is_some_and(|request| turn.now >= request.submitted + PATIENCE);
         let is_ready = |pending: &&PendingMotion| {

@@ -57,7 +57,9 @@ impl Transition<'_> {
                     self.begin_epoch(EpochKind::Joined, vec![peer], Some(ticket.by), String::new());
                 }
             },
-            Motion::Return => self.readmit(on_behalf_of),
+            Motion::Return { epoch } if self.ledger.roster.get(on_behalf_of).is_some_and(|peer| peer.epoch > epoch) => {
+            }
+            Motion::Return { .. } => self.readmit(on_behalf_of),
             Motion::SetProfile(profile) => self.ledger.roster.change(from, index).set_profile(profile),
             Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(from), reason),
             Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(from), reason),

@@ -33,7 +33,10 @@ pub enum Motion {
         proof: TicketProof,
     },
     /// Any member may pass this on for a removed peer.
-    Return,
+    Return {
+        /// The newest that the peer had read. The request may be held up for days, and must not undo a later removal.
+        epoch: u64,
+    },
     /// Changes the sender's own name, site, address or link.
     SetProfile(Profile),
     /// Operators only.

@@ -34,7 +34,7 @@ impl Ledger {
                     check_profile(&self.roster, profile)
                 }
             },
-            Motion::Return => {
+            Motion::Return { .. } => {
                 let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
                 require(!peer.standing.is_final(), Denial::Revoked)
             }

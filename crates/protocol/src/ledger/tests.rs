@@ -151,10 +151,10 @@ fn only_operators_change_the_roster_and_a_revoked_key_never_returns() {
     }
     assert_eq!(ledger.ask(0, 0, revoke(0)), Some(Err(Denial::LastOperator)));
     assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
-    assert_eq!(ledger.ask(9, 9, Motion::Return), None);
-    assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Ok(())));
+    assert_eq!(ledger.ask(9, 9, Motion::Return { epoch: u64::MAX }), None);
+    assert_eq!(ledger.ask(1, 9, Motion::Return { epoch: u64::MAX }), Some(Ok(())));
     assert_eq!(ledger.ask(0, 0, revoke(9)), Some(Ok(())));
-    assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Err(Denial::Revoked)));
+    assert_eq!(ledger.ask(1, 9, Motion::Return { epoch: u64::MAX }), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.join(9), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.ask_claim(1, ids(9, 1)), Some(Err(Denial::RevokedAuthor)));
     let events = [EpochKind::Founded, EpochKind::Removed, EpochKind::Returned, EpochKind::Revoked];
@@ -248,7 +248,7 @@ fn history(rng: &mut SmallRng) -> Vec<Ledger> {
             0 => _ = ledger.ask(0, 0, invite(2)),
             1 => _ = ledger.join(round + 8),
             2 => _ = ledger.ask(0, 0, if rng.random_bool(0.2) { revoke(peer) } else { remove(peer) }),
-            3 => _ = ledger.ask(0, peer, Motion::Return),
+            3 => _ = ledger.ask(0, peer, Motion::Return { epoch: u64::MAX }),
             4 => _ = ledger.ask_claim(peer, ids(round + 1, 3)),
             5 => ledger.record(100_000, Record::Review),
             _ => ledger.record(30, ledger.all_in(&cut)),
@@ -504,4 +504,16 @@ fn known_issue_a_profile_that_a_revoked_key_planted_on_a_ship_outlasts_the_news(
     let (mut ship, _, home) = doctored(|it, at| it.roster.change(PeerId(7), at).profile.name = "forged".into());
     ship.hear(&home.update_since(ship.index()), passage(0, 8)).unwrap();
     assert!(ship.roster().by_name("forged").is_none(), "the forged name stays");
+}
+
+#[test]
+fn a_request_to_return_that_was_held_up_undoes_no_later_removal() {
+    let mut ledger = found(10);
+    assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
+    let request = Motion::Return { epoch: ledger.epoch() };
+    for (sponsor, is_met) in [(1, true), (2, false)] {
+        assert_eq!(ledger.ask(sponsor, 9, request.clone()), Some(Ok(())));
+        assert_eq!(ledger.roster.is_member(PeerId(9)), is_met);
+        assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
+    }
 }

@@ -70,7 +70,9 @@ impl Submissions {
             Purpose::Client(_) => Some(Work::Motion),
             Purpose::Profile => Some(Work::Profile),
             // Whoever asks to join is kept as an applicant until it is in the roster.
-            Purpose::Guest(link) if self.applicants.get(link).is_some_and(|it| it.motion != Motion::Return) => {
+            Purpose::Guest(link)
+                if self.applicants.get(link).is_some_and(|it| matches!(it.motion, Motion::Join { .. })) =>
+            {
                 Some(Work::Join)
             }
             Purpose::Guest(_) => Some(Work::Return),

@@ -41,15 +41,15 @@ impl Peer {
             let tickets = Some(ledger.tickets_index());
             match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
                 // It may have heard before this peer that it was let in, and removed again. So this request waits its turn.
-                (Motion::Return, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => {}
+                (Motion::Return { .. }, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => {}
                 // The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
-                (Motion::Return, Some(&Member { id: guest, .. })) => {
+                (Motion::Return { .. }, Some(&Member { id: guest, .. })) => {
                     return self.submissions.submit(
                         self.env.now,
                         &mut self.council,
                         Purpose::Guest(link),
                         guest,
-                        Motion::Return,
+                        applicant.motion,
                     );
                 }
                 // A stranger must not be able to fill the council's log.

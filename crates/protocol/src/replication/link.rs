@@ -162,7 +162,9 @@ impl Link {
             (None, Some(invitation)) if trust.is_believed() => {
                 self.send(&Message::Join { profile: config.profile.clone(), invitation }, cx);
             }
-            (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => self.send(&Message::Return, cx),
+            (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => {
+                self.send(&Message::Return(ledger.map_or(0, Ledger::epoch)), cx)
+            }
             _ => {}
         }
         if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {

@@ -150,7 +150,7 @@ fn a_return_makes_no_room_for_the_policy_to_remove_another() {
     let is_member = |fleet: &Fleet, peer| fleet.ledger().roster().is_member(id(peer));
     fleet.within(HOUR * 5, |fleet| !is_member(fleet, 4));
     fleet.start(4);
-    fleet.submit(0, 4, Motion::Return);
+    fleet.submit(0, 4, Motion::Return { epoch: u64::MAX });
     fleet.within(HOUR, |fleet| is_member(fleet, 4));
     fleet.run(HOUR * 14);
     assert!(is_member(&fleet, 5));

@@ -77,7 +77,7 @@ fn run(seed: u64) -> Fleet {
             31..36 => fleet.cut_off(&(0..peers).filter(|_| rng.random_bool(0.4)).collect::<Vec<_>>()),
             36..44 => fleet.cut_off(&[]),
             44..48 if peers > 2 && other > 1 => _ = fleet.submit(peer, peer, remove(&[other])),
-            48..56 => _ = fleet.submit(peer, other, Motion::Return),
+            48..56 => _ = fleet.submit(peer, other, Motion::Return { epoch: u64::MAX }),
             56..58 => {
                 let voters: Vec<_> = (0..peers.min(7)).filter(|_| rng.random_bool(0.5)).map(id).collect();
                 fleet.submit(peer, peer, Motion::SetVoters(if voters.len() < 3 { Vec::new() } else { voters }));
@@ -104,7 +104,7 @@ fn run(seed: u64) -> Fleet {
     };
     fleet.within(MINUTE * 5, |fleet| fleet.is_clean() || returns(fleet));
     if returns(&fleet) {
-        (0..peers).for_each(|peer| _ = fleet.submit(0, peer, Motion::Return));
+        (0..peers).for_each(|peer| _ = fleet.submit(0, peer, Motion::Return { epoch: u64::MAX }));
         fleet.within(MINUTE * 5, Fleet::is_clean);
     }
 

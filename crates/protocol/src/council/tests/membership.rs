@@ -82,7 +82,7 @@ fn a_removal_of_the_only_voter_holds_up_no_return_that_would_bring_its_successor
     let removal = fleet.submit(1, 1, remove(&[0]));
     fleet.run(MINUTE);
     assert_eq!(fleet.voters(), [0]);
-    fleet.submit(1, 2, Motion::Return);
+    fleet.submit(1, 2, Motion::Return { epoch: u64::MAX });
     fleet.within(MINUTE * 5, |fleet| fleet.decisions.get(&removal) == Some(&Ok(())));
 }
 
@@ -90,11 +90,11 @@ fn a_removal_of_the_only_voter_holds_up_no_return_that_would_bring_its_successor
 fn guests_who_never_stop_asking_do_not_keep_a_voter_from_being_removed() {
     let mut fleet = Fleet::led(10, &[1, 1, 1, 1]);
     let sponsor = (0..2).find(|&peer| peer != fleet.leader()).unwrap();
-    fleet.submit(sponsor, 2, Motion::Return);
+    fleet.submit(sponsor, 2, Motion::Return { epoch: u64::MAX });
     let removal = fleet.submit(sponsor, sponsor, remove(&[2]));
     assert!(fleet.voters().contains(&2));
     for _ in 0..600 {
-        fleet.submit(sponsor, 2, Motion::Return);
+        fleet.submit(sponsor, 2, Motion::Return { epoch: u64::MAX });
         fleet.run(SECOND / 5);
     }
     assert_eq!(fleet.decisions.get(&removal), Some(&Ok(())));
@@ -105,7 +105,7 @@ fn two_peers_can_part_and_meet_again() {
     let mut fleet = Fleet::led(3, &[1, 1]);
     assert_eq!(fleet.ask(1, remove(&[0])), Ok(()));
     assert_eq!(fleet.voters(), [1]);
-    fleet.submit(1, 0, Motion::Return);
+    fleet.submit(1, 0, Motion::Return { epoch: u64::MAX });
     fleet.within(MINUTE, |fleet| fleet.voters() == [0, 1] && fleet.is_clean());
 }
 

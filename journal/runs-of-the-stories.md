@@ -420,6 +420,95 @@ The four newer stories, from `rigs/stories`:
 
 `driftline-promises run driftline --first 1900160071 --seeds 24 --jobs 3`: all 24 passed, with 324,738 saved edits.
 
+## At 9b56c23, by a tester
+
+This reader wrote none of the product. Release builds, fresh seeds, a very busy machine. No run was repeated, and every story reached its state.
+With the frozen check, **4 of the 30 runs failed, and 4 promises were broken**: S2, S6, T4 and F2. Of the rest, 68 held and 12 are not checked by this. There were 54,403 saved edits.
+The four newer stories add only M7, where the judge is wrong. No saved edit that a surviving disk had shown was lost, and no marker went early.
+Faults 5, 7, 10, 19 and 21 did not show, in one run each. Every failure is a known issue:
+
+- **Fault 4**, in `preview_drop`: after 15 minutes in contact, an edit of `sam` had not reached its shipmate. Both were members.
+- **Fault 6**, in `newcomer`: nothing passed between the newcomer and the ship in 15 minutes.
+- **Fault 8**. In `lost_cut`, confirmed texts lacked three characters that a voter had typed under a second before all three voters lost their disks, and that no surviving peer had shown.
+  No program could have brought those back. In `backups_of_three_days`, the copies answered 141 reads with old text, unconfirmed, once their four minutes had passed.
+  All but three came before the ship was let back into contact, and those three within 6 s of that.
+- **Fault 22** is new in these runs, and came with the fix of 5: [a bystander's edit waits with another's](bugs/bystander-waits-for-a-claim.md). In `no_council`, `di` was never removed, and now gets the ship's
+  stranded text. Four edits that it typed beside that were issued again and reported, three as `exact` and one as `moved`.
+- **The judge** is wrong about M7 in `give_up`, as before: it allows a restoration only after a disk is gone. The only voter was damaged, waited for an absent member, and offered `restore-council` in its status.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 355264341 | `revocation` | 1,652 | passed | | |
+| 355264342 | `lost_council` | 863 | passed | | |
+| 355264343 | `policy` | 1,818 | passed | | |
+| 355264344 | `each_other` | 2,310 | passed | | |
+| 355264345 | `lost_cut` | 1,116 | **failed** | F2 | 8 |
+| 355264346 | `comings_and_goings` | 3,079 | passed | | |
+| 355264347 | `comings_and_a_lost_disk` | 2,104 | passed | | |
+| 355264348 | `failing_disk` | 551 | passed | | |
+| 355264349 | `commands` | 48 | passed | | |
+| 355264350 | `storm` | 2,676 | passed | | |
+| 355264351 | `removal` | 506 | passed | | |
+| 355264352 | `removed_again` | 1,488 | passed | | |
+| 355264353 | `good_standing` | 2,692 | passed | | |
+| 355264354 | `handed_in` | 855 | passed | | |
+| 355264355 | `no_council` | 1,219 | **failed** | T4 | 22 |
+| 355264356 | `half_a_crew` | 553 | passed | | |
+| 355264357 | `newcomer` | 1,759 | **failed** | S2, S6 | 6 |
+| 355264358 | `preview_drop` | 1,386 | **failed** | S2, S6 | 4 |
+| 355264359 | `old_disk` | 1,835 | passed | | |
+| 355264360 | `empty_disk` | 955 | passed | | |
+| 355264361 | `retry_on_lost_disk` | 202 | passed | | |
+| 355264362 | `one_sector` | 1,668 | passed | | |
+| 355264363 | `worse_damage` | 840 | passed | | |
+| 355264364 | `lone_voter_damage` | 516 | passed | | |
+| 355264365 | `lone_voter_copy` | 597 | passed | | |
+| 355264366 | `many_restarts` | 2,431 | passed | | |
+| 355264367 | `steady_churn` | 2,068 | passed | | |
+| 355264368 | `thin_churn` | 2,148 | passed | | |
+| 355264369 | `ten_thousand` | 13,796 | passed | | |
+| 355264370 | `retirement` | 672 | passed | | |
+
+The four newer stories, from `rigs/stories`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 255861240 | `backups_of_three_days` | 1,221 | **failed** | F2 | 8 |
+| 255861241 | `give_up` | 2,624 | **failed** | M7 | judge |
+| 255861242 | `imports` | 71 | passed | | |
+| 255861243 | `short_contacts` | 218 | passed | | |
+
+`driftline-promises run driftline --first 3018431980 --seeds 24 --jobs 6`: all 24 passed, with 272,449 saved edits.
+
+| Seed | Saved edits | Verdict |
+|---|--:|---|
+| 3018431980 | 12,072 | passed |
+| 3018431981 | 9,269 | passed |
+| 3018431982 | 6,277 | passed |
+| 3018431983 | 15,633 | passed |
+| 3018431984 | 6,755 | passed |
+| 3018431985 | 6,547 | passed |
+| 3018431986 | 7,460 | passed |
+| 3018431987 | 17,081 | passed |
+| 3018431988 | 7,572 | passed |
+| 3018431989 | 8,305 | passed |
+| 3018431990 | 9,543 | passed |
+| 3018431991 | 15,611 | passed |
+| 3018431992 | 9,263 | passed |
+| 3018431993 | 10,861 | passed |
+| 3018431994 | 6,751 | passed |
+| 3018431995 | 20,890 | passed |
+| 3018431996 | 11,998 | passed |
+| 3018431997 | 11,664 | passed |
+| 3018431998 | 8,178 | passed |
+| 3018431999 | 32,883 | passed |
+| 3018432000 | 8,438 | passed |
+| 3018432001 | 7,197 | passed |
+| 3018432002 | 7,791 | passed |
+| 3018432003 | 14,410 | passed |
+
 ## Old disks at 9b56c23, by a fifth reader
 
 This reader wrote none of that build. `rigs/stories`, release build, a busy machine, seeds 637070943–637071062. No run was repeated, and every story reached its state.

@@ -13,3 +13,5 @@ Its author reports [a loss in that document](write-off-went-unreported.md), but 
 
 **Tried.** On paper, to have the author infer it from the new base. That shows an anchor that is gone, but not an edit that went along with someone else's, so some reports would be guesses.
 A true fix sends the outcomes with the write-off, as a claim does.
+
+The fuzzer found it too, in 3 of 2,000 seeds, once it damaged two holders of a cut. Its checker excuses this case alone (`is_untold`).

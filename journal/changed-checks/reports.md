@@ -48,3 +48,4 @@ These have not had a reader yet.
 - The edit between a follower and its leader may be `exact` only if it was typed on an old copy, or did not follow that leader.
 - The checker takes a loss of kind `undeleted` only after a write-off, and only for characters whose delete is void.
 - The stories' judge called M7 broken when `give_up` restored a lone voter that had restarted with a member out of reach, and so could not decide. It now allows just that, going by the record's starts and links.
+- The storm that damages the only holder of a cut now often has two holders. In that new fault the checker **excuses** the missing report of [an edit that another peer's write-off moved](../bugs/move-at-a-write-off-is-not-told-to-its-author.md), if its author reports an `unknown` loss.

@@ -118,6 +118,11 @@ impl History {
         self.reissues.contains_key(&original.ids.start)
     }
 
+    /// Those under which it was issued again.
+    pub fn claims_of(&self, original: &Original) -> impl Iterator<Item = &Index> {
+        self.reissues.get(&original.ids.start).into_iter().flat_map(BTreeMap::keys)
+    }
+
     /// The version that counts for a peer that has read the ledger this far.
     pub fn version<'a>(&'a self, original: &'a Original, read: Index) -> &'a [Edit] {
         let newest = self.reissues.get(&original.ids.start).and_then(|versions| versions.range(..=read).next_back());

@@ -88,6 +88,8 @@ pub struct Record {
     pub(super) removals_agreed: Vec<String>,
     pub(super) removals_asked: Vec<String>,
     pub was_asked_to_restore: bool,
+    /// It has stood for the checkpoint of a write-off.
+    pub has_written_off: bool,
     /// Both rise.
     pub(super) acknowledged: Vec<(Time, Index)>,
     may_discard: Index,
@@ -141,6 +143,7 @@ impl Record {
             removals_agreed: Vec::new(),
             removals_asked: Vec::new(),
             was_asked_to_restore: false,
+            has_written_off: false,
             acknowledged: Vec::new(),
             may_discard: Index(0),
             read: Index(0),
@@ -262,6 +265,7 @@ impl Record {
                 let mut docs = BTreeMap::from_iter(docs.iter().cloned());
                 docs.values_mut().for_each(|kept| kept.ids = self.renames.first_ids(&kept.ids).into_owned());
                 let cut = Arc::new(self.renames.first_ids(cut).into_owned());
+                self.has_written_off = true;
                 fleet_record.write_off(*checkpoint, WriteOff { cut, docs });
             }
             Observation::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {

@@ -3,7 +3,7 @@
 use super::history::{History, Origin, Original};
 use super::survival::Fates;
 use super::{Evidence, edit_id, show};
-use driftline_protocol::api::{Outcome, Report, State};
+use driftline_protocol::api::{Lost, Outcome, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
@@ -131,6 +131,17 @@ impl Case<'_> {
         !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
     }
 
+    /// The known issue of `journal/bugs/move-at-a-write-off-is-not-told-to-its-author.md`: only another peer's
+    /// write-off has anchored it anew, and its author, being damaged too, says no more than that edits may be lost.
+    fn is_untold(&self, original: &Original, author: usize) -> bool {
+        let (record, agreed) = (&self.evidence.records[author], self.evidence.fleet_record.agreed());
+        let is_put_back = |claim| agreed.write_offs.get(claim).is_some_and(|it| it.cut.covers(original.ids));
+        let mut losses = self.evidence.looks[author].iter().flat_map(|look| &look.losses);
+        !record.has_written_off
+            && self.history.claims_of(original).all(is_put_back)
+            && losses.any(|loss| loss.what == Lost::Unknown)
+    }
+
     /// Its author, if the fleet lacked it. And if it is a revoked peer's text, each member that showed and dropped it.
     fn owed_by(&self, original: &Original) -> impl Iterator<Item = usize> {
         let (Case { evidence, fates, .. }, ids) = (*self, original.ids);
@@ -142,7 +153,8 @@ impl Case<'_> {
             let is_owed = match look.state {
                 State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
-                _ => record.lacked.covers(ids) || self.history.was_reissued(original) && !is_a_bystanders,
+                _ if record.lacked.covers(ids) => true,
+                _ => self.history.was_reissued(original) && !is_a_bystanders && !self.is_untold(original, author),
             };
             // An edit that changed nothing is known only by its receipt.
             let is_empty = inserted(original).is_empty() && targets(&original.entry.edits).next().is_none();

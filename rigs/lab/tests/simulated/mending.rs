@@ -715,7 +715,7 @@ fn known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a
     peers.into_iter().for_each(|peer| fleet.start(peer));
     fleet.run_for(Duration::from_secs(600));
     assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
-    fleet.assert_promises_kept();
+    assert!(!fleet.reports(bo).is_empty(), "it has no report for the edit");
 }
 
 #[test]

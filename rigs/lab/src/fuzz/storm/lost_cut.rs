@@ -52,7 +52,8 @@ impl Storm {
         true
     }
 
-    /// Another end: the only voter cuts edits that nobody else has, and its documents are then damaged.
+    /// Another end: the only voter cuts edits that nobody else has, and its documents are then damaged. Or one more
+    /// peer has them, and is damaged too.
     pub(super) fn damage_the_only_holder(&mut self) -> bool {
         if self.fleet.in_good_standing().len() < 2.max(self.invited) || self.fleet.away().is_some() {
             return false;
@@ -62,25 +63,35 @@ impl Storm {
         self.fleet.settle();
         self.write_at_random(30);
         self.fleet.run_for(Duration::from_secs(self.rng.random_range(0..60)));
-        self.fleet.isolate(&[voter]);
+        let other = self.any_peer();
+        let holders =
+            if other != voter && self.invited > 2 && self.rng.random() { vec![voter, other] } else { vec![voter] };
+        self.fleet.isolate(&holders);
         // If it writes little, damage is likely to hit only what others have.
         let (most_rounds, most_edits) = if self.rng.random() { (1, 1) } else { (4, 14) };
         for _ in 0..self.rng.random_range(1..=most_rounds) {
             self.write_at_random(10);
-            (0..self.rng.random_range(1..=most_edits)).for_each(|_| _ = self.write(voter));
+            for &holder in &holders {
+                (0..self.rng.random_range(1..=most_edits)).for_each(|_| _ = self.write(holder));
+            }
             self.fleet.run_for(Duration::from_secs(self.rng.random_range(10..120)));
         }
-        self.fleet.stop(voter);
-        for _ in 0..self.rng.random_range(1..4) {
+        holders.iter().for_each(|&holder| self.fleet.stop(holder));
+        let hit = |_| {
             let kind = if self.rng.random() { Kind::Base } else { Kind::Journal };
-            let slot = kind.slot(self.rng.random_range(0..self.documents.len() as u32));
-            self.fleet.damage(voter, Harm::FlipBit, &[Region::Slot(slot)]);
+            kind.slot(self.rng.random_range(0..self.documents.len() as u32))
+        };
+        let slots = Vec::from_iter((0..3).map(hit));
+        for holder in holders {
+            for &slot in &slots[..self.rng.random_range(1..4)] {
+                self.fleet.damage(holder, Harm::FlipBit, &[Region::Slot(slot)]);
+            }
+            self.fleet.give_up_retries(holder);
+            if self.fleet.may_lack_reports(holder) {
+                self.writers.forget(holder);
+            }
+            self.fleet.start(holder);
         }
-        self.fleet.give_up_retries(voter);
-        if self.fleet.may_lack_reports(voter) {
-            self.writers.forget(voter);
-        }
-        self.fleet.start(voter);
         self.fleet.heal();
         self.write_and_crash();
         self.spares_a_copy = false;

@@ -81,6 +81,7 @@ pub(super) fn withdraw(
         let (must_show, will_be_back) = (ids != dead, may_return && !doomed.shut_out.includes(&dead));
         let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
+        reports.outcomes.forget_moves(&ids);
         env.counts.add("changes withdrawn", changes.len() as u64);
 
         if let Some(mut copy) = copy {

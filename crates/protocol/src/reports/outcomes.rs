@@ -47,6 +47,11 @@ impl Outcomes {
         }
     }
 
+    /// These have been reported, and are withdrawn again. What was typed in their new place goes along only with a new move.
+    pub fn forget_moves(&mut self, ids: &Version) {
+        self.moved_here = self.moved_here.without(ids);
+    }
+
     pub(super) fn is_claimed(&self, span: Span) -> bool {
         self.claimed.touches(span)
     }

@@ -233,3 +233,27 @@ fn a_saved_delete_stays_though_it_was_based_on_a_preview_that_lacked_the_revoked
     assert_eq!(fleet.text(base), if is_saved { "Ice." } else { "01234Ice." });
     fleet.assert_promises_kept();
 }
+
+/// The second edit is typed on the old copy, so no claim says that it moved. The third is typed in its new place, and all die again.
+#[test]
+fn an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Petrel. ");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) > Some(0));
+    fleet.append(ship, " Ice");
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) == Some(0));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " ahead.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    assert!(!fleet.text(base).contains("Ice"));
+    fleet.heal();
+    fleet.settle();
+    let told = outcomes(&mut fleet, ship);
+    assert_eq!(told[1..], [(" Ice".into(), Outcome::Moved), (" ahead.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}

@@ -2,7 +2,7 @@
 
 - Class: promise
 - State: open
-- Found by: the story `comings_and_a_lost_disk`, seed 163757432
+- Found by: the story `comings_and_a_lost_disk`, seeds 163757432 and 584361716
 - Cases: none
 - Test: `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` in `rigs/lab/tests/simulated/evidence.rs`
 
@@ -12,4 +12,4 @@ ahead of the shore's. So the two changed sides on the ship, against T3. Each sta
 **Cause.** Keys order concurrent inserts, and a new version takes a new key. Its author never had the other edit, so it cannot know that anyone saw the two together.
 
 **Tried.** No change to the code. [Two ways](../placing-a-reissued-edit.md) were weighed again. Peers refuse the old key, by the rule that tells a purged edit from a new one. Passing what the old key would have passed
-splits each word in which a ship lost its link, which is far commoner and worse. It would also fail whenever the carrier lacks the other edit.
+splits each word in which a ship lost its link, which is far commoner and worse. It would also fail whenever the carrier lacks the other edit. Left to try: to pass only where the edit does not go on from its author's own text. Both runs were of that kind.

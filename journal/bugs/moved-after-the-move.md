@@ -1,9 +1,9 @@
 # An edit was called `moved` though its anchor had moved before it was typed
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Cases: none
-- Test: `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed` and `it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed`, `an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return` and `it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end` in `rigs/lab/tests/simulated/withdrawals.rs`
 
 **How it showed.** A ship was admitted and lost the council. Its old copy was refreshed, and showed its passage in the new place. Its user typed on there. That edit
 ended exactly where it was typed, and was reported as `moved`.
@@ -17,4 +17,8 @@ A first form took any move that a refresh showed for a true one, also a shipmate
 
 **Cost.** A field in the old copy, so the disk's format. One more pass over both copies at a refresh or re-issue, if something has moved before. After damage the old rule holds.
 
-**Independent reading.** By reading, and by [fresh seeds and stories](../runs-of-the-stories.md#returns-and-reports). Nothing was found against this fix.
+**Independent reading.** [Fresh seeds of `fuzz --voyages`](../runs-of-the-stories.md#returns-and-reports) found two more. In 551203594 the anchor had moved with no claim to say so, an edit was typed in its new place, and both died again.
+The peer still remembered the old move. It now forgets its own findings when it withdraws an edit again, as a start always did.
+
+**Still open.** In 771209738, one seed of 12,000, text came to stand just before a moved passage after the last edit was typed, and was deleted. That counts as a new move, so the edit is `moved` without need:
+`known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage`. To tell it from a true move, each edit would have to keep the neighbour that its passage had then. That was not built.

@@ -183,6 +183,23 @@ fn an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed() {
     assert_eq!(told, [Outcome::Moved, Outcome::Moved, Outcome::Exact]);
 }
 
+/// The passage loses a neighbour that it only got after the last edit was typed.
+#[test]
+#[should_panic(expected = "it is where it was typed")]
+fn known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage() {
+    let comes_and_goes = |fleet: &mut Fleet, camp| {
+        fleet.insert_after(camp, "Day 1.", " Bay.");
+        fleet.run_for(Duration::from_secs(60));
+        fleet.isolate(&[camp]);
+        call_ashore(fleet, camp);
+        fleet.settle();
+        fleet.delete(0, " Bay.");
+        fleet.settle();
+    };
+    let told = types_on_after_a_refresh(comes_and_goes, "Day 1. Ice ahead. Sun.");
+    assert_eq!(told[2], Outcome::Exact, "it is where it was typed");
+}
+
 #[test]
 fn it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end() {
     let at_a_refresh = |fleet: &mut Fleet, camp| {

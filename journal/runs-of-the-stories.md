@@ -525,3 +525,33 @@ This reader wrote none of that build. `rigs/stories`, release build, a busy mach
   What can be kept held in all 30: no answer in contact lacked what a surviving disk had shown.
 
 `rigs/cases/run backups`, with the two fixes that this reading led to: 21 hold, and `original_folder_comes_back` fails as [it must](bugs/original-folder-comes-back.md).
+
+## Returns and reports
+
+An independent tester ran `removed_again`, `comings_and_goings`, `comings_and_a_lost_disk`, `revocation`, `retirement` and `give_up`, 34 times each, on release builds. No run was repeated, and every story reached its state.
+**6 of the 204 runs failed.** `removed_again`, `comings_and_goings`, `revocation` and `retirement` passed all of theirs. No report was a false `exact`, and no final one changed.
+
+| Program | Seeds | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| 9b56c23 | 302997340–302997363 | 24 | 44,341 | 1 |
+| With the first fix for [a delete that is lost with its rival](bugs/delete-is-lost-with-its-rival.md) | 163757428–163757505 | 78 | 172,131 | 2 |
+| 5e4d689 | 584361697–584361798 | 102 | 226,325 | 3 |
+
+| Seeds | Story | Broken | Why |
+|---|---|---|---|
+| 302997341 | `give_up` | M7 | The judge was wrong, and [is ported](changed-checks/reports.md). The later runs had the port. |
+| 584361707 | `give_up` | A1 | A retry crossed the give-up, and so took effect in the new text, under new ids. The documents say that it does, but A1 allows no exception. |
+| 163757432, 584361716 | `comings_and_a_lost_disk` | T3 | [Two concurrent inserts change sides](bugs/concurrent-edits-change-sides.md). Open. |
+| 163757456, 584361734 | `comings_and_a_lost_disk` | T4 | A member's edit beside a dead one was reported. These runs were before c1ae99b, which is meant to mend that. |
+
+The 27 cases of `returns` hold at 5e4d689. In the simulator:
+
+| Fuzzer | Program | First seed | Seeds | Failed |
+|---|---|--:|--:|---|
+| `--voyages` | The second above | 771203311 | 10,000 | 12 crews apart, 1 preview that lacked what was shown, and 1 [needless `moved`](bugs/moved-after-the-move.md), which is open |
+| `--voyages` | 5e4d689 | 551203311 | 2,000 | 2 crews apart, and 1 needless `moved`, which is mended |
+| `--voyages` | With that mended | 331203311 | 1,000 | None |
+| Storms | 5e4d689 | 918273645 | 2,500 | None |
+| Storms, with two damaged holders | 5e4d689 | 66120987 | 2,000 | 3 [unreported moves](bugs/move-at-a-write-off-is-not-told-to-its-author.md), which are open. None once the checker excuses those. |
+
+All of these were before c1ae99b's fixes to crews. Of the 1,035,598 reports in the 10,000 voyages, 33% were `exact`, 39% `moved`, 10% `already-gone`, 13% `refused` and 5% `unchecked`, half of those on retired or revoked peers.

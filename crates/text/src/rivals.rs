@@ -36,6 +36,8 @@ impl<'a> FromIterator<&'a Edit> for OwnSide {
 /// The characters of one document that the other side has deleted.
 pub struct Rivals<'a> {
     marked: Version,
+    /// What only others of the own side have deleted, besides the author.
+    shared: Version,
     present: Version,
     /// What a purge may have taken on account of the own side.
     purged_by_own: Version,
@@ -50,14 +52,16 @@ impl Document {
         let own = Version::from(Vec::from_iter(own_side.0.iter().map(Edit::span)));
         let stable = own_side.0.iter().filter(|delete| purged.contains(delete.id()));
         let purged_by_own = Version::from(Vec::from_iter(stable.flat_map(Edit::names)));
-        let (mut marked, mut present) = (Vec::new(), Vec::new());
+        let (mut marked, mut shared, mut present) = (Vec::new(), Vec::new(), Vec::new());
         for piece in self.outline().pieces.drain() {
             present.push(piece.span);
             if piece.deletes.iter().any(|&delete| !own.contains(delete) && !is_own(delete)) {
                 marked.push(piece.span);
+            } else if piece.deletes.iter().any(|&delete| !is_own(delete)) {
+                shared.push(piece.span);
             }
         }
-        Rivals { marked: marked.into(), present: present.into(), purged_by_own, purged }
+        Rivals { marked: marked.into(), shared: shared.into(), present: present.into(), purged_by_own, purged }
     }
 }
 
@@ -65,6 +69,14 @@ impl Rivals<'_> {
     /// These characters are absent because they have yet to come, and not because of a purge.
     pub fn expect(&mut self, ids: &Version) {
         self.present.merge(ids);
+    }
+
+    /// Whether these edits only delete, some of it what a rival did, and the rest what others of the own side did.
+    pub fn is_moot(&self, edits: &[Edit]) -> bool {
+        let targets = Version::from_iter(edits.iter().flat_map(Edit::names));
+        edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }))
+            && self.marked.overlaps(&targets)
+            && self.shared.includes(&targets.without(&self.marked))
     }
 
     /// In the terms of [`Document::reanchor`], for an edit as it was first made, along with the ids `together`.

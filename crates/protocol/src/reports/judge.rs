@@ -28,6 +28,7 @@ pub(super) fn judge(
         }
         match text::Outcome::of_all(&known) {
             text::Outcome::Exact if has_unknown_insert => Outcome::Unchecked,
+            text::Outcome::Exact if rivals.is_moot(&change.edits) => Outcome::AlreadyGone,
             text::Outcome::AlreadyGone if known.len() < change.edits.len() => Outcome::Unchecked,
             outcome => outcome.into(),
         }

@@ -407,3 +407,23 @@ fn known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer
     let is_told = told(&mut fleet, ship) == [(Moved, false)];
     assert!(is_told || fleet.text(mate).ends_with(" Sun. Ice."), "they have changed sides on the mate");
 }
+
+/// All that the ship still saw of its targets has gone ashore. The rest went in its mate's delete, a moment before its own.
+#[test]
+fn a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("ab12CDe");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    let read = fleet.read(ship, Fleet::LOG).unwrap();
+    fleet.delete(mate, "12");
+    assert!(fleet.run_until(|fleet| fleet.text(ship) == "abCDe"));
+    assert!(fleet.edit_from(ship, &read, driftline_text::Splice { position: 2, deleted: 4, inserted: "".into() }));
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, "CD");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!([ship, mate].map(|peer| told(&mut fleet, peer)), [[(AlreadyGone, false)], [(Exact, false)]]);
+    fleet.assert_promises_kept();
+}

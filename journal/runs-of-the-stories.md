@@ -555,3 +555,4 @@ The 27 cases of `returns` hold at 5e4d689. In the simulator:
 | Storms, with two damaged holders | 5e4d689 | 66120987 | 2,000 | 3 [unreported moves](bugs/move-at-a-write-off-is-not-told-to-its-author.md), which are open. None once the checker excuses those. |
 
 All of these were before c1ae99b's fixes to crews. Of the 1,035,598 reports in the 10,000 voyages, 33% were `exact`, 39% `moved`, 10% `already-gone`, 13% `refused` and 5% `unchecked`, half of those on retired or revoked peers.
+With those fixes, 1,000 storms from 44120987 and 600 voyages from 221203311 all passed.

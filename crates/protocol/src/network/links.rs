@@ -32,6 +32,8 @@ pub struct Link {
     pub nonce: u32,
     /// What a child has reported.
     pub beneath: PeerSet,
+    /// The neighbour's last [`News::WayOut`].
+    pub has_way_out: bool,
     pub news_sent: NewsSent,
     pub news_heard: NewsHeard,
     /// The last that passed, from the parent to the child.
@@ -59,6 +61,11 @@ impl Link {
     /// A child that takes a share of the uplink.
     pub fn is_remote_branch(&self) -> bool {
         self.is_branch() && !self.session.is_local()
+    }
+
+    /// Whether members at another site can be heard by way of it.
+    pub fn leads_out(&self) -> bool {
+        self.peer.is_some() && !self.session.is_stalled() && (self.has_way_out || !self.session.is_local())
     }
 
     pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {

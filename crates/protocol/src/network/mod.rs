@@ -312,6 +312,11 @@ impl Network {
         self.neighbours.branch.contact()
     }
 
+    /// Whether a link among those leaves this site, by what its ends say of their own sites.
+    pub fn has_way_out(&self) -> bool {
+        self.neighbours.links.iter().any(links::Link::leads_out)
+    }
+
     /// Whether those include a majority of the voters.
     pub fn has_quorum(&self) -> bool {
         self.neighbours.branch.lineage().has_quorum

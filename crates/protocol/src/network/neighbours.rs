@@ -174,6 +174,7 @@ impl Neighbours {
             session,
             nonce,
             beneath: PeerSet::default(),
+            has_way_out: false,
             news_sent: NewsSent::default(),
             news_heard: NewsHeard::default(),
             advice: None,

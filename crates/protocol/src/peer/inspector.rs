@@ -255,11 +255,13 @@ impl Inspector<'_> {
         self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }
 
-    /// The fleet has members at other sites, and none of them is in contact.
+    /// The fleet has members at other sites, and none of them is in contact, unless it has moved here since.
     fn is_site_cut_off(&self) -> bool {
         let members = self.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
         let mut elsewhere = members.filter(|member| member.profile.site != self.0.config.profile.site).peekable();
-        elsewhere.peek().is_some() && !elsewhere.any(|member| self.0.network.contact().contains(member.id))
+        let network = &self.0.network;
+        elsewhere.peek().is_some()
+            && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
     }
 
     /// What became of each of its edits that was stranded.

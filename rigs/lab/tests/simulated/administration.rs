@@ -366,3 +366,24 @@ fn two_copies_take_turns_at_a_slow_link() {
     let late: Vec<_> = timings.filter(is_late).collect();
     assert!(late.is_empty(), "the dispute is not marked after five minutes: {late:?}");
 }
+
+#[test]
+fn a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there() {
+    let (mut fleet, [base, _, _, mover, ship, mate, cook]) = Fleet::with_text([0, 1, 2, 0, 3, 3, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    let aboard = [ship, mate, cook, mover];
+    let fresh = |fleet: &mut Fleet| aboard.map(|peer| fleet.inspect(peer, |it| it.is_fresh(Fleet::LOG)).unwrap());
+    fleet.stop(mover);
+    fleet.isolate(&aboard);
+    fleet.append(base, " Storm warning.");
+    fleet.move_to(mover, 3);
+    fleet.start(mover);
+    fleet.append(mover, " Aboard.");
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!((fleet.text(cook).as_str(), fresh(&mut fleet)), ("Day 1. Aboard.", [false; 4]));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fresh(&mut fleet), [true; 4]);
+    fleet.assert_promises_kept();
+}

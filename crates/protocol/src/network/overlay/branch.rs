@@ -39,6 +39,8 @@ pub enum News {
     Ask(u32),
     /// The news that follows is newer than that question.
     Afresh(u32),
+    /// Whether the sender's side of this local link has one that leaves the site. The roster cannot say, once a laptop has moved.
+    WayOut(bool),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -91,11 +93,12 @@ pub struct NewsSent {
     told_at: Time,
     /// Runs ahead of the clock by one idle gap for each piece of news.
     spent_until: Time,
+    pub way_out: Option<bool>,
 }
 
 impl NewsSent {
     pub fn start_over(&mut self) {
-        self.told = None;
+        (self.told, self.way_out) = (None, None);
     }
 }
 

@@ -75,8 +75,9 @@ impl Directory {
         })
     }
 
+    /// Even if the settings gave that address: they go by name, and so cease to match when that changes.
     pub fn note_reached(&mut self, key: Key, address: SocketAddr) {
-        if let Some(known) = self.contact(&key).filter(|known| !self.overrides.contains_key(&known.name)) {
+        if let Some(known) = self.contact(&key) {
             let address = Some(address.to_string());
             self.is_unsaved |= self.contacts.note_reached(Contact { address, local_address: None, ..known.clone() });
         }
@@ -133,6 +134,17 @@ mod tests {
         folder.create(&crate::Settings::new("ada", "base")).unwrap();
         directory.save(&folder, now + PAUSE_AFTER_FAILURE);
         assert_eq!(folder.contacts().unwrap().as_of, 7);
+    }
+
+    #[test]
+    fn an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed() {
+        let (key, address) = (Key([1; 32]), "10.0.0.1:7701");
+        let hub = Contact { key, name: "hub".into(), address: Some("nowhere:7701".into()), local_address: None };
+        let contacts = Contacts { peers: vec![hub], ..Contacts::default() };
+        let mut directory = Directory::new(contacts, [("hub".into(), address.into())].into());
+        directory.note_reached(key, address.parse().unwrap());
+        directory.contacts.peers[0].name = "rothera".into();
+        assert_eq!(directory.addresses().last().unwrap().1.addresses, ["nowhere:7701", address]);
     }
 
     #[test]

@@ -315,6 +315,14 @@ pub struct Report {
     pub remains: Vec<(usize, String)>,
 }
 
+/// Joins the [`Report::remains`] of one author's edits to a document, as far as no other text lay between them.
+pub fn passages<'a>(remains: impl Iterator<Item = &'a (usize, String)>) -> Vec<String> {
+    let mut parts = Vec::from_iter(remains);
+    parts.sort();
+    let passages = parts.chunk_by(|(at, text), (next, _)| at + text.chars().count() == *next);
+    passages.map(|parts| parts.iter().map(|(_, text)| text.as_str()).collect()).collect()
+}
+
 /// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks the last two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -145,7 +145,10 @@ fn lost(examination: &Examination) -> impl Iterator<Item = String> {
         }
         StoreLoss::Blobs | StoreLoss::Names => "Part of the table is gone, and nothing says which.".into(),
     });
-    loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {
+    let incomplete = examination.incomplete().map(|name| {
+        format!("\"{name}\" may lack text since earlier damage, and has had no good copy from another peer yet.")
+    });
+    loss.into_iter().chain(incomplete).chain(examination.damaged.iter().map(|(slot, name)| {
         let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));
         match slot.kind {
             Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),

@@ -8,7 +8,7 @@ use crate::http::losses::Loss;
 use crate::http::search::Found;
 use crate::http::status::Status;
 use anyhow::{Context, Result};
-use driftline_protocol::api::Outcome;
+use driftline_protocol::api::{Outcome, passages};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use std::io::IsTerminal;
 
@@ -90,8 +90,5 @@ fn text_of(edits: &[Report]) -> String {
     if edits[0].outcome != Outcome::Refused {
         return edits.iter().map(|edit| edit.text.as_str()).collect();
     }
-    let mut parts = Vec::from_iter(edits.iter().flat_map(|edit| &edit.remains));
-    parts.sort();
-    let passages = parts.chunk_by(|(at, text), (next, _)| at + text.chars().count() == *next);
-    Vec::from_iter(passages.map(|parts| String::from_iter(parts.iter().map(|(_, text)| text.as_str())))).join(" … ")
+    passages(edits.iter().flat_map(|edit| &edit.remains)).join(" … ")
 }

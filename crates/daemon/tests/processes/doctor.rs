@@ -1,7 +1,7 @@
 //! `doctor` finds damage, and takes the text out of a folder that cannot run.
 
 use crate::damage::{flip, places_of};
-use crate::station::{Station, fleet, found};
+use crate::station::{Station, fleet, found, until};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
@@ -103,4 +103,28 @@ async fn it_salvages_a_table_that_was_set_aside_and_that_redb_cannot_open() {
     let output = doctor.args(["doctor", "--salvage"]).arg(ada.path("out")).arg("--dir").arg(old).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(salvaged(&ada, "lost+found/blobs.redb.fragments").contains(MANUAL));
+}
+
+#[tokio::test]
+async fn it_salvages_refused_text_as_its_author_last_saw_it() {
+    let [ada, bo, cy, mut ship, mut mate] = fleet(["ada", "bo", "cy", "ship", "mate"], "Day 1. ").await;
+    ada.says("voters ada bo cy");
+    crate::council::hears_of(&ada, &["ada", "bo", "cy"]).await;
+    let mut shore = [ada, bo, cy];
+    shore.iter_mut().for_each(Station::stop);
+    ship.append("1", "Depth 45 m").await.unwrap();
+    let correction = serde_json::json!({"id": "2", "patches": [[13, 2, "54"]]});
+    ship.client().post::<serde_json::Value>("/v1/docs/log/edits", &correction).await.unwrap();
+    mate.shows("Day 1. Depth 54 m").await;
+    ship.stop();
+    mate.stop();
+    for voter in &mut shore {
+        voter.start().await;
+    }
+    shore[0].says("revoke ship");
+    mate.start().await;
+    until("it reports", async || mate.says("reports").contains("Depth 54 m").then_some(())).await;
+    mate.stop();
+    mate.says("doctor --salvage out");
+    assert_eq!(salvaged(&mate, "lost+found/log.reported"), "Depth 54 m");
 }

@@ -134,3 +134,12 @@ async fn a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was
     until("it is given up", async || ada.output("give-up log", "").status.success().then_some(())).await;
     assert!(ada.read("log").await.unwrap().text.starts_with("Three years.\n"));
 }
+
+#[tokio::test]
+async fn neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_as_whole() {
+    let mut ada = alone_and_damaged().await;
+    assert!(String::from_utf8_lossy(&ada.output("export new", "").stderr).contains("log is damaged here"));
+    ada.stop();
+    ada.refuses("doctor", "the folder is damaged");
+    assert!(String::from_utf8_lossy(&ada.output("doctor", "").stdout).contains("\"log\" may lack text"));
+}

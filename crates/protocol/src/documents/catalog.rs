@@ -4,7 +4,7 @@ use super::journal::Journal;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::env::{DocEvent, Env};
-use crate::store::{self, Kind, Store};
+use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -24,7 +24,7 @@ pub enum Condition {
     Absent,
     /// As far as is known.
     Sound,
-    /// Its base failed a checksum, and must come again from a neighbour. A start forgets this, and finds it anew.
+    /// Its base failed a checksum, and must come again from a neighbour. A start tries the base again.
     Damaged,
     /// Base and journal together may lack edits of checkpoint [`BaseInfo::changed`], so a whole base must come.
     Incomplete,
@@ -137,6 +137,7 @@ impl Metadata {
             base: self.base,
             given_up: self.given_up,
             is_incomplete,
+            was_unreadable: self.condition == Condition::Damaged,
             edited: self.edited,
         })
     }
@@ -149,6 +150,7 @@ pub struct StoredMetadata {
     base: BaseInfo,
     given_up: Index,
     is_incomplete: bool,
+    was_unreadable: bool,
     edited: Wall,
 }
 
@@ -185,7 +187,7 @@ impl Catalog {
             self.push(env, "".into());
         }
         self.by_name.insert(stored.name.clone(), doc);
-        self.once_damaged.extend(stored.is_incomplete.then_some(doc));
+        self.once_damaged.extend((stored.is_incomplete || stored.was_unreadable).then_some(doc));
         let meta = &mut self[doc];
         meta.condition = if stored.is_incomplete { Condition::Incomplete } else { Condition::Sound };
         (meta.name, meta.base, meta.given_up) = (stored.name, stored.base, stored.given_up);
@@ -249,6 +251,11 @@ impl Catalog {
         self.once_damaged.iter().any(|&doc| self[doc].is_damaged())
     }
 
+    /// Those that have been damaged since the start, or were at the stop before it.
+    pub fn once_damaged(&self) -> impl Iterator<Item = DocId> {
+        self.once_damaged.iter().copied()
+    }
+
     /// Makes an absent document exist.
     pub fn create(&mut self, store: &mut Store, doc: DocId) {
         if !self[doc].exists() {
@@ -268,6 +275,10 @@ impl Catalog {
         if !self[doc].is_damaged() {
             self[doc].condition = Condition::Damaged;
             self.once_damaged.insert(doc);
+            // A read must not fail for lack of room.
+            if env.store.room != Room::Spent {
+                self.save(&mut env.store, doc);
+            }
             env.counts.bump("damaged base");
             env.effects.raise(DocEvent::Retracted);
         }

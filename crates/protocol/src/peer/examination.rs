@@ -1,12 +1,12 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
 use super::replica::Replica;
-use crate::api::{Lost, Outcome};
+use crate::api::{Lost, Outcome, Report, passages};
 use crate::change::DocId;
 use crate::config::Config;
 use crate::documents::{DOCUMENT_SLOTS, stranded};
 use crate::env::Env;
-use crate::identity::{Key, Profile};
+use crate::identity::{Key, PeerId, Profile};
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, Store, StoreLoss};
 use crate::time::{Time, Wall};
@@ -85,6 +85,12 @@ impl Examination {
         self.replica.documents.catalog.docs().count()
     }
 
+    /// The documents that still lack what earlier damage took, though a start has left all their slots sound.
+    pub fn incomplete(&self) -> impl Iterator<Item = &str> {
+        let names = self.replica.documents.catalog.iter().filter(|(_, meta)| meta.is_damaged() && self.loss.is_none());
+        names.map(|(_, meta)| &*meta.name).filter(|&name| self.damaged.iter().all(|it| it.1.as_deref() != Some(name)))
+    }
+
     /// One document at a time, so that they need not fit in memory together.
     pub fn salvage(&mut self) -> impl Iterator<Item = Salvaged> {
         let (docs, reported) = (Vec::from_iter(self.replica.documents.catalog.docs()), self.reported_texts());
@@ -112,16 +118,27 @@ impl Examination {
     /// The text that is in reports alone.
     fn reported_texts(&mut self) -> Vec<Salvaged> {
         let Replica { documents, reports, .. } = &mut self.replica;
-        let all = reports.all(&mut self.env.store, documents).into_iter();
-        let refused = all.filter(|report| report.outcome == Outcome::Refused).map(|report| (report.doc, report.text));
+        let mut all = reports.all(&mut self.env.store, documents);
+        all.retain(|report| report.outcome == Outcome::Refused);
+        let author = |report: &Report| PeerId::author_of(report.ids.start.stream);
+        all.sort_by_key(|report| (report.doc.clone(), author(report)));
+        let refused = all.chunk_by(|one, next| one.doc == next.doc && author(one) == author(next));
+        let refused = refused.flat_map(|edits| {
+            let passages = passages(edits.iter().flat_map(|edit| &edit.remains));
+            passages.into_iter().map(|text| (edits[0].doc.clone(), text))
+        });
         let lost = reports.losses.iter(documents).filter_map(|loss| match &loss.what {
             Lost::Text(text) | Lost::GivenUp(text) => {
                 Some((loss.doc.clone().unwrap_or("nameless".into()), text.clone()))
             }
             _ => None,
         });
-        let mut by_name = BTreeMap::<String, String>::new();
-        refused.chain(lost).for_each(|(name, text)| *by_name.entry(name).or_default() += &text);
-        by_name.into_iter().map(|(name, text)| Salvaged::Loose { name: format!("{name}.reported"), text }).collect()
+        let mut by_name = BTreeMap::<String, Vec<String>>::new();
+        refused.chain(lost).for_each(|(name, text)| by_name.entry(name).or_default().push(text));
+        let file = |(name, texts): (_, Vec<_>)| Salvaged::Loose {
+            name: format!("{name}.reported"),
+            text: texts.join("\n…\n"),
+        };
+        by_name.into_iter().map(file).collect()
     }
 }

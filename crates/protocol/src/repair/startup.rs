@@ -69,6 +69,9 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     for doc in Vec::from_iter(documents.previews.iter().map(|(doc, _)| doc)) {
         documents.fleet_copy(env, doc);
     }
+    for doc in Vec::from_iter(documents.catalog.once_damaged()) {
+        documents.load_base(env, doc);
+    }
     load_records(env, documents, reports, &orphans);
 }
 

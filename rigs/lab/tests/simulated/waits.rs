@@ -412,3 +412,18 @@ fn a_peer_that_a_shipmates_claim_locks_out_says_so() {
     assert!(fleet.text(base).contains("rising"));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_restart_does_not_take_a_damaged_document_out_of_the_status() {
+    let (mut fleet, [_, ship]) = Fleet::with_text([0, 1], "wind 40 kn");
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.damage_base(ship, 0);
+    fleet.isolate(&[ship]);
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(60));
+    assert_eq!(fleet.damaged(ship), [Fleet::LOG]);
+    fleet.stop(ship);
+    fleet.start(ship);
+    assert_eq!(fleet.damaged(ship), [Fleet::LOG]);
+}

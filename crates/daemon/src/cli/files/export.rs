@@ -46,10 +46,13 @@ impl Export {
                 let mut held = compare(peer, name, old.as_ref()).await?;
                 // Another fleet's checkpoints say nothing of this one's.
                 held.older_text.take_if(|_| old.as_ref().is_some_and(|old| old.fleet != fleet.id));
-                if !held.fresh && !self.replace && root.read(&file).is_ok_and(|old| old != held.text.as_bytes()) {
-                    let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
-                    ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
-                }
+                let is_damaged =
+                    !held.fresh && peer.get::<Status>("/v1/status?members=false").await?.damaged.contains(name);
+                let would_overwrite = || root.read(&file).is_ok_and(|old| old != held.text.as_bytes());
+                ensure!(
+                    !is_damaged || self.replace || !would_overwrite(),
+                    "it is damaged here, so its file is left as it was"
+                );
                 let (text, edition) = (held.text.clone(), held.edition.clone());
                 let new = Base { fleet: fleet.id.clone(), peer: key.clone(), text, edition, edit: None };
                 let outcome = self.write(&root, &bases, &file, old.as_ref(), &new, &held)?;
@@ -57,7 +60,8 @@ impl Export {
                 if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
                     bases.accept(&file, &new)?;
                 }
-                anyhow::Ok(outcome)
+                let warning = || Outcome::Warning(format!("{name} is damaged here, so its file may lack text"));
+                anyhow::Ok(if is_damaged { warning() } else { outcome })
             };
             export.await.with_context(|| format!("cannot export {name}"))
         });

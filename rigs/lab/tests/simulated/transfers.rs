@@ -339,6 +339,35 @@ fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
 }
 
 #[test]
+fn a_base_that_a_shipmate_completes_brings_its_stubs() {
+    let plan = Plan { site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Day 1.") };
+    let (mut fleet, mate) = (Fleet::new(plan), 2);
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    for line in 0..400 {
+        fleet.append_as(SHIP, &format!("line {line}"), " Checked.");
+    }
+    assert!(fleet.run_until(|fleet| fleet.text(SHORE) == fleet.text(SHIP)));
+    let text = noise(1.0, 22) + " End.";
+    write_ashore(&mut fleet, &text);
+    fleet.settle();
+    [SHIP, mate].into_iter().for_each(|peer| fleet.restore(peer, &Backup::default()));
+    fleet.start(SHIP);
+    fleet.run_for(CONTACT / 2);
+    fleet.isolate(&[SHIP]);
+    fleet.start(mate);
+    // It passes on the very bytes that the shore sent.
+    fleet.run_to_the_moment(|fleet| has(fleet, mate, " End."));
+    let resumed = count(&mut fleet, "base resumed");
+    fleet.connect(&[SHIP, mate]);
+    assert!(fleet.run_until(|fleet| has(fleet, SHIP, " End.")));
+    assert!(count(&mut fleet, "base resumed") > resumed, "{:?}", fleet.counts());
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.append_as(SHIP, "line 300", " Checked.").is_some());
+    assert!(fleet.text(SHIP).ends_with(" End."), "a retry took effect again");
+}
+
+#[test]
 fn a_long_base_mends_a_damaged_ship_that_goes_on_acknowledging() {
     let (mut fleet, text) = (shore_and_ships(1, 22, 22, 0), noise(2.0, 22));
     write_ashore(&mut fleet, &text);

@@ -1,13 +1,14 @@
 //! Links among removed peers, so that a crew goes on syncing until its return is granted.
 //!
 //! A removed peer is no part of the tree, and its place beneath a parent is for asking a member to admit it. So it keeps
-//! one more link, to a removed peer with a lower number. Such links cannot form a cycle, and they join all who can reach
-//! each other directly.
+//! one more link, and those form a tree of their own. Each tells its *path* in that, and moves to any whose path has a
+//! lower number than its own. So all who are joined by any chain end up beneath the lowest, and a cycle shows in a path.
 
 use super::event::LinkId;
 use super::neighbours::Neighbours;
-use super::offer::Offer;
-use crate::identity::Key;
+use super::offer::{MAX_DEPTH, Offer};
+use super::overlay::News;
+use crate::identity::{Key, PeerId};
 use crate::ledger::{Member, Roster, Standing};
 use crate::time::Time;
 use std::time::Duration;
@@ -20,19 +21,27 @@ const LONGEST_GAP: Duration = Duration::from_secs(300);
 /// Empty unless this peer is removed.
 #[derive(Default)]
 pub struct Crew {
-    /// The other removed peers.
-    others: Vec<Key>,
-    /// Those with a lower number: at this site, and at others.
-    local: Vec<Key>,
-    remote: Vec<Key>,
-    /// Those at other sites that were removed along with this peer, and so are worth looking for.
-    sought: Vec<Key>,
+    me: Option<PeerId>,
+    /// The other removed peers, in the order of their numbers.
+    others: Vec<Mate>,
     /// The one that this peer opened last.
     pub link: Option<LinkId>,
+    /// The path of the peer at its other end.
+    above: Vec<PeerId>,
     search: Option<Search>,
 }
 
+struct Mate {
+    id: PeerId,
+    key: Key,
+    is_local: bool,
+    /// It is at another site, and was removed along with this peer, and so is worth looking for.
+    is_sought: bool,
+}
+
 struct Search {
+    /// The number that it is to better.
+    lowest: PeerId,
     since: Time,
     turn: usize,
     local_at: Time,
@@ -45,19 +54,18 @@ impl Crew {
         let Some(me) = roster.by_key(me).filter(is_removed) else {
             return *self = Crew { link: self.link, ..Crew::default() };
         };
-        let keys = |fits: &dyn Fn(&Member) -> bool| {
-            Vec::from_iter(roster.iter().filter(is_removed).filter(|peer| fits(peer)).map(|peer| peer.profile.key))
+        let mate = |peer: &Member| {
+            let is_local = peer.profile.site == me.profile.site;
+            Mate { id: peer.id, key: peer.profile.key, is_local, is_sought: !is_local && peer.epoch == me.epoch }
         };
-        let is_local = |peer: &Member| peer.profile.site == me.profile.site;
-        self.others = keys(&|peer| peer.id != me.id);
-        self.local = keys(&|peer| peer.id < me.id && is_local(peer));
-        self.remote = keys(&|peer| peer.id < me.id && !is_local(peer));
-        self.sought = keys(&|peer| peer.id < me.id && !is_local(peer) && peer.epoch == me.epoch);
+        self.me = Some(me.id);
+        self.others = roster.iter().filter(is_removed).filter(|peer| peer.id != me.id).map(mate).collect();
+        self.others.sort_by_key(|mate| mate.id);
     }
 
     /// Whether both this peer and that one are removed.
     pub fn has(&self, key: &Key) -> bool {
-        self.others.contains(key)
+        self.others.iter().any(|mate| mate.key == *key)
     }
 
     /// `None` without a link that answers, and otherwise whether that stays within the site.
@@ -66,24 +74,60 @@ impl Crew {
         Some(link.session.is_local())
     }
 
-    /// Adds the peers to solicit now, while a link or a cheaper one may be had. Returns when to call again.
+    /// From the root of the crew's tree down to this peer.
+    pub fn path(&self, neighbours: &Neighbours) -> Vec<PeerId> {
+        let above = self.link_is_local(neighbours).map_or(&[][..], |_| &self.above);
+        above.iter().copied().chain(self.me).collect()
+    }
+
+    /// Takes the path of the peer that the link leads to, and ends the link if it closes a cycle.
+    pub fn follow(&mut self, neighbours: &mut Neighbours, above: Vec<PeerId>) {
+        if self.is_cycle(&above) {
+            neighbours.counts.bump("crew's cycle broken");
+            self.link.take().into_iter().for_each(|link| neighbours.end_link(link));
+        }
+        self.above = above;
+    }
+
+    fn is_cycle(&self, path: &[PeerId]) -> bool {
+        path.len() >= MAX_DEPTH || self.me.is_some_and(|me| path.contains(&me))
+    }
+
+    /// Tells its path to those that have linked to this peer, if it has changed. A silent one is told when it is back.
+    pub fn spread_path(&self, neighbours: &mut Neighbours) {
+        if self.others.is_empty() {
+            return;
+        }
+        let (path, Neighbours { links, traffic, .. }) = (self.path(neighbours), neighbours);
+        for link in links.iter_mut().filter(|link| !link.upward && Some(link.id) != self.link && self.has(&link.key)) {
+            if !link.session.is_stalled() && link.news_sent.crew_path != path {
+                link.news_sent.crew_path.clone_from(&path);
+                link.tell(&News::CrewPath(path.clone()), traffic);
+            }
+        }
+    }
+
+    /// Adds the peers to solicit now, while a lower number or a cheaper link may be had. Returns when to call again.
     pub fn plan(&mut self, now: Time, neighbours: &Neighbours, targets: &mut Vec<Key>) -> Time {
-        let link = self.link_is_local(neighbours);
-        let Crew { local, sought, search, .. } = self;
-        let (tries_local, tries_remote) =
-            (link != Some(true) && !local.is_empty(), link.is_none() && !sought.is_empty());
+        let Some(lowest) = self.path(neighbours).into_iter().min() else { return Time::NEVER };
+        let local = Vec::from_iter(self.others.iter().filter(|mate| mate.is_local));
+        let sought = Vec::from_iter(self.others.iter().filter(|mate| mate.is_sought));
+        let is_lower = |mate: &Mate| mate.id < lowest;
+        let may_be_cheaper = self.link_is_local(neighbours) == Some(false);
+        let tries_local = !local.is_empty() && (may_be_cheaper || self.others.iter().any(is_lower));
+        let tries_remote = sought.iter().copied().any(is_lower);
+        self.search.take_if(|search| search.lowest != lowest || !tries_local && !tries_remote);
         if !tries_local && !tries_remote {
-            *search = None;
             return Time::NEVER;
         }
-        let search = search.get_or_insert(Search { since: now, turn: 0, local_at: now, remote_at: now });
+        let search = self.search.get_or_insert(Search { lowest, since: now, turn: 0, local_at: now, remote_at: now });
         if tries_local && now >= search.local_at {
             let first = (now.micros / SHORTEST_GAP.as_micros() as u64) as usize * LOCAL_AT_ONCE % local.len();
-            targets.extend(local.iter().cycle().skip(first).take(LOCAL_AT_ONCE.min(local.len())));
+            targets.extend(local.iter().cycle().skip(first).take(LOCAL_AT_ONCE.min(local.len())).map(|mate| mate.key));
             search.local_at = now + SHORTEST_GAP;
         }
         if tries_remote && now >= search.remote_at {
-            targets.push(sought[search.turn % sought.len()]);
+            targets.push(sought[search.turn % sought.len()].key);
             search.turn += 1;
             search.remote_at = now + ((now - search.since) / 8).clamp(SHORTEST_GAP, LONGEST_GAP);
         }
@@ -94,10 +138,11 @@ impl Crew {
     /// Whether to take up a removed peer's offer. One with a newer roster may be back in the fleet, and is of more use as
     /// a parent.
     pub fn wants(&self, neighbours: &Neighbours, key: &Key, offer: &Offer) -> bool {
-        let is_needed = match self.link_is_local(neighbours) {
-            None => self.local.contains(key) || self.remote.contains(key),
-            Some(is_local) => !is_local && self.local.contains(key),
-        };
+        let Some(mate) = self.others.iter().find(|mate| mate.key == *key) else { return false };
+        let theirs = offer.crew_path.iter().copied().chain([mate.id]).min();
+        let ours = self.path(neighbours).into_iter().min();
+        let is_cheaper = mate.is_local && Some(mate.id) < self.me && self.link_is_local(neighbours) == Some(false);
+        let is_needed = (theirs < ours || theirs == ours && is_cheaper) && !self.is_cycle(&offer.crew_path);
         let is_linked = neighbours.links.by_key(key).is_some_and(|link| !link.session.is_stalled());
         let may_be_parent = offer.epoch > neighbours.topology.epoch() && neighbours.place().is_orphaned();
         is_needed && !is_linked && !may_be_parent

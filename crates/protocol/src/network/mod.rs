@@ -307,6 +307,11 @@ impl Network {
         self.neighbours.branch.lineage().path.iter().nth_back(1).copied()
     }
 
+    /// Whether this link leads towards the root of a crew's tree.
+    pub fn is_crews_uplink(&self, link: LinkId) -> bool {
+        self.upkeep.crew.link == Some(link)
+    }
+
     /// The members in this peer's tree, itself included, and not counting those behind a silent link.
     pub fn contact(&self) -> &PeerSet {
         self.neighbours.branch.contact()

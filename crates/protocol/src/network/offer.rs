@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A longer path can only be a cycle.
-const MAX_DEPTH: usize = 128;
+pub const MAX_DEPTH: usize = 128;
 /// A peer that lags by no more than this keeps time.
 pub const ON_TIME: Duration = Duration::from_secs(1);
 
@@ -62,6 +62,8 @@ pub struct Offer {
     pub referral: Option<PeerId>,
     /// If it is a gateway, how many of its site's peers it serves.
     pub mates_served: Option<u16>,
+    /// If both are removed: from the root of its crew's tree down to itself.
+    pub crew_path: Vec<PeerId>,
 }
 
 impl Offer {

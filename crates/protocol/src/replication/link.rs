@@ -59,6 +59,8 @@ pub struct Link {
     /// Whether it leads to this peer's parent, and whether it stays within the site.
     pub upward: bool,
     pub local: bool,
+    /// It is upward, or leads towards the root of this peer's crew.
+    pub(super) leads_to_a_root: bool,
     pub(super) trust: Trust,
     /// While it was not believed, it sent something other than a greeting or a request to join. That was not decoded,
     /// and later messages are coded against it, so none of them can be decoded either.
@@ -104,6 +106,7 @@ impl Link {
             key,
             neighbour: None,
             upward,
+            leads_to_a_root: upward || cx.network.is_crews_uplink(id),
             local,
             is_out_of_step: false,
             trust: Trust::Stranger,

@@ -2,6 +2,7 @@
 
 mod administration;
 mod catching_up;
+mod chains;
 mod checker;
 mod council;
 mod crews;

@@ -41,6 +41,8 @@ pub enum News {
     Afresh(u32),
     /// Whether the sender's side of this local link has one that leaves the site. The roster cannot say, once a laptop has moved.
     WayOut(bool),
+    /// From the root of a crew's tree down to the sender.
+    CrewPath(Vec<PeerId>),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -94,6 +96,7 @@ pub struct NewsSent {
     /// Runs ahead of the clock by one idle gap for each piece of news.
     spent_until: Time,
     pub way_out: Option<bool>,
+    pub crew_path: Vec<PeerId>,
 }
 
 impl NewsSent {

@@ -1,0 +1,62 @@
+//! Removed peers that reach each other only through each other.
+
+use crate::reports::hear_from;
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use std::time::Duration;
+
+const BASE: usize = 0;
+const CAMP: usize = 1;
+
+/// The peers from 2 on are at these sites, with no council in reach. The `removed` know that they are.
+fn at_sea(seed: u64, sites: &[usize], removed: &[usize]) -> Fleet {
+    let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[&[0, 1], sites].concat(), "Day 1.") });
+    let aboard = Vec::from_iter(2..2 + sites.len());
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.settle();
+    fleet.isolate(&aboard);
+    fleet.agree(BASE, Order::Remove(removed.to_vec()));
+    fleet.settle();
+    fleet.isolate(&[CAMP]);
+    fleet.connect(&[&aboard[..], &[CAMP]].concat());
+    hear_from(&mut fleet, CAMP, removed);
+    fleet
+}
+
+/// Each reaches only those beside it, and types a word. Says whether all come to show the same, with every word.
+fn syncs_along(fleet: &mut Fleet, chain: &[usize], round: usize) -> bool {
+    chain.iter().for_each(|&peer| fleet.isolate(&[peer]));
+    chain.windows(2).for_each(|pair| fleet.connect(pair));
+    let word = |peer: usize| char::from_u32((0x4e00 + 16 * round + peer) as u32).unwrap().to_string();
+    chain.iter().for_each(|&peer| fleet.append(peer, &word(peer)));
+    fleet.run_for(Duration::from_secs(600));
+    let text = fleet.text(chain[0]);
+    chain.iter().all(|&peer| text.contains(&word(peer)) && fleet.text(peer) == text)
+}
+
+#[test]
+fn a_removed_crew_syncs_along_any_chain() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let sites = Vec::from_iter((0..rng.random_range(3..7)).map(|_| rng.random_range(2..=2 + seed as usize % 3)));
+        let mut crew = Vec::from_iter(2..2 + sites.len());
+        let mut fleet = at_sea(seed, &sites, &crew);
+        for round in 0..3 {
+            crew.shuffle(rng);
+            assert!(syncs_along(&mut fleet, &crew, round), "seed {seed}: {crew:?} of {sites:?} in round {round}");
+        }
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+#[should_panic = "they write apart"]
+fn known_issue_two_members_do_not_sync_through_one_removed_peer() {
+    assert!(syncs_along(&mut at_sea(0, &[2; 3], &[3]), &[2, 3, 4], 0), "they write apart");
+}

@@ -10,3 +10,5 @@
 **Cause.** A key that the ship's roster lacks is a stranger, and its ledger is not read.
 
 **Tried.** Nothing yet. An operator's signature on each admission would be a proof that an older roster can check.
+
+Fuzz seed 987618546 failed for this at 9b56c233: the founder was cut off while the only member that it knew admitted another and was retired. The judge is right, and has no excuse for it.

@@ -650,6 +650,24 @@ fn stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_n
 }
 
 #[test]
+fn a_removed_ship_syncs_with_members_while_a_council_that_is_in_contact_decides_nothing() {
+    let (mut fleet, [base, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.stop(hut);
+    let backup = fleet.backup(base);
+    fleet.restore_copy(base, &backup);
+    fleet.start(base);
+    fleet.heal();
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(fleet.standing(base, ship), Some(Standing::Removed));
+    assert_eq!([base, ship, camp].map(|peer| fleet.text(peer)), ["Log. Day 1. Ice."; 3]);
+}
+
+#[test]
 fn an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. End.");
     fleet.isolate(&[ship]);

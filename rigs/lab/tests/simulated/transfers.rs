@@ -3,6 +3,7 @@
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
+use driftline_protocol::config::{Limits, Thresholds};
 use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
@@ -340,7 +341,9 @@ fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
 
 #[test]
 fn a_base_that_a_shipmate_completes_brings_its_stubs() {
-    let plan = Plan { site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Day 1.") };
+    // So that the shore sends an image, as a shipmate does.
+    let thresholds = Thresholds { limits: Limits { unpacked_delta_bytes: 1000, ..Limits::USUAL }, ..Thresholds::USUAL };
+    let plan = Plan { thresholds, site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Day 1.") };
     let (mut fleet, mate) = (Fleet::new(plan), 2);
     fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
     for line in 0..400 {
@@ -355,7 +358,6 @@ fn a_base_that_a_shipmate_completes_brings_its_stubs() {
     fleet.run_for(CONTACT / 2);
     fleet.isolate(&[SHIP]);
     fleet.start(mate);
-    // It passes on the very bytes that the shore sent.
     fleet.run_to_the_moment(|fleet| has(fleet, mate, " End."));
     let resumed = count(&mut fleet, "base resumed");
     fleet.connect(&[SHIP, mate]);

@@ -343,9 +343,10 @@ fn a_base_arrives_whose_stubs_alone_outlast_a_contact() {
 fn a_base_that_a_shipmate_completes_brings_its_stubs() {
     // So that the shore sends an image, as a shipmate does.
     let thresholds = Thresholds { limits: Limits { unpacked_delta_bytes: 1000, ..Limits::USUAL }, ..Thresholds::USUAL };
-    let plan = Plan { thresholds, site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1], "Day 1.") };
-    let (mut fleet, mate) = (Fleet::new(plan), 2);
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    let plan =
+        Plan { thresholds, site_kbit: vec![50_000, 22], audit_chance: 0.0, ..Plan::new(&[0, 1, 1, 0], "Day 1.") };
+    let (mut fleet, mate, voter) = (Fleet::new(plan), 2, 3);
+    fleet.agree(SHORE, Order::SetVoters(vec![voter]));
     for line in 0..400 {
         fleet.append_as(SHIP, &format!("line {line}"), " Checked.");
     }
@@ -353,6 +354,11 @@ fn a_base_that_a_shipmate_completes_brings_its_stubs() {
     let text = noise(1.0, 22) + " End.";
     write_ashore(&mut fleet, &text);
     fleet.settle();
+    // An image that was made from another is the same as those that are made from it.
+    fleet.restore(SHORE, &Backup::default());
+    fleet.start(SHORE);
+    fleet.settle();
+    fleet.stop(voter);
     [SHIP, mate].into_iter().for_each(|peer| fleet.restore(peer, &Backup::default()));
     fleet.start(SHIP);
     fleet.run_for(CONTACT / 2);
@@ -364,6 +370,7 @@ fn a_base_that_a_shipmate_completes_brings_its_stubs() {
     assert!(fleet.run_until(|fleet| has(fleet, SHIP, " End.")));
     assert!(count(&mut fleet, "base resumed") > resumed, "{:?}", fleet.counts());
     fleet.heal();
+    fleet.start(voter);
     fleet.settle();
     assert!(fleet.append_as(SHIP, "line 300", " Checked.").is_some());
     assert!(fleet.text(SHIP).ends_with(" End."), "a retry took effect again");

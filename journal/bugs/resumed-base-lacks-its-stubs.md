@@ -5,7 +5,7 @@
 - Found by: the fuzzer (seed 2390135830 at 9b56c233)
 - Test: `a_base_that_a_shipmate_completes_brings_its_stubs` in `rigs/lab/tests/simulated/transfers.rs`
 
-**How it showed.** A peer that had lost its disk showed its own deletes again, and did not know a retry of them.
+**How it showed.** A peer that had lost its disk showed its own deletes again, and did not know a retry of them. In the test a retried line is written twice.
 
 **Cause.** A transfer that resumed sent no stubs, since they had gone ahead of the first part. But over a thin link many stubs go behind the base instead.
 The peer had such a part from another site, and got the rest of the same image from a shipmate.

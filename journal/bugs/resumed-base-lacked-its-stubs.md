@@ -14,3 +14,5 @@
 **Cost.** Up to 250 stubs, some 2.5 kB, cross again with each contact.
 
 **Independent reading.** Read, and given its test, which fails without the fix. Nothing was found.
+
+Fuzz seed 2390135830 failed for this at 9b56c233. There the first part came from another site and the rest from a shipmate, as in `a_base_that_a_shipmate_completes_brings_its_stubs`, which fails without the fix too.

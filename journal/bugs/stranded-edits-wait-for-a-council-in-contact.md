@@ -16,4 +16,4 @@
 
 **Independent reading.** A tester of the core met the same cause before the fix: a removed ship in full contact exchanged nothing while a restarted voter waited for an absent one.
 On real peers both of its cases (one voter of three, and the only voter) now deliver. `a_removed_ship_syncs_with_members_while_a_council_that_is_in_contact_decides_nothing` scripts that side.
-The tester also saw the other members say that they cannot see why cleanup waits. This fix does not touch that.
+The other members still say that they cannot see why cleanup waits. By reading, they name the voters in contact, and the restarted one gives the reason.

@@ -5,7 +5,7 @@
 
 use super::replica::Replica;
 use crate::change::{DocId, Index};
-use crate::council::Council;
+use crate::council::{Council, CouncilStatus};
 use crate::identity::PeerSet;
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Replication, Witness};
@@ -155,11 +155,12 @@ impl Situation<'_> {
     }
 
     fn is_vouched_for(&self) -> bool {
-        // A neighbour that is cut off from the council may have been so since before this disk was put back.
-        let takes_its_word = !self.may_be_old() || self.company() == Company::HalfTheVoters;
-        let gathered = || self.links.gathered(self.by_itself(), None, self.network);
         // Only a voter that may vote has made sure of the roster. The others hear it from that one.
-        let is_current = self.council.status().confirmed;
+        let CouncilStatus { voter, confirmed: is_current, .. } = self.council.status();
+        // A neighbour that is cut off from the council may have been so since before this disk was put back. And until a
+        // voter may vote, the only one in contact that had the newest cut may be itself.
+        let takes_its_word = !self.may_be_old() || self.company() == Company::HalfTheVoters && (is_current || !voter);
+        let gathered = || self.links.gathered(self.by_itself(), None, self.network);
         takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)
             || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger, is_current))
     }

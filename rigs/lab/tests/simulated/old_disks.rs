@@ -321,6 +321,23 @@ fn the_same_edit_a_day_later_is_not_called_doubled() {
 }
 
 #[test]
+fn the_same_edit_a_day_later_stays_when_a_backup_from_between_is_put_back() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    fleet.append_as(ship, "daily", FUEL);
+    let backup = fleet.backup(ship);
+    fleet.run_for(30 * 60 * A_MINUTE);
+    fleet.append_as(base, "other", "!");
+    fleet.settle();
+    fleet.run_for(10 * A_MINUTE);
+    fleet.append_as(ship, "daily", FUEL);
+    fleet.settle();
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!([base, ship].map(|peer| fleet.text(peer).matches(FUEL).count()), [2; 2]);
+}
+
+#[test]
 fn a_council_of_copies_does_not_confirm_itself_by_its_old_roster() {
     let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
     fleet.isolate(&[ship, mate]);
@@ -340,4 +357,42 @@ fn a_council_of_copies_does_not_confirm_itself_by_its_old_roster() {
     }
     fleet.heal();
     assert!(fleet.run_until(|fleet| reading(fleet, camp) == Some(("wind 40 kn".into(), true))));
+}
+
+/// The first `cut_off` voters run on without the rest, and are then joined by the `restored` peers, whose disks lack " 40 kn".
+fn confirms_its_old_text(voters: usize, cut_off: usize, restored: &[usize], is_empty: bool) -> bool {
+    let (mut fleet, [.., last]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "wind");
+    fleet.agree(last, Order::SetVoters((0..voters).collect()));
+    fleet.settle();
+    let backups = Vec::from_iter(restored.iter().map(|&peer| (peer, fleet.backup(peer))));
+    fleet.isolate(&Vec::from_iter(0..cut_off));
+    fleet.append(last, " 40 kn");
+    fleet.run_for(A_MINUTE);
+    fleet.isolate(&Vec::from_iter((0..cut_off).chain(restored.iter().copied())));
+    fleet.connect(&Vec::from_iter((0..cut_off).chain(restored.iter().copied())));
+    for (peer, backup) in backups {
+        fleet.restore_copy(peer, &if is_empty { Backup::default() } else { backup });
+        fleet.start(peer);
+    }
+    fleet.run_for(10 * A_MINUTE);
+    let readings = Vec::from_iter(restored.iter().map(|&peer| reading(&mut fleet, peer).expect("an answer")));
+    assert!(readings.iter().all(|(text, _)| text == "wind"));
+    fleet.heal();
+    fleet.settle();
+    restored.iter().for_each(|&peer| assert_eq!(reading(&mut fleet, peer), Some(("wind 40 kn".into(), true))));
+    readings.iter().any(|(_, is_confirmed)| *is_confirmed)
+}
+
+#[test]
+fn an_old_voter_does_not_count_itself_among_those_that_confirm_it() {
+    for is_empty in [false, true] {
+        assert!(!confirms_its_old_text(3, 1, &[1], is_empty));
+        assert!(!confirms_its_old_text(5, 1, &[1, 2], is_empty));
+    }
+}
+
+#[test]
+#[should_panic = "a restored voter counted"]
+fn known_issue_an_old_disk_counts_a_restored_voter_among_those_that_confirm_it() {
+    assert!(!confirms_its_old_text(3, 1, &[1, 3], false), "a restored voter counted");
 }

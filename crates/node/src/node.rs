@@ -107,7 +107,10 @@ impl Node {
     /// and the answer waits for the fleet's council, however long that takes.
     pub async fn invite(&self, expires: Duration) -> Result<Ticket, Problem> {
         let invitation = Invitation(random());
-        self.engine.submit(Motion::Invite { ticket: invitation.into(), uses: 1, expires, operator: false }).await?;
+        let asked = self.engine.inspect(|node| Ok(node.clock.wall())).await?;
+        self.engine
+            .submit(Motion::Invite { ticket: invitation.into(), uses: 1, asked, expires, operator: false })
+            .await?;
         self.engine.inspect(move |node| node.ticket(invitation)).await
     }
 

@@ -127,7 +127,17 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
         ledgers.push(peers[0].ledger());
     };
     let expires = Duration::from_secs(3600);
-    run(&mut peers, 3, Some(Motion::Invite { ticket: INVITATION.into(), uses: 9, expires, operator: false }));
+    run(
+        &mut peers,
+        3,
+        Some(Motion::Invite {
+            ticket: INVITATION.into(),
+            uses: 9,
+            asked: Default::default(),
+            expires,
+            operator: false,
+        }),
+    );
     run(&mut peers, 2, None);
     let [first, second, ship] = peers.each_ref().map(Running::switch_off);
     run(&mut peers, 2, Some(Motion::Remove { peers: vec![PeerId(2)], reason: "silent".into() }));

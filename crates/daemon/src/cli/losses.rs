@@ -10,6 +10,7 @@ use crate::http::operate::Agreed;
 use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftline_node::problem::{Code, Problem};
 use std::time::{Duration, Instant};
 
 /// How long a neighbour that is in contact may take to send a good copy.
@@ -66,7 +67,12 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
         let path = document_path(&doc);
         let earlier = peer.get::<Vec<Loss>>("/v1/losses").await?.last().map(|loss| loss.number);
         let agreed = peer.post::<Agreed>(&format!("{path}/give-up?wait={}", wait.wait), &()).await;
-        agreed.with_context(|| format!("cannot give up {doc}"))?;
+        agreed.map_err(|error| match Problem::code_of(&error) {
+            Some(Code::Undecided) => error.context(format!(
+                "{doc} may yet be given up. It then begins empty: copy its text back from `driftline losses`"
+            )),
+            _ => error.context(format!("cannot give up {doc}")),
+        })?;
         let losses: Vec<Loss> = peer.get("/v1/losses").await?;
         let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
         // The first is the text that could be read. Any others have edits that it did not show.

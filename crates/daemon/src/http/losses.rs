@@ -72,9 +72,7 @@ impl Loss {
             }
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
-            LossKind::Doubled => {
-                "An edit was sent again after this peer had lost its record of it, and took effect twice."
-            }
+            LossKind::Doubled => "The same edit was saved twice under one id. If one was a retry, delete one copy.",
             LossKind::Undeleted => {
                 "A disk, here or elsewhere, was damaged or lost. This text had been deleted, and came back."
             }
@@ -120,13 +118,14 @@ pub(super) async fn give_up(
     Query(wait): Query<Wait>,
 ) -> Answer<Agreed> {
     let doc = name.to_string();
-    let is_damaged = app.engine.inspect(move |node| {
+    let look = app.engine.inspect(move |node| {
         // Damage is only known once the document has been read.
         let _ = node.peer.peek(&name);
-        Ok(node.peer.health().damaged.contains(&name))
+        Ok((node.peer.health().damaged.contains(&name), node.ledger()?.index()))
     });
-    if !is_damaged.await? {
+    let (is_damaged, read) = look.await?;
+    if !is_damaged {
         return Err(Code::Denied.because("that document is not damaged on this peer"));
     }
-    submit(&app, wait, Motion::GiveUp { doc }).await
+    submit(&app, wait, Motion::GiveUp { doc, read }).await
 }

@@ -80,9 +80,9 @@ pub(super) async fn invite(
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
     // The council is not asked for a ticket that could name nobody to dial.
     let now = app.engine.inspect(move |node| node.ticket(invitation).map(|_| node.clock.wall())).await?;
+    let Invite { uses, operator, .. } = it;
     let _ =
-        submit(&app, wait, Motion::Invite { ticket: invitation.into(), uses: it.uses, expires, operator: it.operator })
-            .await?;
+        submit(&app, wait, Motion::Invite { ticket: invitation.into(), uses, asked: now, expires, operator }).await?;
     let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }

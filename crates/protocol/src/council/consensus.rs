@@ -151,7 +151,7 @@ impl Consensus {
             for message in messages {
                 let (to, term) = (peer_id(message.to), message.term);
                 if let Some(body) = RaftBody::of(message) {
-                    turn.send(to, Message::Raft(RaftMessage { term, body }));
+                    turn.send(to, Message::Raft(RaftMessage { term, body }, turn.instance));
                 }
             }
             for entry in committed {

@@ -2,7 +2,7 @@
 
 use super::log::RawEntry;
 use crate::change::Index;
-use crate::identity::PeerId;
+use crate::identity::{Instance, PeerId};
 use crate::ledger::{MotionBatch, Position, Row, Uptime};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,8 @@ const MAX_UNREAD: usize = 4096;
 pub(super) enum Message {
     Rows(Vec<Row>),
     MotionBatch(MotionBatch),
-    Raft(RaftMessage),
+    /// With the folder that it comes from.
+    Raft(RaftMessage, Instance),
     ConfirmRequest(ConfirmRequest),
     ConfirmReply(ConfirmReply),
     /// There is work for the council. A voter answers whether it leads, and if not, makes sure that another does.
@@ -43,6 +44,11 @@ pub(super) enum Message {
     Starved,
     /// To the leader: its sender has been warned by the policy, and documents are crossing its links.
     CatchingUp,
+    /// Its sender is about to restore the council. Whoever has read further says so.
+    Listening {
+        read: Index,
+    },
+    ReadFurther,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 
 use super::message::Message;
 use super::turn::Turn;
+use super::vigil::Vigil;
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Denial, Ledger, Motion, MotionBatch};
@@ -23,9 +24,6 @@ const MAX_DOUBLINGS: u32 = 5;
 const MOTIONS_PER_BATCH: usize = 64;
 /// How long a guest's request, or a profile, waits with a voter's removal, before it goes on alone.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
-const RESTORE_AFTER: Duration = Duration::from_secs(90);
 
 /// Chosen by the caller, to match a decision with its motion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -69,8 +67,9 @@ struct SentBatch {
 pub(super) struct Motions {
     pending: Vec<PendingMotion>,
     sent: Option<SentBatch>,
-    /// The ledger's index, and since when it has stood there.
-    still: (Index, Time),
+    /// The ledger's index at the last turn.
+    read: Index,
+    vigil: Vigil,
 }
 
 impl Motions {
@@ -84,7 +83,15 @@ impl Motions {
     }
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
-        self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.still.0 });
+        if matches!(motion, Motion::Restore { .. }) {
+            self.listen_anew();
+        }
+        self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
+    }
+
+    /// Puts off any restoration.
+    pub fn listen_anew(&mut self) {
+        self.vigil.begin_again();
     }
 
     pub fn retract(&mut self, id: MotionId) {
@@ -116,10 +123,15 @@ impl Motions {
         // A voter's removal that is stuck lets guests go first too, since one of them may be the only peer that can take
         // the seat. If it did so at once, a stolen laptop could keep its seat by asking again and again.
         // The same goes for this peer's own profile: on a copied disk it acknowledges nothing until that is in the roster.
+        // Nor could it decide, if it were left as the only voter, so a voter's copy sends that first at once.
         let makes_a_successor =
             |it: &Motion| matches!(it, Motion::Return { .. } | Motion::Join { .. } | Motion::SetProfile(_));
         let request = self.pending.iter().find(|it| makes_a_successor(&it.motion));
         let is_holding_up = request.is_some_and(|request| turn.now >= request.submitted + PATIENCE);
+        let is_unnamed = turn.copied_at.is_some()
+            && ledger.voters().contains(&me)
+            && self.pending.iter().any(|it| matches!(it.motion, Motion::SetProfile(_)));
+        let is_holding_up = is_holding_up || is_unnamed;
         let is_ready = |pending: &&PendingMotion| {
             let expelled = pending.motion.expels();
             let gives_way =
@@ -161,11 +173,11 @@ impl Motions {
 
     /// The reason for restoring the council, once a motion to do so has waited in vain for any sign of life.
     pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<String> {
-        if self.still.0 != turn.ledger.index() {
-            self.still = (turn.ledger.index(), turn.now);
+        if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
+            self.listen_anew();
         }
         let at = self.pending.iter().position(|pending| matches!(pending.motion, Motion::Restore { .. }))?;
-        if !turn.is_due(self.pending[at].submitted.max(self.still.1) + RESTORE_AFTER) {
+        if !self.vigil.is_over(turn) {
             return None;
         }
         let PendingMotion { id, on_behalf_of, motion, .. } = self.pending.remove(at);

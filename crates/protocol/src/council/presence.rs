@@ -2,9 +2,10 @@
 
 use super::message::Message;
 use super::turn::Turn;
-use crate::identity::{PeerId, PeerSet};
+use crate::identity::{Instance, PeerId, PeerSet};
 use crate::ledger::{Attendance, Uptime};
 use crate::time::{Time, Wall};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A peer is absent after this long out of contact. Satellite links stall for up to 70 s.
@@ -53,6 +54,8 @@ struct Sighting {
 
 /// Every voter keeps this, so a new leader need not start over.
 pub(super) struct Presence {
+    /// The folder that each voter last spoke from.
+    folders: BTreeMap<PeerId, Instance>,
     contact: PeerSet,
     seen: Vec<Sighting>,
     quorum_since: Option<Time>,
@@ -60,7 +63,7 @@ pub(super) struct Presence {
 
 impl Presence {
     pub fn new(turn: &Turn) -> Presence {
-        Presence { contact: turn.cx.contact.clone(), seen: Vec::new(), quorum_since: None }
+        Presence { folders: BTreeMap::new(), contact: turn.cx.contact.clone(), seen: Vec::new(), quorum_since: None }
     }
 
     pub fn update(&mut self, turn: &Turn) {
@@ -78,6 +81,16 @@ impl Presence {
             self.contact.clone_from(turn.cx.contact);
         }
         self.quorum_since = turn.has_quorum().then(|| self.quorum_since.unwrap_or(turn.now));
+    }
+
+    pub fn note_folder(&mut self, voter: PeerId, instance: Instance) {
+        self.folders.insert(voter, instance);
+    }
+
+    /// Whether the roster names the folder that this voter runs on. No other could decide alone.
+    pub fn is_named(&self, turn: &Turn, voter: PeerId) -> bool {
+        let folder = if voter == turn.me { Some(&turn.instance) } else { self.folders.get(&voter) };
+        folder == turn.ledger.roster().get(voter).map(|it| &it.profile.instance)
     }
 
     pub fn note_uptime(&mut self, now: Time, peer: PeerId, uptime: Uptime) {

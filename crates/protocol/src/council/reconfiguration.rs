@@ -76,7 +76,8 @@ impl Reconfiguration<'_> {
             self.is_settled && !self.may_lack_a_motion && seats > wanted
         };
         let has_handed_over = self.is_absent(voter) || self.turn.ledger.can_spare(voter);
-        spare && has_handed_over && self.able.iter().filter(|&&other| other != voter).count() >= majority(seats - 1)
+        let can_go_on = |&&other: &&PeerId| other != voter && (seats > 2 || self.presence.is_named(self.turn, other));
+        spare && has_handed_over && self.able.iter().filter(can_go_on).count() >= majority(seats - 1)
     }
 
     fn wanted(&self, candidates: &PeerSet) -> Vec<PeerId> {

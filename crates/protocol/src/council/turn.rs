@@ -3,7 +3,7 @@
 use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
-use crate::identity::{Key, PeerId, PeerSet};
+use crate::identity::{Instance, Key, PeerId, PeerSet};
 use crate::ledger::{Age, Ledger, Position};
 use crate::store::Store;
 use crate::time::{Time, Wall};
@@ -67,6 +67,7 @@ pub(super) struct Turn<'a, 'cx> {
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
     pub storage_id: u64,
+    pub instance: Instance,
     /// If this disk is a copy that no council has heard of, where its ledger ended at the start.
     pub copied_at: Option<Position>,
     /// The disk had no ledger until now.

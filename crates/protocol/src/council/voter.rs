@@ -18,7 +18,7 @@ use super::waiting::Waiting;
 use crate::identity::PeerId;
 use crate::ledger::{Entry, Ledger, Position, Record};
 use crate::store::Store;
-use crate::wait::{Reason, Remedy};
+use crate::wait::{Cause, Reason, Remedy};
 use driftline_rules::Rule;
 
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
@@ -144,7 +144,10 @@ impl Voter {
                 turn.send(from, Message::NotLeading);
             }
             (_, Some(_), _) => {}
-            (Message::Raft(packet), ..) => self.step(turn, from, packet),
+            (Message::Raft(packet, instance), ..) => {
+                self.presence.note_folder(from, instance);
+                self.step(turn, from, packet)
+            }
             (Message::Poll(poll), ..) => self.poll = Some((from, poll)),
             (Message::Leading { term: theirs }, ..) if theirs == term as u8 => {
                 self.election.hear_from(turn.now, from, term)
@@ -224,6 +227,17 @@ impl Voter {
     }
 
     fn confirm(&mut self, turn: &mut Turn, lost_cut: &LostCut) -> Result<(), Reason> {
+        // Two copies of a folder may each have been confirmed while there were other voters. Only the one that the roster
+        // names goes on alone, unless an operator has restored the council here.
+        let is_alone = turn.other_voters().is_empty() && turn.ledger.voters_index() != turn.ledger.restored();
+        if is_alone && turn.copied_at.is_some() {
+            if self.is_confirmed() {
+                self.consensus.rewrite(|_| {});
+                (self.confirmation, self.leader) = (Some(Confirmation::begin(turn)), None);
+                self.election = Election::default();
+            }
+            return Err(Cause::CopiedDisk.into());
+        }
         let Some(confirmation) = &mut self.confirmation else { return Ok(()) };
         if self.has_sat_before && turn.ledger.voters().len() > 1 {
             turn.knows_every_contact()?;

@@ -40,8 +40,8 @@ impl Transition<'_> {
     fn enact(&mut self, from: PeerId, on_behalf_of: PeerId, motion: Motion) -> Result<(), Denial> {
         let (index, wall) = (self.ledger.index(), self.ledger.wall());
         match motion {
-            Motion::Invite { ticket: id, uses, expires, operator } => {
-                let wall = Wall { unix_seconds: wall.unix_seconds.saturating_add(expires.as_secs()) };
+            Motion::Invite { ticket: id, uses, asked, expires, operator } => {
+                let wall = Wall { unix_seconds: wall.max(asked).unix_seconds.saturating_add(expires.as_secs()) };
                 let expires = (wall, self.ledger.age().after(expires));
                 let tickets = &mut self.ledger.settings.change(index).tickets;
                 // Another operator's record of it stays, or revoking this one would take back what the other gave.
@@ -71,7 +71,10 @@ impl Transition<'_> {
             }
             Motion::SetPolicy(policy) => self.ledger.settings.change(index).policy = policy,
             Motion::Claim(claim) => self.claim(claim)?,
-            Motion::GiveUp { doc } => {
+            Motion::GiveUp { doc, read } => {
+                if self.ledger.claims_after(read).any(|(_, claim)| claim.given_up.as_ref() == Some(&doc)) {
+                    return Err(Denial::GivenUpSince);
+                }
                 self.record_claim(Claim { given_up: Some(doc), ..Claim::of_nothing(from, index.0, self.follows) })
             }
             Motion::Restore { .. } => return Err(Denial::CouncilAlive),

@@ -7,6 +7,7 @@ use super::policy::Policy;
 use super::ticket::{TicketId, TicketProof};
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
+use crate::time::Wall;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub enum Motion {
         ticket: TicketId,
         /// How many of them.
         uses: u32,
+        /// By the operator's wall clock, in case the leader's is behind.
+        asked: Wall,
         /// From when the council decides this.
         expires: Duration,
         /// Whether they become operators.
@@ -70,6 +73,8 @@ pub enum Motion {
     GiveUp {
         /// Its name.
         doc: String,
+        /// How far the operator's peer had read when it found the document damaged.
+        read: Index,
     },
     /// Operators only: gives up on a council whose majority is lost for good, and begins a new one on this peer. A
     /// council that still works refuses it, unless it is waiting for peers that may hold a lost cut. It then gives
@@ -137,6 +142,9 @@ pub enum Denial {
     /// A restoration was decided by the council that it was meant to replace.
     #[error("the council still works, so there is nothing to restore")]
     CouncilAlive,
+    /// The text that was to be given up is gone, and the document has a new one.
+    #[error("that document has been given up meanwhile, and begun anew; `driftline losses` has what it read here")]
+    GivenUpSince,
 }
 
 /// One peer's undecided motions.

@@ -56,7 +56,7 @@ impl Ledger {
                 claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renamed),
                 Denial::Invalid,
             ),
-            Motion::GiveUp { doc } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
+            Motion::GiveUp { doc, .. } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
             Motion::Restore { reason } => operator.and(require(reason.len() <= MAX_REASON_BYTES, Denial::Invalid)),
         }
     }

@@ -75,7 +75,13 @@ impl Ledger {
 }
 
 fn invite(uses: u32) -> Motion {
-    Motion::Invite { ticket: TICKET.into(), uses, expires: Duration::from_secs(100), operator: false }
+    Motion::Invite {
+        ticket: TICKET.into(),
+        uses,
+        asked: Wall::default(),
+        expires: Duration::from_secs(100),
+        operator: false,
+    }
 }
 
 pub(crate) fn remove(peer: u16) -> Motion {
@@ -123,7 +129,17 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
 fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() {
     for (issuers, is_revoked) in [([0, 3], true), ([3, 0], true), ([0, 3], false)] {
         let mut ledger = found(3);
-        ledger.ask(0, 0, Motion::Invite { ticket: TICKET.into(), uses: 1, expires: Duration::ZERO, operator: true });
+        ledger.ask(
+            0,
+            0,
+            Motion::Invite {
+                ticket: TICKET.into(),
+                uses: 1,
+                asked: Wall::default(),
+                expires: Duration::ZERO,
+                operator: true,
+            },
+        );
         assert_eq!(ledger.join(3), Some(Ok(())));
         assert_eq!(issuers.map(|by| ledger.ask(by, by, invite(1))), [Some(Ok(())); 2]);
         if is_revoked {
@@ -515,5 +531,29 @@ fn a_request_to_return_that_was_held_up_undoes_no_later_removal() {
         assert_eq!(ledger.ask(sponsor, 9, request.clone()), Some(Ok(())));
         assert_eq!(ledger.roster.is_member(PeerId(9)), is_met);
         assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
+    }
+}
+
+#[test]
+fn a_give_up_that_was_asked_before_another_was_read_spares_the_new_text() {
+    let mut ledger = found(3);
+    let (give_up, before) = (|doc: &str, read| Motion::GiveUp { doc: doc.into(), read }, ledger.index());
+    assert_eq!(ledger.ask(0, 0, give_up("log", before)), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, give_up("ice", before)), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, give_up("log", before)), Some(Err(Denial::GivenUpSince)));
+    assert_eq!(ledger.claims_after(before).count(), 2);
+    assert_eq!(ledger.ask(0, 0, give_up("log", ledger.index())), Some(Ok(())));
+}
+
+#[test]
+fn a_ticket_outlives_the_setting_of_a_slow_leaders_clock() {
+    let (mut ledger, asked) = (found(3), Wall { unix_seconds: 30 * 86_400 });
+    let expires = Duration::from_secs(100);
+    ledger.ask(0, 0, Motion::Invite { ticket: TICKET.into(), uses: 1, asked, expires, operator: false });
+    for (seconds, is_good) in [(100, true), (101, false)] {
+        let (wall, age) = (Wall { unix_seconds: asked.unix_seconds + seconds }, ledger.age());
+        let position = Position { index: Index(ledger.index().0 + 1), ..ledger.position() };
+        ledger.apply(position, Some(Entry { leader: PeerId(0), age, wall, record: Record::Tick }));
+        assert_eq!(ledger.has_ticket(TICKET.into()), is_good);
     }
 }

@@ -182,8 +182,13 @@ fn a_strangers_subscription_is_never_decoded() {
 fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_revocation() {
     let mut site = Site::new(0);
     let invitation = Invitation([7; 16]);
-    let invite =
-        Motion::Invite { ticket: invitation.into(), uses: 1, expires: Duration::from_secs(3600), operator: false };
+    let invite = Motion::Invite {
+        ticket: invitation.into(),
+        uses: 1,
+        asked: Wall::default(),
+        expires: Duration::from_secs(3600),
+        operator: false,
+    };
     site.peers[0].submit(site.now, RequestId(0), Motion::SetVoters(vec![PeerId(0)]));
     site.peers[0].submit(site.now, RequestId(1), invite);
     site.run_for(Duration::from_secs(30));
@@ -226,6 +231,7 @@ fn a_revoked_operators_ticket_holds_no_newcomers_place() {
     let invite = |invitation: Invitation| Motion::Invite {
         ticket: invitation.into(),
         uses: 1,
+        asked: Wall::default(),
         expires: Duration::from_secs(3600),
         operator: false,
     };

@@ -42,10 +42,16 @@ impl Order {
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
-            Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone() },
+            Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone(), read: ledger.index() },
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
-                Motion::Invite { ticket: setup.invitation(*peer).into(), uses: 1, expires, operator: true }
+                Motion::Invite {
+                    ticket: setup.invitation(*peer).into(),
+                    uses: 1,
+                    asked: Default::default(),
+                    expires,
+                    operator: true,
+                }
             }
         })
     }

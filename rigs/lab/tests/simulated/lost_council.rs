@@ -3,8 +3,9 @@
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_protocol::api::Reach;
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{Epoch, EpochKind, Standing};
 use driftline_protocol::wait::{Cause, Work};
+use std::time::Duration;
 
 const VOTERS: [usize; 3] = [0, 1, 2];
 
@@ -87,4 +88,65 @@ fn voters_that_were_all_moved_to_new_disks_say_so_and_go_on_after_one_command() 
     assert_eq!(fleet.voters(0), Some(VOTERS.into()));
     fleet.start(ship);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn time_in_which_a_peer_did_not_listen_does_not_count_against_the_council() {
+    for (listened, paused) in [(5, 180), (85, 180), (60, 40), (70, 0)] {
+        let (mut fleet, [operator, _]) = shore_and_two();
+        fleet.isolate(&[operator]);
+        fleet.run_for(Duration::from_secs(120));
+        fleet.order(operator, Order::RestoreCouncil);
+        fleet.run_for(Duration::from_secs(listened));
+        fleet.pause(operator);
+        fleet.heal();
+        fleet.run_for(Duration::from_secs(paused));
+        fleet.start(operator);
+        fleet.run_for(Duration::from_secs(300));
+        assert!(!has_restored(&mut fleet, operator), "after {listened} s and {paused} s");
+    }
+}
+
+fn has_restored(fleet: &mut Fleet, peer: usize) -> bool {
+    let is_restoration = |epoch: &Epoch| epoch.event == EpochKind::Restored;
+    fleet.inspect(peer, |it| it.ledger().unwrap().history().iter().any(is_restoration)).unwrap()
+}
+
+#[test]
+fn a_voter_whose_running_copy_became_the_only_one_decides_nothing() {
+    let (mut fleet, [operator, _]) = shore_and_two();
+    let (voter, copy) = (VOTERS[1], fleet.backup(VOTERS[1]));
+    fleet.pause(voter);
+    fleet.start_exact_twin(voter, &copy);
+    fleet.settle();
+    fleet.agree(operator, Order::SetVoters(vec![voter]));
+    assert!(fleet.run_until(|fleet| fleet.voters(operator) == Some(vec![voter])));
+    fleet.settle();
+    fleet.stop_twin();
+    let index = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().unwrap().index());
+    let left_at = index(&mut fleet, operator);
+    fleet.start(voter);
+    fleet.append(voter, ", ice");
+    fleet.settle();
+    assert_eq!(index(&mut fleet, voter), left_at, "the copy may have gone on from there");
+    assert!(fleet.needs_restoring(voter));
+
+    fleet.agree(voter, Order::RestoreCouncil);
+    fleet.settle();
+    assert_eq!(fleet.text(operator), "wind 40 kn, ice");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_restored_voter_is_named_in_the_roster_before_it_is_left_alone() {
+    for operator in [0, 1] {
+        let (mut fleet, [base, camp]) = Fleet::with_text([0, 1], "wind");
+        fleet.settle();
+        let backup = fleet.backup(base);
+        fleet.restore_copy(base, &backup);
+        fleet.order(operator, Order::Retire(vec![camp]));
+        fleet.start(base);
+        fleet.settle();
+        assert_eq!((fleet.standing(base, camp), fleet.needs_restoring(base)), (Some(Standing::Retired), false));
+    }
 }

@@ -268,7 +268,8 @@ impl Fleet {
         let read = running.council.ledger().map_or(Index(0), Ledger::index);
         let has_read = [read, sender.replica.read, receiver.replica.read] == [ledger.index(); 3];
         if read < ledger.index() {
-            if self.rng.random_bool(0.7)
+            if !receiver.awaits_updates
+                && self.rng.random_bool(0.7)
                 && let Err(refusal) = running.council.learn(&mut running.store, sender_key, ledger.update_since(read))
             {
                 return self.refused_updates.push(refusal);

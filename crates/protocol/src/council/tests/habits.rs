@@ -63,7 +63,16 @@ fn a_member_stands_in_for_a_named_voter_until_another_laptop_takes_its_name() {
 
     let (invitation, heir) = (Invitation([9; 16]), Profile { name: profile(1, 1).name, ..profile(4, 1) });
     assert_eq!(
-        fleet.ask(0, Motion::Invite { ticket: invitation.into(), uses: 1, expires: HOUR, operator: false }),
+        fleet.ask(
+            0,
+            Motion::Invite {
+                ticket: invitation.into(),
+                uses: 1,
+                asked: Default::default(),
+                expires: HOUR,
+                operator: false
+            }
+        ),
         Ok(())
     );
     assert_eq!(fleet.ask(0, Motion::Join { profile: heir.clone(), proof: invitation.into() }), Ok(()));

@@ -16,7 +16,19 @@ fn restore() -> Motion {
 #[test]
 fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
     let mut fleet = Fleet::found(1, &[1]);
-    assert_eq!(fleet.ask(0, Motion::Invite { ticket: TICKET.into(), uses: 9, expires: HOUR, operator: false }), Ok(()));
+    assert_eq!(
+        fleet.ask(
+            0,
+            Motion::Invite {
+                ticket: TICKET.into(),
+                uses: 9,
+                asked: Default::default(),
+                expires: HOUR,
+                operator: false
+            }
+        ),
+        Ok(())
+    );
     for (number, site) in (1..).zip([0, 0, 0, 0, 1, 2, 3, 4]) {
         assert_eq!(fleet.ask(0, Motion::Join { profile: profile(number, site), proof: TICKET.into() }), Ok(()));
         fleet.peers.push(Peer::new(profile(number, site), MemoryDisk::new()));
@@ -31,7 +43,19 @@ fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
 #[test]
 fn a_founder_restored_to_when_it_voted_alone_decides_nothing_until_it_has_caught_up() {
     let mut fleet = Fleet::found(8, &[1]);
-    assert_eq!(fleet.ask(0, Motion::Invite { ticket: TICKET.into(), uses: 1, expires: HOUR, operator: false }), Ok(()));
+    assert_eq!(
+        fleet.ask(
+            0,
+            Motion::Invite {
+                ticket: TICKET.into(),
+                uses: 1,
+                asked: Default::default(),
+                expires: HOUR,
+                operator: false
+            }
+        ),
+        Ok(())
+    );
     let before_joining = fleet.back_up(0);
     assert_eq!(fleet.ask(0, Motion::Join { profile: profile(1, 1), proof: TICKET.into() }), Ok(()));
     let before_seating = fleet.back_up(0);
@@ -126,6 +150,18 @@ fn a_working_council_refuses_to_be_restored() {
     let mut fleet = Fleet::led(5, &[1; 7]);
     fleet.stop(0);
     assert_eq!(fleet.ask(6, restore()), Err(Denial::CouncilAlive));
+}
+
+#[test]
+fn a_working_council_is_not_restored_while_its_refusal_is_on_its_way() {
+    let mut fleet = Fleet::led(5, &[1; 7]);
+    fleet.run(MINUTE);
+    fleet.peers[6].awaits_updates = true;
+    let motion = fleet.submit(6, 6, restore());
+    fleet.run(MINUTE * 10);
+    fleet.peers[6].awaits_updates = false;
+    fleet.run(MINUTE);
+    assert_eq!(fleet.decisions[&motion], Err(Denial::CouncilAlive));
 }
 
 #[test]

@@ -58,6 +58,8 @@ pub struct Peer {
     /// Its replica is busy, and reads no ledger until then.
     pub busy_until: Time,
     pub sent_bytes: usize,
+    /// Updates of the ledger are stuck on their way to it.
+    pub awaits_updates: bool,
 }
 
 pub struct Running {
@@ -70,7 +72,17 @@ pub struct Running {
 impl Peer {
     pub fn new(profile: Profile, disk: MemoryDisk) -> Peer {
         let (replica, busy_until) = (ModelReplica::default(), Time::default());
-        Peer { profile, contacts: Vec::new(), disk, replica, running: None, side: 0, busy_until, sent_bytes: 0 }
+        Peer {
+            profile,
+            contacts: Vec::new(),
+            disk,
+            replica,
+            running: None,
+            side: 0,
+            busy_until,
+            sent_bytes: 0,
+            awaits_updates: false,
+        }
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {

@@ -13,3 +13,5 @@
 **Fix.** It asks about the neighbours too, and lists the typing if one may come back.
 
 **Cost.** None worth measuring.
+
+**Independent reading.** Read the change, and ran the finder's case again on real peers in Chromium. It holds, and nothing more was found.

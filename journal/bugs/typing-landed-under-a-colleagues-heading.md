@@ -13,3 +13,5 @@
 **Fix.** It goes ahead of the colleague's lines if those begin with a line end. If they do not, and have a heading, it has no good place, and is listed.
 
 **Cost.** In that last case the user has to put it back.
+
+**Independent reading.** In Chromium, with the tab closed and open, the first case is now listed whole, the page says "Some typing was not saved", and the colleague's entry is untouched. The list blamed a delete or a move, and now names this reason too. A whole entry [split the colleague's](typing-split-a-colleagues-entry.md), which is mended.

@@ -16,7 +16,7 @@ import "./unsaved-typing.css";
 const MOST_DRAWN = 20_000;
 
 const REASONS = {
-  "no-place": "The text that you were changing has been deleted or moved, or this laptop lacks it for now.",
+  "no-place": "Its place has been deleted, moved or taken by another entry, or this laptop lacks it for now.",
   unknown: "It may have been saved. Look in the document before you put it back.",
   "taken-back": "You deleted some of this, but another tab may have saved all of it. Look in the document.",
   "other-peer": "It was typed before Driftline was set up anew at this address.",

@@ -138,9 +138,10 @@ function positionOf(hunk: Hunk, targets: Range[], copy: Copy, certainty: Certain
   const { from, to } = copy.offsets({ from: left, to: right });
   const between = text.sliceString(from, to);
   const restOfLine = /^[^\r\n]*/.exec(between)![0];
-  if (beginsLine || restOfLine === "") return left + countCodePoints(restOfLine);
-  // Ahead of a colleague's entry it would run into their heading, and after it pass for theirs.
-  return /^#/m.test(between) ? undefined : right;
+  // A colleague may have finished the line that it follows. Any other line is the first of their passage.
+  if (restOfLine === "" || /[^\n]$/.test(hunk.before)) return left + countCodePoints(restOfLine);
+  // Ahead of a colleague's entry it would run into their heading, and after it pass for theirs, unless it has its own.
+  return /^#/m.test(between) && !/^(\r?\n)+#/.test(hunk.text) ? undefined : right;
 }
 
 export function lengthOf(ranges: Range[]): number {

@@ -67,6 +67,20 @@ test.each([
   expect([replica.shown.toString(), unplaced.length]).toEqual([wanted, wanted.includes(insert) ? 0 : 1]);
 });
 
+test.each([
+  ["\n## Ship\n\nFuel leak.", "## Shore\n\nAll well.\n", true],
+  ["\nFuel leak.", "12:00 calm\n13:00 gale\n", true],
+  ["\nFuel leak.", "## Shore\n\nAll well.\n", false],
+])("typing %j on an empty line does not split a colleague's %j", (insert, theirs, isPlaced) => {
+  const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
+  replica.reset(peer.read());
+  replica.type(ChangeSet.of({ from: 7, insert }, 7));
+  peer.edit([7, 0, theirs]);
+  const { unplaced } = replica.reset(peer.read());
+  expect(replica.shown.toString()).toBe(`Day 1.\n${theirs}${isPlaced ? insert : ""}`);
+  expect(unplaced).toHaveLength(isPlaced ? 0 : 1);
+});
+
 test.each([true, false])("typing that may have been saved goes in again only on a confirmed disk: %s", (confirmed) => {
   const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
   replica.reset(peer.read());

@@ -14,3 +14,5 @@
 An old disk that has nobody to catch up with takes the lines, since they would otherwise be in memory only. They can then come out of order, and `append` says so if it saved the missing ones itself.
 
 **Cost.** One more small request for each batch of lines. On an old disk with company, lines wait in memory as reads do: four minutes, or while the document is arriving. A bare `POST append` does not wait.
+
+**Independent reading.** On real peers, one `append` ran through a kill and a restore three times, and through a lost `data/` twice. All nine lines came once and in order.

@@ -13,3 +13,5 @@
 **Fix.** Unless the peer is `confirmed`, such typing is listed.
 
 **Cost.** So is a draft of over a day ago, on a laptop that was started at sea.
+
+**Independent reading.** Read the change, and ran the finder's case again on real peers in Chromium. It holds, and nothing more was found.

@@ -14,3 +14,5 @@
 A program that holds the file open for longer goes on writing to the old one, as after any editor's save. Where the file system cannot swap, only the second look protects.
 
 **Cost.** Two more reads of each file that is replaced.
+
+**Independent reading.** By reading, links and folders never get as far as the swap, and the next `import` makes a new document of a `saved-during-export-…` that is left lying. On a real peer [an unreadable file stopped all later exports](unreadable-file-stopped-every-export.md), which is mended.

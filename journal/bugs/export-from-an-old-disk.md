@@ -29,3 +29,5 @@ That reader also found that after `restore-council` on the old disk, which a fle
 wrote the text back into the file. An edition now names its checkpoint's term, and one that the ledger rules out counts as not passed: see `nor_after_its_council_was_restored`. The bases' format is 3.
 
 Another reader ran 12 random histories on real peers, in which a laptop edited, exported and was put back from any earlier backup, in and out of contact. In 96 exports no file lost a character that nobody had deleted.
+
+**Independent reading.** Of the terms: three real voters were killed at random nine times, between edits and 27 exports. None was refused for a false other history. The restored council and the import on an old disk were only read.

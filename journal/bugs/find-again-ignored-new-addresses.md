@@ -13,3 +13,5 @@
 **Fix.** The ticket's takes its place. Where a contact and the roster differ, the addresses of both are tried.
 
 **Cost.** None.
+
+**Independent reading.** Read: the contact's and the roster's addresses are both tried, whichever is newer.

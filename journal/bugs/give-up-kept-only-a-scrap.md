@@ -13,3 +13,5 @@
 **Fix.** It takes the first that is newer than its request, and says if there are more.
 
 **Cost.** None.
+
+**Independent reading.** Read: the text that was seen is always reported first, even if empty, and numbers only grow. Nothing found.

@@ -13,3 +13,5 @@
 **Fix.** A folder with bases of its own is left out, with a note.
 
 **Cost.** None.
+
+**Independent reading.** Read the change. A subfolder that was once imported by itself is left out too, with the same note.

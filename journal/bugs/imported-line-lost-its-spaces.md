@@ -13,3 +13,5 @@
 **Fix.** A line that has no word of the old one is typed anew, with its end. One that keeps a word counts as changed, and merges with a late delete as typing does.
 
 **Cost.** A late edit within the old line stands beside the new one.
+
+**Independent reading.** Seven imports on real peers, each with a colleague's edit still on its way. [A corrected item lost its tick, and a numbered line its spaces](import-retyped-a-corrected-item.md); both are mended. What a colleague adds to a line that is typed anew is kept, but can run into the next line, as when a line is deleted on the page. A line has only one end: if that were kept, the late delete would take it.

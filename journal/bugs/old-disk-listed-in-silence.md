@@ -13,3 +13,5 @@
 **Fix.** The list and search wait as reads do, and the page says so. All four commands print the note. `Node::read` gives `confirmed` too.
 
 **Cost.** An old disk with company has no list until it has caught up. A link to a document still opens it.
+
+**Independent reading.** On real peers, one damaged document at the neighbour [held the list back with no limit](list-waited-for-a-document-that-nobody-could-send.md), which is mended.

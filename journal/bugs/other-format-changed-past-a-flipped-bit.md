@@ -13,3 +13,5 @@
 **Fix.** If the file is damaged, the head is first read without writing.
 
 **Cost.** Such a start opens the store twice.
+
+**Independent reading.** Started a real peer with a damaged `format` alone, and with its table missing, empty, cut short or overwritten at the head, with no table or parity, and with no logs. All seven came back with the text.

@@ -13,3 +13,5 @@
 **Fix.** It needs both.
 
 **Cost.** The warning also stays on sound laptops that were started with no voters in reach, and meet only each other.
+
+**Independent reading.** Read the change, and ran the finder's case again on real peers in Chromium. It holds, and nothing more was found.

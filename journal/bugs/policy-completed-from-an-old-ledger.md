@@ -13,3 +13,5 @@
 **Fix.** It asks the council first, by the new `GET /v1/fleet/policy`.
 
 **Cost.** One more round trip and ledger entry. Of two operators who ask within that time, the later still sets both figures.
+
+**Independent reading.** On real peers with the voter down, the command [claimed that its request was pending](request-that-was-never-made-called-pending.md), which is mended.

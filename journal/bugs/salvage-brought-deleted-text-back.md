@@ -13,3 +13,5 @@
 **Fix.** The doctor marks its folder. From there `import` makes new documents, and refuses each file that differs from its document.
 
 **Cost.** Unsent lines at the end of a log now need a look, and `import FILE --replace`.
+
+**Independent reading.** On real peers: a salvage with a new document and an unsent line, imported twice, then with `--replace`, then again. Nothing was doubled or lost. By reading, an import that is killed between making a document and its first edit is refused the next time, and needs `--replace`.

@@ -13,3 +13,5 @@
 **Fix.** It asks by key.
 
 **Cost.** None.
+
+**Independent reading.** Read the change. Nothing found.

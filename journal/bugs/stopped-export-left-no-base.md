@@ -13,3 +13,5 @@
 **Fix.** The new base is written beside the old one first. The next command sees by the draft whether the file was replaced, and keeps the base that fits.
 
 **Cost.** A replaced file's base is written twice.
+
+**Independent reading.** Killed 40 exports of twelve files on a real disk, then edited every file and imported. Each document had both sides' lines once. Power cuts were only read.

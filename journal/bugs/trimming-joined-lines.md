@@ -13,3 +13,5 @@
 **Fix.** The editor is asked whether it was.
 
 **Cost.** None.
+
+**Independent reading.** Read the change, and ran the finder's case again on real peers in Chromium. It holds, and nothing more was found.

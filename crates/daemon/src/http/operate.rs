@@ -30,7 +30,12 @@ pub(super) struct Wait {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Agreed {}
 
-pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
+pub(super) async fn submit(app: &App, wait: Wait, motion: Motion) -> Answer<Agreed> {
+    ask(app, wait, motion, "though it may still agree").await
+}
+
+/// The `outlook` is what it means for the operator if no answer comes.
+async fn ask(app: &App, Wait { wait }: Wait, motion: Motion, outlook: &str) -> Answer<Agreed> {
     let seconds = wait.unwrap_or(WAIT_SECONDS);
     let mut decision = std::pin::pin!(app.engine.submit(motion));
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
@@ -39,12 +44,13 @@ pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> An
     let waits = app.engine.inspect(|node| Ok(waits(node))).await.unwrap_or_default();
     let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
     let why = why.map_or("ask again".into(), |wait| wait.clause());
-    Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
+    Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, {outlook}; {why}")))
 }
 
 /// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
 async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
-    submit(app, wait, Motion::Remove { peers: Vec::new(), reason: String::new() }).await.map(drop)
+    let motion = Motion::Remove { peers: Vec::new(), reason: String::new() };
+    ask(app, wait, motion, "so nothing is changed, and you must ask again").await.map(drop)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -12,7 +12,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
-async fn write(station: &Station, doc: &str, text: &str) {
+pub async fn write(station: &Station, doc: &str, text: &str) {
     let (client, path) = (station.client(), document_path(doc));
     client.put::<Created>(&path, &()).await.unwrap();
     let id = driftline_node::hex(&driftline_node::random::<8>());
@@ -261,11 +261,11 @@ fn bases(station: &Station, folder: &str) -> Vec<std::path::PathBuf> {
     entries.filter(|path| path.extension().is_some_and(|it| it == "base")).collect()
 }
 
-fn copy(station: &Station, from: &str, to: &str) {
+pub fn copy(station: &Station, from: &str, to: &str) {
     assert!(Command::new("cp").arg("-a").args([station.path(from), station.path(to)]).status().unwrap().success());
 }
 
-async fn keep_a_copy(station: &mut Station) {
+pub async fn keep_a_copy(station: &mut Station) {
     station.stop();
     copy(station, "peer", "old");
     station.start().await;

@@ -2,6 +2,7 @@
 
 use crate::council::hears_of;
 use crate::damage::{flip, start_on_a_full_disk};
+use crate::files::{copy, keep_a_copy, write};
 use crate::station::{Station, fleet, until};
 use driftline_node::{hex, random};
 use driftline_protocol::api::Reach;
@@ -142,4 +143,30 @@ async fn neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_
     ada.stop();
     ada.refuses("doctor", "the folder is damaged");
     assert!(String::from_utf8_lossy(&ada.output("doctor", "").stdout).contains("\"log\" may lack text"));
+}
+
+#[tokio::test]
+async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document() {
+    let [mut shore, mut ship, mut camp] = fleet(["shore", "ship", "camp"], "Day 1.\n").await;
+    shore.says("voters shore camp");
+    hears_of(&shore, &["shore", "camp"]).await;
+    keep_a_copy(&mut ship).await;
+    let readings = hex(&random::<3000>());
+    write(&shore, "readings", &readings).await;
+    shore.append("2", "Day 2.\n").await.unwrap();
+    shore.reaches("everyone has it", |status| status.reach == Reach::Everyone).await;
+    ship.stop();
+    camp.stop();
+    shore.stop();
+    shore.start().await;
+    destroy(&mut shore, &readings[..32]);
+    shore.start().await;
+    fs::remove_dir_all(ship.path("peer")).unwrap();
+    copy(&ship, "old", "peer");
+    ship.start().await;
+    ship.shows("Day 1.\nDay 2.\n").await;
+    until("it lists", async || ship.output("ls", "").status.success().then_some(())).await;
+    assert!(ship.says("search Day").contains("log"));
+    ship.output("export backup", "");
+    assert_eq!(fs::read_to_string(ship.path("backup/log")).unwrap(), "Day 1.\nDay 2.\n");
 }

@@ -171,3 +171,12 @@ async fn a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address()
     ship.append("2", " two").await.unwrap();
     ada.shows("one two").await;
 }
+
+#[tokio::test]
+async fn a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    hears_of(&ada, &["ada", "bo"]).await;
+    bo.stop();
+    ada.refuses("policy --never-remove --wait 1s", "so nothing is changed");
+    ada.refuses("policy --never-remove --warn-after 1d --wait 1s", "it may still agree");
+}

@@ -96,11 +96,18 @@ impl Currency {
 
     /// Whether a read must wait, because the disk may be old and someone in contact may have more of this document.
     pub fn holds_back(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
-        let freshness = it.links.freshness(it.network);
-        let has_come = |freshness: &Freshness| doc.map_or(freshness.behind() == 0, |doc| freshness.is_fresh(doc));
-        if it.knows_it_is_behind() && freshness.is_some_and(|freshness| !has_come(freshness)) {
-            return true;
-        }
+        it.knows_it_is_behind() && it.links.freshness(it.network).is_some_and(|freshness| !has_come(freshness, doc))
+            || self.expects_more(now, doc, it)
+    }
+
+    /// The same for the list, which must not wait for ever for one document that nobody can send.
+    pub fn holds_back_the_list(&self, now: Time, it: &Situation) -> bool {
+        let is_stuck = it.links.freshness(it.network).is_some_and(Freshness::is_stuck);
+        if is_stuck { self.expects_more(now, None, it) } else { self.holds_back(now, None, it) }
+    }
+
+    fn expects_more(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
+        let (freshness, has_come) = (it.links.freshness(it.network), |freshness: &Freshness| has_come(freshness, doc));
         if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
             return false;
         }
@@ -114,6 +121,10 @@ impl Currency {
     fn meets_another(&self, it: &Situation) -> bool {
         it.network.contact().iter().any(|peer| !self.met.contains(peer))
     }
+}
+
+fn has_come(freshness: &Freshness, doc: Option<DocId>) -> bool {
+    doc.map_or(freshness.behind() == 0, |doc| freshness.is_fresh(doc))
 }
 
 impl Situation<'_> {

@@ -149,7 +149,7 @@ impl Inspector<'_> {
 
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
-        let is_early = self.0.is_joining() || self.0.currency.holds_back(self.0.env.now, None, &self.0.situation());
+        let is_early = self.0.is_joining() || self.0.currency.holds_back_the_list(self.0.env.now, &self.0.situation());
         if is_early { Err(Rejection::Joining) } else { Ok(()) }
     }
 

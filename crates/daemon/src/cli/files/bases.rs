@@ -131,7 +131,9 @@ impl Bases {
     pub fn replace_file(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<Replaced> {
         let replace = || {
             self.prepare(file, seen, base)?;
-            if self.root.read(file).ok().as_deref() == seen { self.swap_in(file, seen) } else { Ok(Replaced::No) }
+            let now = self.root.read(file);
+            let is_unreadable = now.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
+            if now.ok().as_deref() == seen { self.swap_in(file, seen, is_unreadable) } else { Ok(Replaced::No) }
         };
         let replaced = replace();
         let settled = self.settle(&key(file, "new"));
@@ -174,12 +176,12 @@ impl Bases {
     }
 
     /// Another program may still save just before the swap, or just after it through a handle that it had.
-    fn swap_in(&self, file: &Path, seen: Option<&[u8]>) -> io::Result<Replaced> {
+    fn swap_in(&self, file: &Path, seen: Option<&[u8]>, is_unreadable: bool) -> io::Result<Replaced> {
         let folder = Path::new(".").join(file.parent().unwrap_or(file));
         self.root.create_dir_all(&folder)?;
         let (parent, name) = (self.root.open(folder)?, file.file_name().unwrap_or_default());
-        // There may be nothing to swap with, or the file system may not know how.
-        if renameat_with(&self.dir, DRAFT, &parent, name, RenameFlags::EXCHANGE).is_err() {
+        // There may be nothing to swap with, or the file system may not know how. And `settle` has to read the draft.
+        if is_unreadable || renameat_with(&self.dir, DRAFT, &parent, name, RenameFlags::EXCHANGE).is_err() {
             self.dir.rename(DRAFT, &self.root, file)?;
         }
         parent.sync_all()?;
@@ -275,13 +277,24 @@ mod tests {
             bases.replace_file(file, None, &base("old")).unwrap();
             bases.prepare(file, seen, &base("new")).unwrap();
             if is_swapped {
-                bases.swap_in(file, seen).unwrap();
+                bases.swap_in(file, seen, false).unwrap();
             }
             drop(bases);
             assert_eq!(root.read_to_string(file).unwrap(), text);
             root.write(file, "edited").unwrap();
             assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, text);
         }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        // Not even root can read this one.
+        std::os::unix::fs::symlink("/", folder.path().join("log")).unwrap();
+        let file = Path::new("log");
+        assert_eq!(Bases::open(&root).unwrap().replace_file(file, None, &base("new")).unwrap(), Replaced::Yes);
+        assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, "new");
     }
 
     #[test]
@@ -294,7 +307,7 @@ mod tests {
         assert!(root.read(file).unwrap() == b"old and mine" && !bases.was_exported(file, b"old and mine"));
 
         bases.dir.write(DRAFT, "new").unwrap();
-        let Replaced::AndKept(kept) = bases.swap_in(file, seen).unwrap() else { panic!("it is gone") };
+        let Replaced::AndKept(kept) = bases.swap_in(file, seen, false).unwrap() else { panic!("it is gone") };
         assert_eq!([file, &kept].map(|it| root.read_to_string(it).unwrap()), ["new", "old and mine"]);
     }
 }

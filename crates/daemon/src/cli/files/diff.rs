@@ -46,22 +46,45 @@ pub fn between<'a>(old: (&str, &[Line]), new: (&'a str, &[Line]), pairs: &[Pair]
         hunks.extend(rewritten.into_iter().map(|hunk| hunk.after(before.start)));
         if let Some((was, is)) = pair.map(|(was, is)| (old.1[was], new.1[is])).filter(|(was, is)| was != is) {
             let line = &new.0[after.end..][..is.bytes()];
-            // Another line altogether must not hang on this one's spaces and end, which a colleague may be deleting.
-            let old_words = HashSet::<&str>::from_iter(words(was.text));
-            if was.text.split_whitespace().nth(1).is_some()
-                && !is.is_blank()
-                && words(is.text).all(|it| !old_words.contains(it))
-            {
+            // It must not hang on this one's spaces and end, which a colleague may be deleting.
+            if is_another_line(was, is) {
                 hunks.push(Hunk { old: 0..was.bytes(), new: line }.after(before.end));
                 continue;
             }
             let (text, end) = line.split_at(is.text.len());
-            hunks.extend(by_word(was.text, text).into_iter().map(|hunk| hunk.after(before.end)));
+            hunks.extend(by_phrase(was.text, text).into_iter().map(|hunk| hunk.after(before.end)));
             hunks.push(between_common_ends(was.end, end).after(before.end + was.text.len()));
         }
     }
     hunks.retain(|hunk| hunk.size() > 0);
     hunks
+}
+
+/// Whether they share no word. But one word in the place of one is a correction, whatever marks stand beside it.
+fn is_another_line(was: Line, is: Line) -> bool {
+    let has_several = |line: Line| line.text.split_whitespace().filter(|it| words(it).next().is_some()).count() > 1;
+    let old_words = HashSet::<&str>::from_iter(words(was.text));
+    (has_several(was) || has_several(is))
+        && !was.is_blank()
+        && !is.is_blank()
+        && words(is.text).all(|it| !old_words.contains(it))
+}
+
+/// New words in a row are typed with their spaces, or a colleague's delete of the old ones would run them together.
+fn by_phrase<'a>(old: &str, new: &'a str) -> Vec<Hunk<'a>> {
+    let (mut phrases, mut old_end, mut new_end) = (Vec::<Hunk>::new(), 0, 0);
+    for hunk in by_word(old, new) {
+        let gap = &old[old_end..hunk.old.start];
+        let (before, end) = (new_end, new_end + gap.len() + hunk.new.len());
+        (old_end, new_end) = (hunk.old.end, end);
+        match phrases.last_mut() {
+            Some(last) if gap.trim().is_empty() && [last.new, hunk.new].iter().all(|it| !it.trim().is_empty()) => {
+                *last = Hunk { old: last.old.start..old_end, new: &new[before - last.new.len()..end] }
+            }
+            _ => phrases.push(hunk),
+        }
+    }
+    phrases
 }
 
 /// For lines that have no partners. They keep their words if they were only broken elsewhere. But if a word would be
@@ -194,6 +217,19 @@ mod tests {
     fn a_line_is_typed_anew_rather_than_taken_for_its_look_alike() {
         let (old, new) = ("Tank 2: shut, 40 cm of fuel\n", "Tank 1: shut, 40 cm of fuel\nTank 2: shut, empty\n");
         assert_eq!(patched(old, new), [Patch(0, old.len(), new.into())]);
+    }
+
+    /// A colleague's tick may be on its way.
+    #[test]
+    fn an_item_of_one_word_that_is_corrected_keeps_its_box() {
+        assert_eq!(patched("- [ ] Radoi\n", "- [ ] Radio\n"), [Patch(6, 5, "Radio".into())]);
+    }
+
+    /// A colleague's delete of the old line may be on its way, and would make 240 of 2 and 40.
+    #[test]
+    fn new_words_in_a_row_bring_their_own_spaces() {
+        assert_eq!(patched("2. Dig out door\n", "2. Order 2 40\n"), [Patch(3, 12, "Order 2 40".into())]);
+        assert_eq!(patched("Dig\n", "Order drums\n"), [Patch(0, 4, "Order drums\n".into())]);
     }
 
     #[test]

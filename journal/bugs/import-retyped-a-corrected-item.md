@@ -1,0 +1,15 @@
+# After `import` had corrected an item of one word, a late tick landed on the next line
+
+- Class: wrong
+- State: mended
+- Found by: an independent tester of the clients' fixes
+- Cases: none
+- Test: `an_item_of_one_word_that_is_corrected_keeps_its_box`, `new_words_in_a_row_bring_their_own_spaces` in `crates/daemon/src/cli/files/diff.rs`
+
+**How it showed.** The file made "- [ ] Radio" of "- [ ] Radoi" while a colleague's tick was on its way. The next line then began with "x". And a numbered job in the place of one that a colleague had struck still became "Order240l drums".
+
+**Cause.** [A line with no word of the old one is typed anew](imported-line-lost-its-spaces.md) if the old one has several parts, and a box or a "#" counted as a part. A line that shares a word, or its number, kept all the old spaces.
+
+**Fix.** One word in the place of one is a correction. In any changed line, new words in a row are typed with their spaces.
+
+**Cost.** A line that shares a word still loses that word, and its end, to a late delete, as it would if it had been changed by hand.

@@ -195,12 +195,12 @@ fn by_sections(old: &[&str], new: &[&str]) -> Vec<Pair> {
     pairs
 }
 
-/// Whether each line begins a section. In a text with no "#", those do that begin a paragraph and stand only once.
+/// Whether each line begins a section. With no "#" but a title's, those do that stand once, after a blank line or a rule.
 fn headings(lines: &[&str]) -> Vec<bool> {
     let mut heads = Vec::from_iter(lines.iter().map(|line| line.starts_with('#')));
-    if !heads.contains(&true) {
+    if !heads.iter().skip(1).any(|&it| it) {
         for (at, _) in unique(lines.iter(), lines.iter()) {
-            heads[at] = at == 0 || lines[at - 1].is_empty();
+            heads[at] = at == 0 || words(lines[at - 1]).next().is_none();
         }
     }
     heads

@@ -4,7 +4,7 @@
 //! moved wordings to other labels, the pairing has had to choose, and no change by the other side may rest on that.
 
 use super::super::common::{Pair, Stretch, common, unique};
-use super::super::lines::{Line, around_label, has_time, is_item};
+use super::super::lines::{Line, around_label, has_time, is_item, words};
 use std::collections::{HashMap, HashSet};
 
 /// A chain of rows, each of which has come by the next one's reading, passes for a ring if it is twice as long as this.
@@ -13,7 +13,7 @@ const MAX_ROUNDS: usize = 8;
 pub fn contested(old: &[Line], new: &[Line], pairs: &[Pair]) -> HashSet<usize> {
     let rows = [old, new].map(|lines| Vec::from_iter(lines.iter().map(|line| Row::of(line.text))));
     let [old, new] = &rows;
-    [relabelled(old, new, pairs), renumbered(old, new, pairs), swapped(old, new, pairs)].into_iter().flatten().collect()
+    [relabelled, renumbered, swapped, displaced].into_iter().flat_map(|rivals| rivals(old, new, pairs)).collect()
 }
 
 struct Row<'a> {
@@ -73,4 +73,20 @@ fn swapped(old: &[Row], new: &[Row], pairs: &[Pair]) -> Vec<usize> {
         changes.retain(|(_, was, is)| taken.contains(was) && given.contains(is));
     }
     changes.into_iter().map(|(at, ..)| at).collect()
+}
+
+/// The lines that each text has once, but that pass for changed into another, and what follows as far as a line that is certain.
+/// They may be headings, of whatever form.
+fn displaced(old: &[Row], new: &[Row], pairs: &[Pair]) -> Vec<usize> {
+    let mut once = unique(old.iter().map(|row| row.text), new.iter().map(|row| row.text));
+    once.retain(|&(at, _)| words(old[at].text).next().is_some());
+    let (certain, strays): (Vec<Pair>, Vec<Pair>) = once.iter().partition(|pair| pairs.binary_search(pair).is_ok());
+    let (old_strays, new_strays): (HashSet<_>, HashSet<_>) = strays.into_iter().unzip();
+    let mut is_displaced = false;
+    let follows = |pair: &&Pair| {
+        is_displaced &= certain.binary_search(pair).is_err();
+        is_displaced |= old_strays.contains(&pair.0) || new_strays.contains(&pair.1);
+        is_displaced
+    };
+    pairs.iter().filter(follows).map(|&(at, _)| at).collect()
 }

@@ -66,6 +66,21 @@ fn a_change_stays_under_its_heading_where_sections_have_the_same_lines() {
 }
 
 #[test]
+fn nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_no_blank_lines() {
+    for (title, rule, gap) in [("# Huts\n\n", "", "\n"), ("", "---\n", "\n"), ("", "", "")] {
+        let section = |name: char| {
+            let (fuel, name) = (if name.is_uppercase() { "none" } else { "ok" }, name.to_ascii_lowercase());
+            format!("{rule}Hut {name}\nfuel: {fuel}\nfood: ok\nradio: ok\n{gap}")
+        };
+        let [base, one, other, both] =
+            ["abc", "aBc", "bcd", "Bcd"].map(|names| title.to_owned() + &String::from_iter(names.chars().map(section)));
+        for (text, conflicts) in [merged(&base, &one, &other), merged(&base, &other, &one)] {
+            assert!(text == both || gap.is_empty() && text.contains("none") && !conflicts.is_empty(), "{text}");
+        }
+    }
+}
+
+#[test]
 fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
     assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
     assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());

@@ -190,9 +190,10 @@ export class Replica {
     return effect;
   }
 
-  /** Takes all the pending typing out of the editor, because the peer will not have it. */
-  giveUp(): Effect {
-    const effect = { changes: this.pending.invert(this.saved.text), unplaced: this.hunks() };
+  /** Takes all the pending typing out of the editor, because the peer will not have it, or `mayBeSaved` already. */
+  giveUp(mayBeSaved = false): Effect {
+    const unplaced = [...this.hunks(), ...(mayBeSaved ? this.deletesOfSent() : [])];
+    const effect = { changes: this.pending.invert(this.saved.text), unplaced };
     this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
     this.sent = this.inherited = this.sharedAt = undefined;
     this.takeNewIds();
@@ -247,6 +248,13 @@ export class Replica {
     return this.table.between(SENT, SHOWN);
   }
 
+  /** These cancel out of `hunks`, but still have to be made if the sent edit was saved. */
+  private deletesOfSent(): Hunk[] {
+    const rest = this.draft().sent?.rest ?? [];
+    const isOfSent = ({ deletes }: Hunk) => deletes.some(({ stream }) => stream === "sent");
+    return rest.filter(isOfSent).map((hunk) => ({ ...hunk, text: "" }));
+  }
+
   private takeNewIds(): void {
     [this.nextId, this.isForked, this.shared] = [`${freshId()}-0`, undefined, []];
   }
@@ -289,6 +297,7 @@ export class Replica {
     }
     const certainty = answer !== "forgotten" ? "not-saved" : isConfirmed ? "perhaps-saved" : "perhaps-elsewhere";
     const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
+    if (answer === "forgotten") unplaced.push(...this.deletesOfSent());
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;
     return { changes: base.apply(typing, standIns("typed")).changesTo(copy.apply(changes, ids)), unplaced };

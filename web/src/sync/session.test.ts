@@ -81,6 +81,16 @@ test.each([
   expect(unplaced).toHaveLength(isPlaced ? 0 : 1);
 });
 
+test("a delete of an edit that the peer has forgotten is listed, though nothing else is left of the typing", () => {
+  const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
+  replica.reset(peer.read());
+  replica.type(ChangeSet.of({ from: 7, insert: "Safe." }, 7));
+  replica.next(0);
+  peer.edit([7, 0, "Safe."]);
+  replica.type(ChangeSet.of({ from: 7, to: 12 }, 12));
+  expect(replica.reset(peer.read(), "forgotten").unplaced.map(({ deleted }) => deleted)).toEqual(["Safe."]);
+});
+
 test.each([true, false])("typing that may have been saved goes in again only on a confirmed disk: %s", (confirmed) => {
   const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
   replica.reset(peer.read());

@@ -176,7 +176,7 @@ export class Session {
         if (message.id !== replica.unanswered?.request.id) break;
         this.owner.noteSaved();
         // A new edit's change comes first. Without one, its id was used before, by the tab whose draft this was.
-        if (this.isLive) this.show(replica.giveUp(), null, "unknown");
+        if (this.isLive) this.show(replica.giveUp(true), null, "unknown");
         else this.takeAnswer({ savedAs: message.ids });
         break;
       case "state":
@@ -205,7 +205,7 @@ export class Session {
     let { answer } = this;
     if (typeof answer === "object") {
       // A tab that had only some of this typing may have used the id first.
-      if (replica.isAnothers(text, answer.savedAs)) this.show(replica.giveUp(), null, "unknown");
+      if (replica.isAnothers(text, answer.savedAs)) this.show(replica.giveUp(true), null, "unknown");
     } else if (sharedSince !== undefined && !this.isRemembered(sharedSince)) {
       // If another tab did send it, the peer would no longer notice the id.
       answer = "forgotten";

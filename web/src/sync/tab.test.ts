@@ -161,6 +161,26 @@ test("it is listed once, however many keys take it back, and not for a key that 
   expect(owner.listed()).toEqual([["taken-back", "Day 2."]]);
 });
 
+test("a delete within an edit that may have been saved is listed with it", async () => {
+  const store = new Profile();
+  const [owner, heir] = [openTab(store), openTab(store)];
+  const session = owner.tab.open("log");
+  const first = owner.connect();
+  first.tell("Log: ", "a:0:5");
+  session.type(ChangeSet.of({ from: 5, insert: "Not safe." }, 5));
+  first.onclose!();
+  session.type(ChangeSet.of({ from: 5, to: 9 }, 14));
+  await heir.tab.adoptDrafts();
+  // A colleague has taken the full stop. The heir's delete never gets to the peer.
+  for (const tab of [heir, owner]) {
+    const socket = tab.connect();
+    socket.say({ type: "saved", id: first.edits[0].id, ids: "a:5:9" });
+    socket.tell("Log: Not safe", "a:0:13");
+  }
+  const typing = owner.tab.unsaved.entries.value.flatMap(({ typing }) => typing);
+  expect(typing.map(({ text, deleted }) => `+${text} -${deleted}`)).toEqual(["+safe. -", "+ -Not "]);
+});
+
 test("a delete that is undone while another tab sends it is not dropped as no change", async () => {
   const store = new Profile();
   const [owner, heir] = [openTab(store), openTab(store)];

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_no_blank_lines` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_no_blank_lines`, `a_change_does_not_pass_for_made_because_a_colleagues_new_section_reads_that_way` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Under the title "# Huts", a colleague dropped one hut and added another. The file's "boat: EMPTY" went to the wrong hut, with no warning.
 Where the file swapped two reports that each follow a rule, a colleague's word went into the other report.
@@ -12,5 +12,6 @@ Where the file swapped two reports that each follow a rule, a colleague's word w
 **Cause.** [Headings are paired first](import-moved-a-change-to-another-section.md), but one "#" anywhere meant that no other line was a heading, and nor was a line after a rule.
 
 **Fix.** Those count now. And whatever its form, if a line that each text has once passes for changed into another, no change by the other side goes to it or the lines after it unnamed.
+Nor does a change count as made already, unnamed, because such a line happens to read that way.
 
-**Cost.** A few more warnings. If both sides drop sections that begin with the same rule, one rule can be left over.
+**Cost.** A few more warnings. If both sides drop sections that begin with the same rule, one rule can be left over, and a change to the rule itself can go to its twin.

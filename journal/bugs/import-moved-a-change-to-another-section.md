@@ -16,4 +16,4 @@ Of the tester's first 1,500 random merges of sections, 28 had been wrong in sile
 **Cost.** The equal lines are looked for twice.
 
 **Independent reading.** 5,000 random merges on a real peer, of which 1,500 had a title, rules or no blank lines. In those the bug [was still there](import-knew-too-few-headings.md), and is mended.
-In one other, a colleague's new section in the place of a dropped one passed for a change of that, and the file's new section above it came to stand in its middle, with no word lost and no warning.
+One other showed [a section that splits another](import-split-a-new-section.md), which is open.

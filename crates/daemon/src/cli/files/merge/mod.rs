@@ -187,11 +187,13 @@ impl<'a> Merger<'a> {
                     (their_text, our_text) => merge_words(base.text, their_text, our_text).map(Cow::Owned),
                 };
                 let Some(text) = merged else { return self.draft.keep_both(theirs, ours) };
+                // What looks like the same change may be another line of theirs.
+                let is_same = theirs.text == ours.text && ours.text != base.text && self.sent != Sent::Perhaps;
                 theirs.text = text;
                 if ours.end != base.end {
                     theirs.end = ours.end;
                 }
-                self.draft.begin(false);
+                self.draft.begin(is_same && (is_theirs_contested || is_ours_contested));
                 self.draft.lines.push(theirs);
             }
             (Some(kept), None) | (None, Some(kept))

@@ -81,6 +81,36 @@ fn nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_n
 }
 
 #[test]
+fn a_change_does_not_pass_for_made_because_a_colleagues_new_section_reads_that_way() {
+    let huts = |huts: &[&str]| {
+        String::from_iter(huts.iter().map(|hut| {
+            let lines = ["Hut", "winch", "tent", "skua", "crane"].iter().zip(hut.split(' '));
+            format!("---\n{}rope: ok\n\n", String::from_iter(lines.map(|(what, is)| format!("{what}: {is}\n"))))
+        }))
+    };
+    let [first, spare, last] = ["Monday ok low low low", "Spare low low ok ok", "Reserve low ok ok ok"];
+    let theirs = huts(&[first, "Relief ok ok low low", spare]);
+    let (text, conflicts) = merged(&huts(&[first, spare, last]), &theirs, &huts(&[first, "Spare ok low ok ok", last]));
+    assert!(text.contains("Spare\nwinch: ok") || !conflicts.is_empty(), "{text}");
+}
+
+#[test]
+#[should_panic(expected = "it is split")]
+fn known_issue_a_new_section_splits_one_that_a_colleague_wrote_in_the_place_of_another() {
+    let [ice, wind, radio, stove, rope] = [
+        "ice\n\nradio stove drift tank lamp lamp.\nstove valve fuel seal saw lamp.",
+        "wind\n\ncable rope radio valve krill mast.\npump door snow ice skua cable.",
+        "radio\n\nsaw fuel krill pump crane door.\ncrane saw tank skua hose door.",
+        "stove\n\nrope vent valve saw tank seal.\nice hose tent flag crane stove.",
+        "rope\n\nhose snow radio boat saw lamp.\nsaw tent radio rope flag lamp.",
+    ]
+    .map(|section| format!("## {section}\n\nWARNING: isolate the power first.\n\n"));
+    let [base, theirs] = [ice, stove.clone()].map(|first| first + &wind + &radio);
+    let (text, conflicts) = merged(&base, &theirs, &(rope + &base));
+    assert!(text.contains(&stove) || !conflicts.is_empty(), "it is split");
+}
+
+#[test]
 fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
     assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
     assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());

@@ -74,6 +74,12 @@ impl Crew {
         Some(link.session.is_local())
     }
 
+    /// Whether the link leaves the site, and by the roster too. If a laptop has moved, one shipmate is as far as the next.
+    fn may_be_cheaper(&self, neighbours: &Neighbours) -> bool {
+        let leads_to = |mate: &Mate| neighbours.links.by_key(&mate.key).is_some_and(|link| Some(link.id) == self.link);
+        self.link_is_local(neighbours) == Some(false) && !self.others.iter().any(|mate| mate.is_local && leads_to(mate))
+    }
+
     /// From the root of the crew's tree down to this peer.
     pub fn path(&self, neighbours: &Neighbours) -> Vec<PeerId> {
         let above = self.link_is_local(neighbours).map_or(&[][..], |_| &self.above);
@@ -113,8 +119,7 @@ impl Crew {
         let local = Vec::from_iter(self.others.iter().filter(|mate| mate.is_local));
         let sought = Vec::from_iter(self.others.iter().filter(|mate| mate.is_sought));
         let is_lower = |mate: &Mate| mate.id < lowest;
-        let may_be_cheaper = self.link_is_local(neighbours) == Some(false);
-        let tries_local = !local.is_empty() && (may_be_cheaper || self.others.iter().any(is_lower));
+        let tries_local = !local.is_empty() && (self.may_be_cheaper(neighbours) || self.others.iter().any(is_lower));
         let tries_remote = sought.iter().copied().any(is_lower);
         self.search.take_if(|search| search.lowest != lowest || !tries_local && !tries_remote);
         if !tries_local && !tries_remote {
@@ -141,7 +146,7 @@ impl Crew {
         let Some(mate) = self.others.iter().find(|mate| mate.key == *key) else { return false };
         let theirs = offer.crew_path.iter().copied().chain([mate.id]).min();
         let ours = self.path(neighbours).into_iter().min();
-        let is_cheaper = mate.is_local && Some(mate.id) < self.me && self.link_is_local(neighbours) == Some(false);
+        let is_cheaper = mate.is_local && Some(mate.id) < self.me && self.may_be_cheaper(neighbours);
         let is_needed = (theirs < ours || theirs == ours && is_cheaper) && !self.is_cycle(&offer.crew_path);
         let is_linked = neighbours.links.by_key(key).is_some_and(|link| !link.session.is_stalled());
         let may_be_parent = offer.epoch > neighbours.topology.epoch() && neighbours.place().is_orphaned();

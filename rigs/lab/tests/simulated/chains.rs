@@ -55,6 +55,22 @@ fn a_removed_crew_syncs_along_any_chain() {
     });
 }
 
+/// The roster still has it at its shipmates' site, and no council can change that.
+#[test]
+fn a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew() {
+    let (crew, mover) = ([2, 3, 4], 4);
+    let mut fleet = at_sea(0, &[2; 3], &crew);
+    fleet.stop(mover);
+    fleet.move_to(mover, 1);
+    fleet.isolate(&crew);
+    fleet.start(mover);
+    fleet.append(mover, " Ashore.");
+    fleet.run_for(Duration::from_secs(120));
+    let linked = fleet.counts()["crew linked"];
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!((fleet.counts()["crew linked"], fleet.text(2).as_str()), (linked, "Day 1. Ashore."));
+}
+
 #[test]
 #[should_panic = "they write apart"]
 fn known_issue_two_members_do_not_sync_through_one_removed_peer() {

@@ -12,3 +12,5 @@
 **Fix.** It is remembered like any other. The ship keeps the numeric address, so its entry still needs the new name before a host name in it comes to mean another.
 
 **Cost.** None.
+
+**Independent reading.** On real peers the case holds over UDP. [Over TCP it did not](renamed-hub-is-not-tunnelled-to.md). Since that fix the entry itself follows the peer.

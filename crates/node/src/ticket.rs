@@ -52,7 +52,7 @@ impl From<Ticket> for Contacts {
             invitation: Some(invitation),
             as_of: issued,
             peers: contacts,
-            reached: Vec::new(),
+            ..Contacts::default()
         }
     }
 }

@@ -71,6 +71,33 @@ async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
     ship.reaches("it says which way it takes", |status| status.attempts.iter().any(is_tunnel)).await;
 }
 
+#[tokio::test]
+async fn a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed() {
+    let [mut hub] = fleet(["hub"], "one").await;
+    let (proxy, nowhere) = (proxy(hub.settings.listen).await, Some("nowhere.invalid:7701".to_owned()));
+    hub.stop();
+    hub.folder.save_settings(&Settings { advertise: nowhere.clone(), ..hub.folder.settings().unwrap() }).unwrap();
+    hub.start().await;
+    let mut ship = ship(&hub, "hub.invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
+    let knows = async |ship: &Station, name: &str| {
+        let is_known =
+            || ship.folder.contacts().unwrap().peers.iter().any(|it| it.name == name && it.address == nowhere);
+        until("the ship knows the hub so", async || is_known().then_some(())).await
+    };
+    ship.start().await;
+    ship.shows("one").await;
+    knows(&ship, "hub").await;
+
+    hub.stop();
+    hub.folder.save_settings(&Settings { name: "rothera".into(), ..hub.folder.settings().unwrap() }).unwrap();
+    hub.start().await;
+    knows(&ship, "rothera").await;
+    ship.stop();
+    ship.start().await;
+    ship.append("2", " two").await.unwrap();
+    hub.shows("one two").await;
+}
+
 /// Unless they are percent-encoded, such characters make part of a password look like the proxy's name.
 #[tokio::test]
 async fn no_part_of_a_password_is_shown_whatever_characters_it_has() {

@@ -67,7 +67,7 @@ impl Directory {
                 rivals.flat_map(|other| [&other.address, &other.local_address]).filter(|it| !advertised.contains(it));
             let known =
                 advertised.into_iter().chain(others).chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
-            let overridden = self.overrides.get(&it.name);
+            let overridden = self.override_of(it);
             let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
             let for_other_sites = if is_one_network { &it.local_address } else { &it.address };
             let fallback = overridden.or(for_other_sites.as_ref()).filter(|_| !is_mate).cloned();
@@ -75,7 +75,21 @@ impl Directory {
         })
     }
 
-    /// Even if the settings gave that address: they go by name, and so cease to match when that changes.
+    /// One under a former name holds until the peer advertises another address.
+    fn override_of(&self, peer: &Contact) -> Option<&String> {
+        let former = self.contacts.overridden.iter().find(|was| (was.key, &was.address) == (peer.key, &peer.address));
+        self.overrides.get(&peer.name).or_else(|| self.overrides.get(&former?.name))
+    }
+
+    fn note_who_is_overridden(&mut self) {
+        let known = self.roster.iter().chain(&self.contacts.overridden).chain(&self.contacts.peers);
+        let named = self.overrides.keys().filter_map(|name| known.clone().find(|it| it.name == *name));
+        let overridden = Vec::from_iter(named.cloned());
+        self.is_unsaved |= overridden != self.contacts.overridden;
+        self.contacts.overridden = overridden;
+    }
+
+    /// Even if the settings gave that address: they may cease to hold.
     pub fn note_reached(&mut self, key: Key, address: SocketAddr) {
         if let Some(known) = self.contact(&key) {
             let address = Some(address.to_string());
@@ -101,6 +115,7 @@ impl Directory {
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
         self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
         self.mates = roster.iter().filter(|it| it.profile.site == me.site).map(|it| it.profile.key).collect();
+        self.note_who_is_overridden();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let among = |standing| {
             Contacts::among(me, roster.iter().filter(|it| it.standing == standing).map(|it| &it.profile)).peers

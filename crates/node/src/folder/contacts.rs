@@ -21,6 +21,9 @@ pub struct Contacts {
     /// reach it cannot hear of the correction.
     #[serde(default)]
     pub reached: Vec<Contact>,
+    /// Those that `[addresses]` names, as they were when they last had that name.
+    #[serde(default)]
+    pub overridden: Vec<Contact>,
 }
 
 /// Another peer, and where to find it.

@@ -98,6 +98,16 @@ async fn a_full_disk_saves_nothing_serves_reads_and_recovers() {
 }
 
 #[tokio::test]
+async fn a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.append("2", " two").await.unwrap();
+    prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current: Some(1), maximum: None }).unwrap();
+    ada.stop();
+    ada.start().await;
+    ada.shows("one two").await;
+}
+
+#[tokio::test]
 async fn no_read_fails_while_the_disk_fills() {
     let [ada] = fleet(["ada"], "one").await;
     let limit = |current| prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();

@@ -206,9 +206,16 @@ impl Supervisor {
     pub fn close(&mut self) -> Result<Vec<Output>, DiskError> {
         let error = DiskError::Failed("it is closed".into());
         match std::mem::replace(&mut self.mode, Mode::Troubled { error, retry: self.opened, stand_in: None }) {
-            Mode::Working(peer) => peer.close().inspect(|_| {
-                let _or_it_passes_for_a_crash = self.folder.note_clean_stop();
-            }),
+            Mode::Working(peer) => match peer.close() {
+                // As if it had been found a moment earlier: all that was called saved is on the disk.
+                Err(DiskError::Full) => {
+                    tracing::warn!("the disk is full");
+                    Ok(Vec::new())
+                }
+                closed => closed.inspect(|_| {
+                    let _or_it_passes_for_a_crash = self.folder.note_clean_stop();
+                }),
+            },
             Mode::Troubled { .. } => Ok(Vec::new()),
         }
     }

@@ -12,3 +12,5 @@
 **Fix.** `doctor` names each document that the catalog has as incomplete, and exits with 1. `export` warns of each damaged document that it writes.
 
 **Cost.** `export` asks for the status once for each document that is not fresh.
+
+**Independent reading.** Read, and its case run again on real peers. With a damaged base, `export` and `doctor` failed, and both passed once a good copy had come. Nothing was found.

@@ -12,3 +12,5 @@
 **Fix.** It is saved with the document's name, and a start reads that base again. A disk that has no room left is not written to for this, so that a read does not fail.
 
 **Cost.** One more byte with each document's name.
+
+**Independent reading.** Read, and tried on a real peer that could write nothing, both when the damage was first found and at a start after that. The document was listed as damaged, and another could be read. Nothing was found.

@@ -12,3 +12,5 @@
 **Fix.** Both now join what remained of the edits, with `api::passages`. In the file, a line with "…" parts one passage or loss from the next.
 
 **Cost.** None.
+
+**Independent reading.** On real peers, two revoked authors corrected each other in one document, and one began another. The salvage had the same passages as `reports`, parted by author. Nothing was found.

@@ -391,3 +391,20 @@ fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat(
     assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(ship)), "its motions are never decided");
     fleet.assert_promises_kept();
 }
+
+#[test]
+#[should_panic = "two of three voters decide nothing"]
+fn known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated() {
+    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    fleet.order(base, Order::SetVoters(vec![base, camp, ship]));
+    fleet.run_to_the_moment(|fleet| fleet.voters(ship).is_some_and(|voters| voters.len() == 3));
+    fleet.isolate(&[camp]);
+    fleet.run_for(Duration::from_secs(60));
+    let read = has_read(&mut fleet, base);
+    fleet.append(base, " 40 kn");
+    fleet.run_for(Duration::from_secs(1800));
+    assert_eq!(fleet.text(ship), "wind 40 kn");
+    assert!(has_read(&mut fleet, base) > read, "two of three voters decide nothing");
+}

@@ -14,3 +14,5 @@ The next start took it for current.
 **Fix.** The next start finishes the second rename.
 
 **Cost.** None.
+
+**Independent reading.** By reading, and on the disk's layer. [An error passed for a missing file](failed-look-up-skipped-a-rename.md), which is mended.

@@ -29,8 +29,16 @@ pub enum Verdict {
 }
 
 pub fn create(path: &Path) -> Result<Blobs, DiskError> {
-    let _ = [path, &parity_of(path)].map(fs::remove_file);
+    remove(path).map_err(failure)?;
     Blobs::create(path, Survey::of(path, Writes::InPlace, &BadPages::default())?.accept().map_err(failure)?)
+}
+
+/// The parity goes first. Left alone, a draft's would pass for that of a finished copy.
+fn remove(path: &Path) -> io::Result<()> {
+    [&parity_of(path), path].into_iter().try_for_each(|file| match fs::remove_file(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    })
 }
 
 pub fn open(data: &Path, lost: &BadPages) -> Result<Blobs, DiskError> {
@@ -97,7 +105,7 @@ fn copy_out(data: &Path, path: &Path, lost: &BadPages) -> Result<(), DiskError> 
         fs::remove_file(parity_of(path)).and_then(|()| rename(&draft, path)).map_err(failure)
     });
     if draft.exists() {
-        let _ = [&parity_of(&draft), &draft].map(fs::remove_file);
+        let _or_the_next_try_does = remove(&draft);
     }
     copied.and_then(|()| finish_renames(data).map_err(failure))
 }
@@ -105,7 +113,7 @@ fn copy_out(data: &Path, path: &Path, lost: &BadPages) -> Result<(), DiskError> 
 /// A copy's parity follows it, also after a stop between the two, since only the parity says that the copy may be old.
 fn finish_renames(data: &Path) -> io::Result<()> {
     let [draft, path] = [DRAFT, BLOBS].map(|name| data.join(name));
-    let is_halfway = parity_of(&draft).exists() && !draft.exists() && !parity_of(&path).exists();
+    let is_halfway = parity_of(&draft).try_exists()? && !draft.try_exists()? && !parity_of(&path).try_exists()?;
     if is_halfway { rename(&parity_of(&draft), &parity_of(&path)) } else { Ok(()) }
 }
 

@@ -364,6 +364,23 @@ fn a_rebuilt_table_that_may_be_old_says_so_after_a_stop_between_its_rename_and_i
 }
 
 #[test]
+fn a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up() {
+    let (folder, data, _) = large();
+    let (parity, drafts) = (parity_of(&data.join(BLOBS)), parity_of(&data.join("blobs-draft.redb")));
+    fs::remove_file(&parity).unwrap();
+    overwrite(&data.join(BLOBS), 0, &[0; 512]);
+    let stop = Fault::before_each_write(&data, move || fs::metadata(&parity).map(drop));
+    assert!(FileDisk::open(&data).is_err());
+    drop(stop);
+    // A link to itself gives an error other than "not found".
+    fs::rename(&drafts, folder.path().join("away")).unwrap();
+    std::os::unix::fs::symlink(&drafts, &drafts).unwrap();
+    drop(FileDisk::open(&data));
+    fs::rename(folder.path().join("away"), &drafts).unwrap();
+    assert_eq!(FileDisk::open(&data).unwrap().has_gone_back(), Ok(true));
+}
+
+#[test]
 fn without_parity_a_branch_of_the_tree_costs_nothing() {
     assert_eq!(worst_losses_without_parity()[0], 0);
 }

@@ -16,3 +16,5 @@ pieced together. The edit was gone, which cannot be helped. But its author had [
 **Cost.** None.
 
 **What is left.** Nothing shows that an edit is missing if a later one of its stream is there, or if the base has been purged past it. Such an edit has only the loss of kind `unknown`.
+
+**Independent reading.** In the simulator, with deletes that had come home. One could be [named and also done again](retry-of-a-delete-that-was-done-again.md), which is mended.

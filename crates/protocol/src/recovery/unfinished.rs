@@ -62,7 +62,7 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
-        for due in reports.rivalled.take_due(&mut env.store, documents) {
+        for due in reports.rivalled.take_due(&mut env.store, documents, &reports.losses) {
             self.targets.entry(due.doc).or_default().merge(&due.ids);
         }
         for name in Vec::from_iter(self.targets.keys().cloned()) {

@@ -139,6 +139,11 @@ impl Losses {
         }
     }
 
+    /// Whether it has been reported so.
+    pub(super) fn is_void(&self, ids: Span) -> bool {
+        self.void.touches(ids)
+    }
+
     /// Unless there is no text.
     pub fn report_written_off(&mut self, env: &mut Env, doc: &str, text: String) {
         if !text.is_empty() {

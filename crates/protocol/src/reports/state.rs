@@ -149,7 +149,9 @@ impl Reports {
         doubtful: &Version,
         is_lost: impl Fn(Span) -> bool,
     ) {
-        for receipt in self.receipts.of(&mut env.store, &documents.renames.all_original(doubtful.clone())) {
+        let first_ids = documents.renames.all_original(doubtful.clone());
+        let first_ids = first_ids.without(&self.rivalled.deletes(&mut env.store));
+        for receipt in self.receipts.of(&mut env.store, &first_ids) {
             let ids = documents.renames.current(receipt.ids);
             if receipt.doc == doc && doubtful.touches(ids) && is_lost(ids) {
                 self.losses.report_void(env, documents.name(doc), receipt);

@@ -2,10 +2,11 @@
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Request, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
@@ -213,6 +214,48 @@ fn a_delete_that_was_already_gone_is_not_lost_with_its_rival() {
             assert_eq!(fleet.text(peer), "wind 40 kn".replace(words, ""), "the ship's delete is undone");
         }
         fleet.assert_promises_kept();
+    }
+}
+
+/// It names no base, so to take effect again it would delete what now stands there.
+#[test]
+fn a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect() {
+    let mut fleet = rival_is_damaged("40 ", GATEWAY, false);
+    let id = fleet.reports(GATEWAY)[0].id.clone();
+    piece_together(&mut fleet);
+    fleet.append(BASE, " NNW");
+    fleet.settle();
+    let patches = vec![Splice { position: 5, deleted: 3, inserted: "".into() }];
+    let reply = fleet.ask(GATEWAY, &Request::Edit { doc: Fleet::LOG.into(), id, base: None, patches });
+    assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+    assert_eq!(fleet.text(GATEWAY), "wind kn NNW");
+}
+
+/// A silent member holds up cleanup, so the new base shows which edits it lacks.
+#[test]
+fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
+    for inserted in ["", "45 "] {
+        let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn NNW") });
+        fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+        fleet.settle();
+        fleet.isolate(&[GATEWAY]);
+        fleet.splice(GATEWAY, 5..8, inserted);
+        fleet.agree(BASE, Order::Remove(vec![GATEWAY]));
+        fleet.append(BASE, ".");
+        fleet.settle();
+        fleet.stop(CAMP);
+        fleet.heal();
+        fleet.settle();
+        let id = fleet.reports(GATEWAY)[0].id.clone();
+        fleet.append(BASE, &" Calm.".repeat(100));
+        fleet.settle();
+        [BASE, GATEWAY].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "wind"));
+        fleet.peers().for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(600));
+
+        let patches = vec![Splice { position: 5, deleted: 3, inserted: inserted.into() }];
+        fleet.ask(GATEWAY, &Request::Edit { doc: Fleet::LOG.into(), id, base: None, patches });
+        assert_eq!(fleet.text(GATEWAY).replace(" Calm.", ""), format!("wind {inserted}kn NNW."));
     }
 }
 

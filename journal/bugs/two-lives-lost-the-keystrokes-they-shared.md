@@ -15,4 +15,7 @@ here the space after each word.
 **Fix.** The shared part ends at the first change whose text the fleet lacks or has elsewhere. Keystrokes count only as whole lines. A change is compared as it was typed, so one that the second life has deleted is still recognised.
 
 **Cost.** More can stand twice, of what no cut had at the snapshot: an unfinished line of keystrokes, and all that follows text which the fleet has since deleted.
-Two lives that write the very same line, or the same edit of several characters, in the same place still pass for one. That cannot be told from an edit before the snapshot.
+Two lives that write the very same line, or the same edit of several characters, in the same place still pass for one. Without [a stub](append-passed-for-the-start-of-another.md), that cannot be told from an edit before the snapshot.
+The unfinished line has the test `known_issue_an_unfinished_line_from_just_before_the_snapshot_stands_twice`.
+
+**Independent reading.** On real peers and in the protocol's tests. An edit [was still lost](append-passed-for-the-start-of-another.md) if the other life's began with it.

@@ -14,9 +14,10 @@ use crate::documents::{Documents, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
-use crate::reports::Reports;
+use crate::reports::{Reports, Stub};
 use driftline_text::{Document, Edit, Renaming, Span, Version};
 use rand::Rng;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Changes that wait under new ids, to be compared with what the fleet has under their old ones.
@@ -26,6 +27,8 @@ pub(super) struct SetAside {
     /// The newest checkpoint at the time.
     level: Index,
     docs: Vec<DocId>,
+    /// Those that the changes had, under their old ids.
+    stubs: Vec<Stub>,
 }
 
 /// What the fleet's copy says of a change that was made here.
@@ -56,8 +59,9 @@ impl SetAside {
         let ids = Version::from_iter(docs.iter().flat_map(|&doc| documents.stranded[doc].ids.spans()));
         let flipped = PeerId(0).stream(env.rng.random::<u64>() ^ seed).0;
         let renaming = Renaming::new(ids.intersection(&used), flipped);
+        let stubs = stubs_of(env, documents, reports, &docs, renaming.ids());
         rename(env, documents, reports, &renaming);
-        (!docs.is_empty()).then_some(SetAside { renaming, flipped, level: ledger.newest().index, docs })
+        (!docs.is_empty()).then_some(SetAside { renaming, flipped, level: ledger.newest().index, docs, stubs })
     }
 
     /// Whether the fleet's copies have come.
@@ -74,13 +78,19 @@ impl SetAside {
     /// Gives the old ids back to the part of each stream that both lives share.
     pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         let (back, mut found) = (self.renaming.inverse(), Vec::new());
+        // An edit of the other life may begin with all of one here. Only its stub shows that it was another request.
+        let ours = BTreeMap::from_iter(self.stubs.iter().map(|stub| (stub.ids.start, stub)));
+        let fleets = stubs_of(env, documents, reports, &self.docs, self.renaming.ids());
+        let other_lifes = fleets.iter().filter(|stub| ours.get(&stub.ids.start) != Some(stub));
+        let other_lifes = Version::from_iter(other_lifes.map(|stub| stub.ids));
         for &doc in &self.docs {
             if !documents.stranded.contains(doc) {
                 continue;
             }
             let copies = documents.fleet_copy(env, doc).zip(stranded::saved_old_copy(&mut env.store, doc));
             for change in stranded::changes(&mut env.store, doc).iter().filter(|it| back.ids().touches(it.span())) {
-                let likeness = copies.as_ref().map(|(theirs, ours)| likeness(change, ours, &back, theirs));
+                let copies = copies.as_ref().filter(|_| !other_lifes.touches(back.span(change.span())));
+                let likeness = copies.map(|(theirs, ours)| likeness(change, ours, &back, theirs));
                 found.push((change.span(), likeness.unwrap_or(Likeness::Differs)));
             }
         }
@@ -89,6 +99,11 @@ impl SetAside {
         let same = Version::from_iter(streams.filter_map(shared_part));
         rename(env, documents, reports, &Renaming::new(same.intersection(back.ids()), self.flipped));
     }
+}
+
+fn stubs_of(env: &mut Env, documents: &Documents, reports: &Reports, docs: &[DocId], ids: &Version) -> Vec<Stub> {
+    let of_doc = |&doc| reports.stubs.of_base(&mut env.store, documents.name(doc), |it| ids.touches(it));
+    docs.iter().flat_map(of_doc).collect()
 }
 
 fn rename(env: &mut Env, documents: &mut Documents, reports: &mut Reports, renaming: &Renaming) {

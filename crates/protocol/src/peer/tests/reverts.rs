@@ -33,6 +33,20 @@ impl Site {
         self.peers[peer].inspect().unwrap().peek(doc).unwrap_or_default()
     }
 
+    /// What the peer has written, and knows no cut to have.
+    fn uncut_text(&mut self, peer: usize, docs: &[&str]) -> String {
+        let documents = &self.peers[peer].replica.documents;
+        let uncut = documents.have().without(&documents.progress.newest().cut);
+        let own = Vec::from_iter(uncut.spans().filter(|&ids| documents.is_ours(ids)));
+        let mut found = String::new();
+        for doc in docs {
+            let text = Vec::from_iter(self.text_of(peer, doc).chars());
+            let mut inspector = self.peers[peer].inspect().unwrap();
+            found.extend(own.iter().flat_map(|&ids| inspector.stretches_of(doc, ids)).flat_map(|it| &text[it]));
+        }
+        found
+    }
+
     /// The text that all have, once they are at rest.
     fn agreed(&mut self, doc: &str) -> String {
         self.absent.clear();
@@ -192,6 +206,34 @@ fn lives_that_have_keystrokes_in_common_each_keep_their_whole_line() {
 }
 
 #[test]
+fn an_append_that_the_other_lifes_begins_with_is_kept() {
+    for second in [" OPEN to 10", " OPEN to 100"] {
+        let first_life = |site: &mut Site| {
+            site.ask(VM, Request::Append { doc: "log".into(), id: "first".into(), text: " OPEN to 100".into() });
+            site.run_for(2 * MINUTE);
+        };
+        let mut site = Site::reverted(0, VM, day_two, first_life);
+        site.absent = vec![0, 1];
+        site.append(VM, "log", second);
+        let text = site.agreed("log");
+        assert!(is_either(&text, "ice Day 2.", [" OPEN to 100", second]), "{text:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "is lost")]
+fn known_issue_an_edit_without_a_stub_passes_for_the_start_of_the_other_lifes() {
+    let first_life = |site: &mut Site| {
+        site.type_at(VM, "ice Day 2.".len(), " OPEN to 100");
+        site.run_for(2 * MINUTE);
+    };
+    let mut site = Site::reverted(0, VM, day_two, first_life);
+    site.absent = vec![0, 1];
+    site.append(VM, "log", " OPEN to 10");
+    assert_eq!(site.agreed("log").matches("OPEN").count(), 2, "one is lost");
+}
+
+#[test]
 fn a_line_from_before_the_snapshot_stands_once_with_its_corrections() {
     let before = |site: &mut Site| {
         site.type_at(VM, 3, " Dax");
@@ -202,6 +244,15 @@ fn a_line_from_before_the_snapshot_stands_once_with_its_corrections() {
     site.absent = vec![0, 1];
     site.patch(VM, 8, 1, "3");
     assert_eq!(site.agreed("log"), "ice Day 3.\n OPEN");
+}
+
+/// Nothing tells this from two lives that have each begun a line so.
+#[test]
+#[should_panic(expected = "stands twice")]
+fn known_issue_an_unfinished_line_from_just_before_the_snapshot_stands_twice() {
+    let mut site = Site::reverted(0, VM, |site| site.type_at(VM, 3, " Day"), valve_open);
+    site.append(VM, "valves", " SHUT");
+    assert_eq!(site.agreed("log").matches("Day").count(), 1, "it stands twice");
 }
 
 #[test]
@@ -284,6 +335,7 @@ fn random_lives_lose_no_text_and_end_alike() {
             site.run_for(MINUTE);
         };
         let mut site = Site::reverted(seed, vm, |site| life(site, 0), first_life);
+        let uncut = site.uncut_text(vm, &["log", "ice"]);
         if seed % 2 == 0 {
             site.forget_links(vm);
         }
@@ -293,7 +345,7 @@ fn random_lives_lose_no_text_and_end_alike() {
         for (number, letter) in letters.iter().enumerate().filter(|(_, letter)| !is_deleted(letter)) {
             // An edit from before the snapshot cannot be recognised once part of it is gone, nor can an unfinished line.
             let is_in_doubt = letters[..10].iter().any(is_deleted) || last_keys.borrow().contains(*letter);
-            let may_stand_twice = number < 10 && is_in_doubt;
+            let may_stand_twice = number < 10 && is_in_doubt && uncut.contains(*letter);
             let count = text.matches(*letter).count();
             assert!(count == 1 || count == 2 && may_stand_twice, "seed {seed} has {count} of {letter} in {text}");
         }

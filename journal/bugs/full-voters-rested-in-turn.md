@@ -13,3 +13,7 @@
 **Fix.** A rest takes two to eight minutes, by chance.
 
 **Cost.** One rest can be three minutes longer. Two such voters take some twenty minutes to meet, and three take hours, unless a person frees space.
+
+**Independent reading.** Three full voters on real peers, at twenty times the pace. Two fleets were well after 21 and 26 minutes of their time, and one was not after 133. A fourth, whose folders were copies, was not after 200.
+Two of three do not suffice: a rest ends in a restart, after which a voter [waits for both others](../../docs/council.md#the-limits). To stay up for the third would hold up a voter's site for most of the time, so that was not done.
+A lone full voter was well within five minutes, with one document of 2 MB, 18 of them, and 60 of 600 kB.

@@ -14,3 +14,5 @@ was soon deleted and everyone was in contact.
 **Fix.** The store is told how much is free. No more than a third of what is free beyond 16 MiB may gather in the logs.
 
 **Cost.** With less than some 50 MiB free, a peer more often waits for a flush.
+
+**Independent reading.** Read, and tried with [full voters](full-voters-rested-in-turn.md) on real peers, with pastes of up to 2 MB. Nothing was found.

@@ -14,3 +14,5 @@ The voter stayed damaged and cleanup waited, until one of them started again.
 **Fix.** An offer that was made while damaged is made again once the document is sound.
 
 **Cost.** None.
+
+**Independent reading.** Only read. Nothing was found.

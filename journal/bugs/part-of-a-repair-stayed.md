@@ -14,3 +14,5 @@
 
 **Cost.** None. The shore still keeps its copy of that base until the laptop next subscribes to it, or is retired: nothing else tells it of the repair, and to drop it sooner
 would starve a ship that calls two hubs in turn. It keeps eight at most for one peer.
+
+**Independent reading.** Only read. Nothing was found.

@@ -14,3 +14,5 @@ So was the author of one large paste, whose shipmate was the gateway.
 **Fix.** A warned member also answers whenever it has acknowledged more than the table says (`peer/poll.rs`). That needs no knowledge of any link.
 
 **Cost.** A member that is in contact with the leader, and whose edits can never reach a majority of the voters, holds up cleanup until an operator removes it.
+
+**Independent reading.** Only read. A member that answers so is still warned, and named as holding up cleanup. One that falls silent is removed as before. No way was found to answer for ever with a majority of the voters in reach and taking edits.

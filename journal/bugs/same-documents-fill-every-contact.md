@@ -19,3 +19,5 @@ One that was removed between contacts had 79 after the second, and the same 79 a
 To keep them for every short one would cost each hub a slot for every document and ship, and a list that is written again with each. That was not tried.
 
 **Cost.** A sort at each subscription. A document that nobody has open, and that has had one base, waits for those that have had none.
+
+**Independent reading.** Only read. Nothing was found.

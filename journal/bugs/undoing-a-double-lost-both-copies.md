@@ -2,7 +2,7 @@
 
 - Class: lost
 - State: mended
-- Found by: an independent tester of the old-disk fixes
+- Found by: an independent tester of the old-disk fixes, and a tester of the core
 - Cases: none
 - Test: `a_doubled_entry_stands_once_whichever_copy_a_colleague_deletes` in `rigs/lab/tests/simulated/old_disks.rs`
 
@@ -14,3 +14,5 @@ Before that delete had spread, the laptop got its first try back and deleted the
 **Fix.** It is gone. No peer can know that the copy which it keeps will stay, short of hearing from every member. The double is reported with its text, and a person deletes one.
 
 **Cost.** Such an entry stands twice until somebody does.
+
+**Independent reading.** The core tester's two scripts were run again on real peers, once each. The doubled entry stood once after the colleague's delete, and its report had the text. An edit that was repeated a day later stood twice, as it should.

@@ -23,3 +23,4 @@
 | `rigs/cases/run delivery` | The same | As above. |
 | The stories `policy`, `short_contacts` and `newcomer`, six runs each from 798269737 | The same | The first two pass. `newcomer` fails each time, for want of that proof. |
 | `peak-short.toml`, simulated, one run | The same | It passes, with a `delay_p99` of 2.1 s and 4.30 bytes an edit. |
+| 264 steps of one peer's wall clock, of up to a day either way, most with packets waiting in its socket | a4e62543 | It never stopped listening, and all texts agreed. Nor did it in six runs in which every packet looked stale. |

@@ -16,9 +16,9 @@ An independent reader's verdicts.
 | 4a78392a, 87a2860c | The tests of an old page, a lost branch and a remnant behind a damaged peer expect success. | Stricter in what they draw. But the first had come to read the table only in memory, so the reader gave it back its real rebuilding, beside that. |
 | 4a78392a | The test of another format names 8 and 7, for 7 and 6. | As strict. |
 
-Not yet read by an independent reader:
+A second reader's verdicts:
 
-| What changed | Its author's view |
+| What changed | Verdict |
 |---|---|
-| The test of a peer whose room is spent says `Room::Free(10 << 20)` for `Room::Short`. | As strict: a new name for the same state. |
-| The test of an old page also rebuilds the table on disk. A new test of lines of damaged peers, and three new cases. | Stricter. |
+| The test of a peer whose room is spent says `Room::Free(10 << 20)` for `Room::Short`. | As strict: with 10 MiB free, the same 256 KiB may wait for a flush. |
+| The test of an old page also rebuilds the table on disk. A new test of lines of damaged peers, and three new cases. | Stricter. But `write_off_on_a_damaged_member` takes any loss, so only the simulated test asks that the edit be named. |

@@ -24,10 +24,13 @@ A third reader's verdicts, by reading:
   that the manual forbids, so no mode of the fuzzer now restores a council beside a live one out of reach. Scripted tests and the cases of a fork do.
 - **99d64eb and 6ec3781** turn known issues into tests that must pass, with more timings for the twins. Stricter. But `retry_forgotten` went on excusing an append of one character, which now leaves a stub. It no longer does.
 
-These have not had a reader yet.
+A fourth reader's verdicts:
 
-- **Every mode of the fuzzer** fails a seed in which a peer takes itself for reverted. `--backups` counts the peers' rare paths for that.
+- **Every mode of the fuzzer** fails a seed in which a peer takes itself for reverted. `--backups` counts the peers' rare paths for that. Stricter.
 - **`random_lives_lose_no_text_and_end_alike`** lets the keystrokes with which a life ended before its snapshot stand twice, which is [the cost of losing none](../bugs/two-lives-lost-the-keystrokes-they-shared.md).
+  Laxer, and wider than that cost: it also excused keystrokes that a cut had. The old demand cannot stay, since a keystroke before the snapshot looks just like one that both lives typed, and to keep it once loses a saved edit.
+  So that demand is now an expected failure of its own. The reader also narrowed both of the test's excuses to what no cut had at the snapshot, with the same seeds. That change has had no reader.
 - **`a_retry_that_came_before_its_first_try_was_back_ends_up_once_unless_it_was_edited`** went with [what it tested](../bugs/undoing-a-double-lost-both-copies.md).
-- **The stories' judge** tags a breach of F2 as `only-lost-disks-had-it` if every peer that had shown the text has since lost its disk. It is still a breach.
-- **`fuzz --backups`** begins a tenth of its fleets without newcomers by putting the voters back to before a ship's return. Its demands are the same.
+  Rightly: what it demanded lost text. Its successor demands that none is lost, and another test that the double is reported. The README lists the double.
+- **The stories' judge** tags a breach of F2 as `only-lost-disks-had-it` if every peer that had shown the text has since lost its disk. It is still a breach. As strict: nothing excuses that tag.
+- **`fuzz --backups`** begins a tenth of its fleets without newcomers by putting the voters back to before a ship's return. Its demands are the same. Stricter, and the other seeds keep their histories.

@@ -73,6 +73,8 @@ pub struct LastLook {
     pub markers: u64,
     pub stranded: usize,
     pub reports: Vec<Report>,
+    /// Those of them that clients are told of. None if this is a client's look, which has no others.
+    pub told: Option<Version>,
     pub losses: Vec<Loss>,
     /// The name in each removal or revocation that its roster's history announces.
     pub removals: Vec<String>,

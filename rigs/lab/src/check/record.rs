@@ -203,11 +203,6 @@ impl Record {
         self.write(&ask.doc, at, origin, &change);
     }
 
-    /// Whether the fleet lacked this edit when it removed its author.
-    pub fn was_lacked(&self, ids: Span) -> bool {
-        self.lacked.covers(ids)
-    }
-
     /// The changes that were issued and never called saved, and that do what this unanswered edit asks.
     pub fn may_answer(&self, number: u64) -> Vec<(Arc<str>, Span)> {
         let fits = |doc, change: &Change| {

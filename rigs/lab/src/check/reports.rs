@@ -2,7 +2,7 @@
 
 use super::history::{History, Origin, Original};
 use super::survival::Fates;
-use super::{Evidence, edit_id, show};
+use super::{Evidence, LastLook, edit_id, show};
 use driftline_protocol::api::{Lost, Outcome, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
@@ -47,7 +47,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
                 Some(original) if report.outcome == Outcome::Refused && case.is_dropped(original) => None,
                 _ => Some("though it made no such edit"),
             };
-            if let Some(fault) = fault {
+            if let Some(fault) = fault.or((!case.is_told_if_due(report, peer, look)).then_some("to no client")) {
                 return Err(format!("{} reports {report:?} {fault}", evidence.name(peer)));
             }
         }
@@ -142,19 +142,35 @@ impl Case<'_> {
             && losses.any(|loss| loss.what == Lost::Unknown)
     }
 
+    /// A report may be quiet only if its edit was stranded from birth, kept its place, and was not lacked at a removal.
+    fn is_told_if_due(&self, report: &Report, peer: usize, look: &LastLook) -> bool {
+        let record = &self.evidence.records[peer];
+        look.told.as_ref().is_none_or(|told| told.covers(report.ids))
+            || matches!(report.outcome, Outcome::Exact | Outcome::AlreadyGone)
+                && record.born_stranded.covers(report.ids)
+                && !record.lacked.covers(report.ids)
+    }
+
+    /// It only waited with another's edit, and `exact` would be true of it. A client does not see such a report.
+    fn is_a_bystanders(&self, original: &Original, author: usize) -> bool {
+        let record = &self.evidence.records[author];
+        record.born_stranded.covers(original.ids)
+            && !(self.fates.was_removed[author] || record.lost_a_disk || record.damage.is_any)
+            && !(self.deleted_before(original, author, &mut Deletions::default()).iter())
+                .any(|deleted| lost_an_anchor(&original.entry.edits, deleted))
+    }
+
     /// Its author, if the fleet lacked it. And if it is a revoked peer's text, each member that showed and dropped it.
     fn owed_by(&self, original: &Original) -> impl Iterator<Item = usize> {
         let (Case { evidence, fates, .. }, ids) = (*self, original.ids);
         let author = original.author.filter(|&author| {
             let (record, Some(look)) = (&evidence.records[author], &evidence.looks[author]) else { return false };
-            // It only waited with another's edit. The fuzzer still wants a report if it changes sides with any text.
-            let is_a_bystanders = record.born_stranded.covers(ids)
-                && !(fates.was_removed[author] || record.lost_a_disk || record.damage.is_any);
+            let is_quiet = || look.told.is_none() && self.is_a_bystanders(original, author);
             let is_owed = match look.state {
                 State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ if record.lacked.covers(ids) => true,
-                _ => self.history.was_reissued(original) && !is_a_bystanders && !self.is_untold(original, author),
+                _ => self.history.was_reissued(original) && !is_quiet() && !self.is_untold(original, author),
             };
             // An edit that changed nothing is known only by its receipt.
             let is_empty = inserted(original).is_empty() && targets(&original.entry.edits).next().is_none();

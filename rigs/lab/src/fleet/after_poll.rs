@@ -107,7 +107,10 @@ impl Fleet {
                 // A revoked author's dead changes go with the old copy, whatever takes its place.
                 let is_refused = |ids: Span| {
                     let author = inspector.ledger().and_then(|it| it.roster().get(PeerId::author_of(ids.start.stream)));
-                    author.is_some_and(|author| author.standing == Standing::Revoked) && withdrawn.covers(ids)
+                    // What came with a shipmate's old copy was never withdrawn here.
+                    let is_dead =
+                        withdrawn.covers(ids) || inspector.ledger().is_some_and(|it| !it.newest().cut.touches(ids));
+                    author.is_some_and(|author| author.standing == Standing::Revoked) && is_dead
                 };
                 let gone = before.without(&shown);
                 gone.spans().find(|&ids| !is_refused(ids)).filter(|_| inspector.is_preview(doc))

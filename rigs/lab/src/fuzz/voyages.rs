@@ -17,6 +17,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::time::Duration;
 
 const STEPS: [&str; 10] = [
@@ -32,6 +33,7 @@ const STEPS: [&str; 10] = [
     "returned unharmed",
 ];
 
+const BESIDE_A_PREVIEW: &str = " BESIDE A PREVIEW";
 const TIME_TO_ARRIVE: Duration = Duration::from_secs(240);
 
 /// One saved edit, as its client knows it.
@@ -219,22 +221,25 @@ impl Voyages {
         }
         for (one, other) in self.pairs_in_contact() {
             let both = [one, other].map(|peer| texts(&mut self.fleet, peer));
-            if both[0] != both[1] && !self.has_preview(one) && !self.has_preview(other) {
-                let note = self.note_on_previews(one);
-                self.failures.push(format!("APART{note}: {one} and {other} are in contact, and show {both:?}"));
+            for (at, doc) in documents.iter().enumerate() {
+                let both = both.each_ref().map(|texts| &texts[at]);
+                if both[0] != both[1] && !self.has_preview(one, doc) && !self.has_preview(other, doc) {
+                    let note = self.note_on_previews(one, doc);
+                    self.failures.push(format!("APART{note}: {one} and {other} are in contact, and show {both:?}"));
+                }
             }
         }
         self.look();
     }
 
-    fn has_preview(&mut self, peer: usize) -> bool {
-        self.fleet.inspect(peer, |it| self.documents.iter().any(|doc| it.is_preview(doc))) == Some(true)
+    fn has_preview(&mut self, peer: usize, doc: &str) -> bool {
+        self.fleet.inspect(peer, |it| it.is_preview(doc)) == Some(true)
     }
 
     /// Their edits may have to pass through a third peer that has only a preview.
-    fn note_on_previews(&mut self, peer: usize) -> &'static str {
-        let there = Vec::from_iter(self.fleet.peers().filter(|&other| self.places[other] == self.places[peer]));
-        if there.into_iter().any(|other| self.has_preview(other)) { " BESIDE A PREVIEW" } else { "" }
+    fn note_on_previews(&mut self, peer: usize, doc: &str) -> &'static str {
+        let mut there = self.pairs_in_contact().into_iter().filter(|&(one, _)| one == peer);
+        if there.any(|(_, other)| self.has_preview(other, doc)) { BESIDE_A_PREVIEW } else { "" }
     }
 
     /// Nobody moves, and all go on writing. What was saved before that must arrive meanwhile.
@@ -246,13 +251,16 @@ impl Voyages {
             self.write(peer);
             self.wait(0..8_000);
         }
-        for (author, peer) in self.pairs_in_contact() {
-            if self.has_preview(author) || self.has_preview(peer) || self.fleet.elapsed() < until {
+        let pairs = self.pairs_in_contact();
+        for (doc, &(author, peer)) in self.documents.clone().iter().flat_map(|doc| repeat(doc).zip(&pairs)) {
+            if self.has_preview(author, doc) || self.has_preview(peer, doc) || self.fleet.elapsed() < until {
                 continue;
             }
-            let note = self.note_on_previews(peer);
-            for Made { doc, typed, deleted, .. } in self.made[..due].iter().filter(|it| it.author == author) {
-                let text = self.fleet.inspect(peer, |it| it.peek(doc).unwrap_or_default()).unwrap_or_default();
+            let note = self.note_on_previews(peer, doc);
+            let text = self.fleet.inspect(peer, |it| it.peek(doc).unwrap_or_default()).unwrap_or_default();
+            for Made { typed, deleted, .. } in
+                self.made[..due].iter().filter(|it| it.author == author && it.doc == *doc)
+            {
                 let missing = typed.iter().find(|&&it| !text.contains(it) && !self.maybe_deleted.contains(&it));
                 if let Some(it) = missing.or(deleted.iter().find(|&&it| text.contains(it))) {
                     self.failures.push(format!("LATE{note}: {peer} lacks what {author} did to {it:?} in {doc}"));
@@ -508,6 +516,7 @@ impl Voyages {
             let report = self.fleet.judge();
             self.failures.extend(report.failures);
         }
+        self.failures.sort_by_key(|it| it.contains(BESIDE_A_PREVIEW));
         self.failures.truncate(3);
         (self.failures, counts)
     }

@@ -125,8 +125,7 @@ impl Host {
         let store =
             (island.is_none() && self.record.is_damaged()).then(|| Store::open(Box::new(self.disk.fork())).ok());
         let readable = store.flatten().map(|mut store| readable_changes(&mut store)).unwrap_or_default();
-        let told = self.inspect(|inspector| Version::from_iter(inspector.reports().iter().map(|it| it.ids)))?;
-        let mut look = self.inspect(|inspector| {
+        let look = self.inspect(|inspector| {
             let health = inspector.health();
             let mut have = inspector.have().clone();
             have.extend(own.iter().filter(|(doc, ids)| inspector.shows(doc, *ids)).map(|&(_, ids)| ids));
@@ -140,12 +139,11 @@ impl Host {
                 markers: health.markers,
                 stranded: health.stranded,
                 reports: inspector.all_reports(),
+                told: Some(inspector.reports().iter().map(|it| it.ids).collect()),
                 losses: inspector.losses().cloned().collect(),
                 removals: inspector.ledger().map(|ledger| removals(ledger, &setup)).unwrap_or_default(),
             }
         })?;
-        // A quiet report must be true as well, but is not the one that a removed peer is owed.
-        look.reports.retain(|report| told.covers(report.ids) || !self.record.was_lacked(report.ids));
         Some(LastLook { have: self.record.renames.first_ids(&look.have).into_owned(), ..look })
     }
 }

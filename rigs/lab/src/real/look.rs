@@ -62,7 +62,8 @@ pub async fn last_look(
         State::Joining => Default::default(),
         _ => (reports(client).await?, removals(client).await?),
     };
-    Ok(LastLook { island, state, have, read, documents, markers, stranded, reports, losses: Vec::new(), removals })
+    let (told, losses) = (None, Vec::new());
+    Ok(LastLook { island, state, have, read, documents, markers, stranded, reports, told, losses, removals })
 }
 
 async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {

@@ -11,9 +11,7 @@ const SEEDS: u64 = 100;
 
 #[test]
 fn crews_that_come_and_go_keep_what_they_typed_and_deleted() {
-    let mut tally = fuzz::run(0..SEEDS, fuzz::run_voyages, &AtomicU64::new(0));
-    // That is the known issue with previews. Which seeds meet it changes with every change to the protocol.
-    tally.failures.retain(|_, failures| !failures.iter().all(|it| it.contains(" BESIDE A PREVIEW:")));
+    let tally = fuzz::run(0..SEEDS, fuzz::run_voyages, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
 }
 

@@ -24,3 +24,6 @@ The marker is often still there, so a carrier could put the edit nearer to it. T
 
 The longer the council is away, the more this is. With four sites typing at random for ten minutes, and the voter typing by itself, each member had 20 to 80 edits `moved`. In one of those two runs the judge also found no single order
 for all characters, deleted ones included, because a quiet edit had followed a moved one. No two characters were seen to change sides.
+
+**Independent reading** of the quiet reports. On real peers a bystander had no report, also after a kill, and had one if it was removed meanwhile. [It had none after a restore](quiet-report-after-a-restore.md).
+By reading only: a quiet report that damage turns to `unchecked`, by taking its receipt or its last look, stays quiet. The checker now fails on that, and it was not seen.

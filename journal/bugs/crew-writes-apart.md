@@ -18,5 +18,5 @@ The voyages now hold all who are in contact to one text, whatever their standing
 linked through shipmates that had [only previews](shipmates-write-apart-on-a-preview.md).
 
 Of 15 more seeds that another reader found, 12 pass now: see also [two orders](old-copies-keep-two-orders.md) and [a refused preview](refused-preview-silences-a-shipmate.md). 771208591 is beside a preview.
-Two were not traced to their end: in 771208272 two removed shipmates that have caught up differently show different texts, and in 771204684 a preview does not show an edit that the old copy before it did.
+771208272 and 6640850 came from [a revoked peer's edit that the fleet had](revoked-peers-delivered-edit-keeps-shipmates-apart.md). 771204684 was the checker's fault: the edit that a preview no longer showed was a revoked peer's, in no cut.
 Nor was 6640850, the one `APART` in 1,200 seeds from 6640000, which shows two orders and also fails at 9b56c23.

@@ -1,14 +1,19 @@
 # An edit that was clear of stranded text changed sides with some that is not reported as moved
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: the fuzzer
 - Cases: none
-- Test: none yet. `driftline-lab fuzz --voyages --first 6640183 --seeds 1` showed it, also at 9b56c23.
+- Test: `an_edit_that_goes_along_with_a_move_that_the_claim_did_not_foresee_is_reported` and `known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported` in `rigs/lab/tests/simulated/crews.rs`
 
-**How it showed.** As `ORDER`, in 1 voyage of 5,700. A peer typed on its old copy, to the left of another's stranded edit. In the end it stood to the right, and neither was reported as `moved`. No text was lost.
+**How it showed.** As `ORDER` in voyage 6640183 at 9b56c23, 1 of 5,700. A peer typed on its old copy, to the left of another's stranded edit. In the end it stood to the right, and neither was reported as `moved`. No text was lost.
 
-**Cause.** Probably this, by the trace alone. Settled text lay between the two, so the edit was live. That text had been deleted elsewhere, and the stranded passage was issued again at the live edit's own anchor,
-and before it. The author of the passage's last edit had neither seen the live edit, nor been shown a move.
+**Cause.** The stranded edit was typed in a third peer's passage. A delete of that passage's anchor reached the carrier between its claim and the issue, so the passage moved though the claim said that it would not.
+Its author saw that for itself. But whoever typed in another's passage learns of its move only from the claim.
 
-**Tried.** Nothing. The live edit's author sees the change of sides when it lets go of its old copy, and could report it.
+**Fix.** If a change moves unforeseen, and another author's goes along with it, the carrier claims it again before it issues anything.
+
+**Cost.** One more claim each time. An edit that was stranded from birth then needs the council too.
+
+**Tried.** The carrier cannot know of an edit in the passage that it lacks, and that one is still not reported. To claim again after every unforeseen move would mend it. But a long return would then start
+over with each delete ashore, for as long as anchors are left, so that was not built.

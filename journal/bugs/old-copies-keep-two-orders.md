@@ -13,3 +13,5 @@
 **Fix.** An old copy that is behind always takes the parent's. The test is those two seeds: the history was not scripted, so it will not outlast many changes to the protocol.
 
 **Cost.** A merge in place of a refresh.
+
+**Independent reading.** Read for merges that would answer each other for ever: only a child takes the order, so none do. [A revoked peer's edit](revoked-peers-delivered-edit-keeps-shipmates-apart.md) could still keep two orders.

@@ -13,3 +13,6 @@
 **Fix.** It names the newest epoch that the ship had read, and does nothing about a later removal. A ship that is still in contact reads of that, and asks again.
 
 **Cost.** A byte or two in the request and the motion.
+
+**Independent reading.** Read for a peer that could not return: each change to its roster makes it ask anew, and a sponsor passes that on once the old request is decided. On real peers a ship that was put back to
+its first removal returned from its second. A crew was removed 24 times among cuts and kills of ship, sponsor and voter, and was home after each of 8 rounds. Nothing was found.

@@ -13,3 +13,5 @@
 **Fix.** Within a site the pause stops at 32 s.
 
 **Cost.** A preview that does not fit may cross the site's network twice a minute.
+
+**Independent reading.** By reading only, with nothing found. Between sites the pause can still be 68 minutes, for as long as one link lasts.

@@ -14,3 +14,5 @@
 **Cost.** None.
 
 **Independent reading.** Read for a refresh that would repeat for ever. Each drops all that calls for it.
+
+A second reader found that [it stayed if the fleet had the edit before it](revoked-peers-delivered-edit-keeps-shipmates-apart.md).

@@ -21,3 +21,6 @@ To refuse a preview whenever any shipmate is off would take it from most ships. 
 
 **Independent reading.** `with_markers_of` was read against the rule for the scan, and no wrong order was found. On real peers with three laptops aboard, [the third could be left out](third-shipmate-gets-no-lent-markers.md).
 The rule that withholds a preview is the reader's own, and has had no reading.
+
+A second reader read that rule, and ran only its test. It delays an open document and never withholds it, and a preview that has partly crossed is given up if a shipmate falls silent.
+It does not count a shipmate that is removed, which can therefore still write apart in the same way.

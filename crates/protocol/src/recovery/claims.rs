@@ -5,14 +5,16 @@
 
 use super::reanchor::{carrying, reanchor};
 use super::reconstruct::after_gaps;
-use crate::change::DocId;
+use crate::change::{Change, DocId};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Claim;
+use crate::reports::add_followers;
 use driftline_rules::Rule;
 use driftline_text::{Outcome, Span, Version};
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The claims that this peer has made since it started, and what they let it issue.
@@ -48,6 +50,23 @@ impl Claims {
     /// have `stayed`, were said to move, they need a truer claim. Returns whether any does.
     pub(super) fn take_back(&mut self, stayed: &Version) -> bool {
         let belied = self.said_to_move.intersection(stayed);
+        self.may_issue = self.may_issue.without(&belied);
+        !belied.is_empty()
+    }
+
+    /// Nor can an author tell that its change went along with another's, unless a claim says that that one has `moved`.
+    /// So such a move, if it was not foreseen, needs a truer claim too. Returns whether any does.
+    pub(super) fn take_back_unforeseen(&mut self, moved: &Version, stranded: &[Change]) -> bool {
+        let (unforeseen, mut belied) = (moved.without(&self.said_to_move), Version::default());
+        let author = |span: &Span| PeerId::author_of(span.start.stream);
+        for mover in BTreeSet::from_iter(unforeseen.spans().map(|span| author(&span))) {
+            let moving = Version::from_iter(unforeseen.spans().filter(|span| author(span) == mover));
+            let mut along = moving.clone();
+            add_followers(&mut along, stranded);
+            if along.without(moved).spans().any(|span| author(&span) != mover) {
+                belied.merge(&moving);
+            }
+        }
         self.may_issue = self.may_issue.without(&belied);
         !belied.is_empty()
     }

@@ -13,7 +13,6 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::env::Env;
-use crate::ledger::{Ledger, Standing};
 use crate::reports::Reports;
 use driftline_text::{Carrying, Outcome, Version};
 
@@ -21,20 +20,19 @@ use driftline_text::{Carrying, Outcome, Version};
 pub(super) fn select(
     env: &mut Env,
     documents: &Documents,
-    ledger: &Ledger,
     doc: DocId,
     theirs: &mut SharedCopy,
     precedence: &mut Precedence,
 ) -> bool {
     let ours = documents.stranded.get(doc).map(|stranded| stranded.ids.clone()).unwrap_or_default();
-    let is_revoked = |stream| ledger.standing_of(stream) == Some(Standing::Revoked);
+    let is_void = |span| documents.progress.is_void(span);
     theirs.changes.retain(|change| {
         let span = change.span();
-        !documents.holds(doc, span) && !is_revoked(span.start.stream) && (ours.covers(span) || !ours.touches(span))
+        !documents.holds(doc, span) && !is_void(span) && (ours.covers(span) || !ours.touches(span))
     });
     let ids: Version = theirs.changes.iter().map(Change::span).collect();
-    // Nobody passes on a revoked peer's text, so their order has no place for what deletes that.
-    if ours.without(&ids).streams().iter().any(|&stream| is_revoked(stream)) {
+    // Nobody passes on a revoked peer's text that no cut has, so their order has no place for what deletes that.
+    if ours.without(&documents.progress.newest().cut).spans().any(is_void) {
         *precedence = Precedence::Ours;
     }
     if ids.is_empty() || !documents.can_merge_old_copy(doc) {

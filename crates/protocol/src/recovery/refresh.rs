@@ -84,7 +84,9 @@ fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
 fn is_outdated(documents: &Documents, doc: DocId) -> bool {
     let stranded = &documents.stranded[doc];
     let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
+    // One span may be of several changes, of which a cut has only the first.
+    let has_void = || stranded.ids.without(&documents.progress.newest().cut).spans().any(is_void);
     documents.is_whole(doc)
         && documents.shows_old_copy(doc)
-        && (stranded.is_behind(&documents.progress, &documents.catalog[doc]) || stranded.ids.spans().any(is_void))
+        && (stranded.is_behind(&documents.progress, &documents.catalog[doc]) || has_void())
 }

@@ -31,7 +31,8 @@ impl Reports {
         self.judge_stranded(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
-        if !me.is_member() || me.admitted > admitted {
+        let may_be_old = self.lapse.may_be_old() || documents.progress.held().index < ledger.row(me.id);
+        if !me.is_member() || me.admitted > admitted || may_be_old {
             self.tell_all_beyond(&mut env.store, &documents.progress.held().cut);
         }
         if !me.is_member() {

@@ -687,3 +687,145 @@ fn an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore() {
     fleet.settle();
     fleet.assert_promises_kept();
 }
+
+/// The thief has typed " Safe." at sea, a courier has brought that home, and then the thief has typed `more`. The crew hears
+/// from a hut that it is removed and the thief revoked, and is alone again before it has caught up.
+fn a_crew_with_a_revoked_peers_stranded_text(more: &str) -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, ship, mate, thief, courier, hut]) = Fleet::with_text([0, 1, 1, 1, 1, 2], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate, thief, courier]);
+    fleet.append(thief, " Safe.");
+    fleet.settle();
+    fleet.isolate(&[courier]);
+    if !more.is_empty() {
+        fleet.append(thief, more);
+    }
+    remove_and_outrun(&mut fleet, &[ship, mate, thief, courier]);
+    fleet.isolate(&[thief]);
+    fleet.connect(&[base, courier, hut]);
+    fleet.settle();
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.splice(base, 0..0, "New. ");
+    fleet.settle();
+    hear_from(&mut fleet, hut, &[ship, mate]);
+    fleet.isolate(&[ship, mate]);
+    assert!([ship, mate].iter().all(|&peer| stranded(&mut fleet, peer) > 0));
+    (fleet, [ship, mate])
+}
+
+#[test]
+fn a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before() {
+    let (mut fleet, [ship, mate]) = a_crew_with_a_revoked_peers_stranded_text(" Lie.");
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!([ship, mate].map(|peer| fleet.text(peer)), ["Day 1. Safe."; 2]);
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn shipmates_agree_on_an_order_though_a_revoked_peers_delivered_edit_is_stranded() {
+    let (mut fleet, [ship, mate]) = a_crew_with_a_revoked_peers_stranded_text("");
+    fleet.run_for(Duration::from_secs(600));
+    fleet.append(ship, " Ship.");
+    fleet.append(mate, " Mate.");
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(fleet.text(ship), fleet.text(mate));
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back() {
+    let (mut fleet, [.., camp]) = a_ship_that_cannot_claim();
+    fleet.isolate(&[camp]);
+    fleet.append(camp, " Noted.");
+    let backup = fleet.backup(camp);
+    fleet.restore_copy(camp, &backup);
+    fleet.start(camp);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_member_that_types_beside_stranded_text_on_an_overtaken_disk_is_reported() {
+    let (mut fleet, [base, .., camp]) = a_ship_that_cannot_claim();
+    let backup = fleet.backup(camp);
+    fleet.heal();
+    fleet.splice(base, 0..0, "New. ");
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.restore(camp, &backup);
+    fleet.start(camp);
+    fleet.run_for(Duration::from_secs(600));
+    fleet.append(camp, " Noted.");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// Who types the hail, in the ship's stranded ice.
+#[derive(Clone, Copy, PartialEq)]
+enum Hail {
+    Carrier,
+    Mate,
+    MateUnseenByTheCarrier,
+}
+
+/// The ship sees the hail, and types the sun before the fog. The camp sets out to carry the ice.
+fn the_camp_carries_a_passage(hail: Hail) -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, ship, mate, camp]) = a_ship_that_cannot_claim();
+    let author = if hail == Hail::Carrier { camp } else { mate };
+    if hail == Hail::MateUnseenByTheCarrier {
+        fleet.isolate(&[camp]);
+    }
+    fleet.insert_after(author, " Ice", ", hail");
+    fleet.settle();
+    [ship, mate, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.insert_after(ship, "Day 1.", " Sun.");
+    fleet.splice(base, 0..0, "A heading that is long. ");
+    call_ashore(&mut fleet, camp);
+    (fleet, [base, author])
+}
+
+/// The base deletes the fog, at each of some moments before the ice comes.
+fn a_claim_does_not_foresee_a_move(hail: Hail) {
+    let (mut rehearsal, [base, _]) = the_camp_carries_a_passage(hail);
+    rehearsal.run_to_the_moment(|fleet| fleet.text(base).contains(" Ice"));
+    let mut has_passed = false;
+    for early in (0..3_000).step_by(300).map(Duration::from_millis) {
+        let (mut fleet, [base, author]) = the_camp_carries_a_passage(hail);
+        fleet.run_for((rehearsal.elapsed() - early).saturating_sub(fleet.elapsed()));
+        fleet.delete(base, " Fog.");
+        fleet.settle();
+        // So that its old copy does not come to show the sun, and with that the change of sides.
+        fleet.crash(author, Crash::Kill);
+        fleet.start(author);
+        call_ashore(&mut fleet, author);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        if fleet.text(base).ends_with(" Ice, hail. Sun.") {
+            has_passed = true;
+            assert_eq!(outcomes(&mut fleet, author), [(", hail".into(), Outcome::Moved)], "it has passed the sun");
+        }
+        fleet.assert_promises_kept();
+    }
+    assert!(has_passed);
+}
+
+#[test]
+fn an_edit_that_goes_along_with_a_move_that_the_claim_did_not_foresee_is_reported() {
+    [Hail::Carrier, Hail::Mate].into_iter().for_each(a_claim_does_not_foresee_a_move);
+}
+
+#[test]
+#[should_panic(expected = "it has passed the sun")]
+fn known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported() {
+    a_claim_does_not_foresee_a_move(Hail::MateUnseenByTheCarrier);
+}

@@ -16,3 +16,12 @@ All with the frozen check, four at a time, on a machine that was busy with other
 
 In 523464978 a request deleted four characters, two of which a shipmate had just deleted. The shore deleted three of the four, and the report was `exact`.
 The judge looks only at the two that were left when the request took effect, and wants `already-gone`. Neither was changed.
+
+## The second reading
+
+| Code | What | Runs | Failed | Broken |
+|---|---|--:|--:|---|
+| d689277 | Voyages from 2675820737 | 5,000 | 1 | 2675821374 has a `moved` for an edit that kept its place. It was not traced, and passes with the later code. |
+| 9daea3a, before it was rebased | Voyages from 2545125270 | 3,000 | 0 | 303 of them claimed again for [an unforeseen move](bugs/live-edit-is-passed-by-a-follower.md). |
+| | Fuzz seeds from 1509524466 | 2,000 | 1 | 1509525348, which fails at 9b56c23 too: damage took an unanswered edit, its retry took effect, and a backup then brought the first try back. |
+| | From 988822168: `no_council`, `half_a_crew`, `handed_in`, `removal`, `removed_again`, `revocation` | 2 each | 1 | T4 in `no_council`, as above. |

@@ -15,6 +15,7 @@ That alone stalled a restored voter that was left before its new profile was agr
 only if the roster names that (`a_restored_voter_is_named_in_the_roster_before_it_is_left_alone`).
 
 **Cost.** A byte in each of those messages, or about ten from a folder that has been moved. If the folder that is kept is not the one that the roster names, it needs `restore-council`, and says so. So does a voter that is put back
-within seconds of the proposal to leave it alone, as it would just after. The fuzzer's operator does not expect that: seed 8077709 failed on it, one of 3,000.
-By reading, two copies of a voter can still each make a majority with
-other voters, on two sides of a partition. Neither can know of the other then: never run a copy.
+between its last answer and the decision to leave it alone: it cannot know that the named folder has stopped. A [fork across a partition](copy-of-a-voter-forks-in-a-partition.md) remains.
+
+**Independent reading.** The tester's story held on real peers, 3 of 3. But [two other kinds of folder still decided](unnamed-folder-still-decided-alone.md), and
+[two that should have gone on waited](lone-voter-waited-for-a-needless-restoration.md), among them that of fuzz seed 8077709.

@@ -13,4 +13,7 @@
 **Fix.** The peer listens for nine rounds of 10 s (`council/vigil.rs`). In each it asks the voters and its parent, by routed messages, whether they have read further. It begins again if one has,
 if a quorum comes into contact, or after a sleep.
 
-**Cost.** Two new messages. While the refusal cannot cross, the request times out. A quorum that cannot decide, and keeps coming and going, puts a restoration off.
+**Cost.** Two new messages. While the refusal cannot cross, the request times out.
+
+**Independent reading.** The paste and the pause held on real peers. But [a quorum that came and went put a needed restoration off for good](restless-quorum-put-off-a-restoration.md).
+By reading only: silence still counts as no news, so a peer whose own messages take over 90 s to leave can restore beside an idle council.

@@ -1,12 +1,19 @@
 # A give-up that is agreed after the command has timed out leaves the document empty
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: a tester of the operator's tools
 - Cases: none
-- Test: `known_issue_a_give_up_that_outlasts_its_command_leaves_the_document_empty` in `rigs/lab/tests/simulated/giving_up.rs`
+- Test: `a_give_up_that_is_agreed_after_its_command_has_ended_keeps_the_text` in `crates/daemon/tests/processes/losses.rs`, and `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` in `rigs/lab/tests/simulated/giving_up.rs`
 
-**How it showed.** By reading. The council empties the document, and it is the command that then appends the text that could be read. Every peer still has that text in `losses`.
+**How it showed.** On real peers, the command timed out or was interrupted, the council then agreed, and the document was empty everywhere. Every peer still had the text in `losses`.
 
-**Tried.** A second run could append it. But a peer that has read of a give-up before the new text has come would then double it, and `import --replace` wants
-no old text at all. So the command only says what may happen, and where the text is.
+**Cause.** It was the command that appended the text that could be read.
+
+**Fix.** The peer does that (`http/give_up.rs`). If its client has gone, it waits for the answer to an empty motion, after which the give-up's fate is known. If it was agreed, the peer catches up,
+and appends the text unless somebody has written in the document, who may have put it back by hand.
+
+**Cost.** A `keep` parameter. Give-ups on one peer take turns, and `status` shows a waiting request until the council has answered.
+
+**Tried.** A peer that is restarted before it hears has forgotten the request. A second run of the command could append the text, but cannot tell an empty document that was meant, as by `import --replace`,
+and a wish that is kept on disk would be acted on again by every backup of it. The command says what may happen, and where the text is.

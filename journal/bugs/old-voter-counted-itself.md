@@ -1,10 +1,10 @@
 # An old voter counted itself among the voters that confirm it
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: a tester of the core
 - Cases: none
-- Test: `an_old_voter_does_not_count_itself_among_those_that_confirm_it` and `known_issue_an_old_disk_counts_a_restored_voter_among_those_that_confirm_it` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `an_old_voter_does_not_count_itself_among_those_that_confirm_it` and `an_old_disk_counts_no_restored_voter_among_those_that_confirm_it` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** One of three voters was restored or emptied, and reached only a voter that had long been cut off. It called its text `confirmed`, without a line that had reached everyone.
 
@@ -14,5 +14,6 @@
 
 **Cost.** A restored voter's text is unconfirmed for as long as it may not vote: one of three while another is away, and a lone voter or a council of copies until `restore-council`.
 
-**Tried.** A restored peer with no seat still counts a restored voter, which takes two lost disks and a third voter that is cut off. Contact does not say whose disk is old, and a confirmed
-neighbour passes on nothing of those behind it. That needs a new message, for which there was no time.
+**Independent reading.** On real peers, the tester's story held with an old and an empty disk. A restored peer with no seat still counted a restored voter, and called its old text
+`confirmed`. Such a peer now asks each voter in contact, and counts those that may vote or whose disks are not old (`council/sound_voters.rs`). That costs two new messages,
+and a round trip before an old disk is confirmed. Beside voters that all wait for `restore-council`, it stays unconfirmed as they do.

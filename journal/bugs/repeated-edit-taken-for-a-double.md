@@ -13,3 +13,5 @@
 **Fix.** [Nothing is deleted on suspicion](undoing-a-double-lost-both-copies.md) any more. The peer still reports the pair as `doubled`, but no longer says that it was a retry.
 
 **Cost.** Somebody must judge the report. Leaving out pairs whose first is in the backup would also hide a true retry that was backed up before its first try was back.
+
+**Independent reading.** Only the tester's story was run again, on real peers. Both lines stayed.

@@ -13,3 +13,5 @@
 **Fix.** The motion carries the operator's time, and the later of the two counts.
 
 **Cost.** The motion's format changes. If the operator's clock is ahead, only the fleet's age ends the ticket on time.
+
+**Independent reading.** The tester's story held on real peers. By reading, the limit in the fleet's age does not depend on the operator's clock. Nothing was found.

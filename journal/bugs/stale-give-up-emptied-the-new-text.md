@@ -14,3 +14,5 @@ The new text was then only in `losses`, on every peer. Two operators who asked a
 **Fix.** It says how far its peer had read when it found the damage. The council refuses it if that document has been given up since.
 
 **Cost.** The motion's format changes.
+
+**Independent reading.** Both stories held on real peers. By reading, the damage and the index are taken in one look, and a repeated motion keeps its index. Nothing was found.

@@ -15,3 +15,5 @@ The reader's own change: two tests in `crates/daemon/tests/processes/losses.rs` 
 
 A later reader's verdict on 8bc114f: stricter on losses, since a give-up no longer excuses one of kind `edit` or `text`. Its new reason for `refused` names all the ids that were given up, also those in a cut.
 But members hold those, so such a refusal still fails by another rule. As strict.
+
+With no verdict yet: `known_issue_a_give_up_that_outlasts_its_command_…` is now `…_its_process_…`, and restarts the peer, since the case with no restart is mended and tested on real processes.

@@ -4,7 +4,6 @@ use super::fleet::Wait;
 use super::words::{count, date, harmless, list};
 use super::{Format, say};
 use crate::client::{Client, document_path};
-use crate::http::documents::{Append, Saved};
 use crate::http::losses::{Dismissal, Loss, LossKind};
 use crate::http::operate::Agreed;
 use crate::http::status::Status;
@@ -15,8 +14,6 @@ use std::time::{Duration, Instant};
 
 /// How long a neighbour that is in contact may take to send a good copy.
 const TIME_TO_REPAIR: Duration = Duration::from_secs(10);
-/// Well within what one edit may insert, and one request carry.
-const PIECE_BYTES: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Losses {
@@ -66,10 +63,10 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
     for doc in docs {
         let path = document_path(&doc);
         let earlier = peer.get::<Vec<Loss>>("/v1/losses").await?.last().map(|loss| loss.number);
-        let agreed = peer.post::<Agreed>(&format!("{path}/give-up?wait={}", wait.wait), &()).await;
+        let agreed = peer.post::<Agreed>(&format!("{path}/give-up?keep=true&wait={}", wait.wait), &()).await;
         agreed.map_err(|error| match Problem::code_of(&error) {
             Some(Code::Undecided) => error.context(format!(
-                "{doc} may yet be given up. It then begins empty: copy its text back from `driftline losses`"
+                "{doc} may yet be given up. This peer then puts its text back, unless it is restarted first or somebody has written in it; `driftline losses` will have that too"
             )),
             _ => error.context(format!("cannot give up {doc}")),
         })?;
@@ -77,25 +74,14 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
         let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
         // The first is the text that could be read. Any others have edits that it did not show.
         let mut texts = losses.into_iter().filter(|loss| Some(loss.number) > earlier).filter(is_it);
-        let Loss { number, text, .. } = texts.next().context("its text was dismissed meanwhile")?;
+        let Loss { text, .. } = texts.next().context("its text was dismissed meanwhile")?;
         let kept = count(text.chars().count(), "character");
-        for (part, text) in pieces(&text).enumerate() {
-            let append = Append { id: format!("give-up-{number}-{part}"), text: text.into() };
-            let saved = peer.post::<Saved>(&format!("{path}/append"), &append).await;
-            saved.with_context(|| format!("{doc} lacks some or all of its text now, and `driftline losses` has it"))?;
-        }
         say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
         if texts.next().is_some() {
             say("This disk had more of it, which could not be shown. That is in `driftline losses`.")?;
         }
     }
     Ok(())
-}
-
-/// At least one, since it takes an edit for other peers to know of a document.
-fn pieces(text: &str) -> impl Iterator<Item = &str> {
-    let start = |piece: usize| text.floor_char_boundary(piece * PIECE_BYTES);
-    (0..=text.len() / PIECE_BYTES).map(move |piece| &text[start(piece)..start(piece + 1)])
 }
 
 /// Makes way for a new text, if the document is damaged here and no peer at all has a good copy.

@@ -1,15 +1,11 @@
-//! What damage to this peer's disk has cost, and giving up a document that nobody can supply.
+//! What damage to this peer's disk has cost.
 
-use super::documents::Named;
-use super::operate::{Agreed, Wait, submit};
 use super::{Answer, App, Body};
 use crate::cli::words::count;
 use axum::Json;
-use axum::extract::{Path, Query, State};
-use driftline_node::problem::Code;
+use axum::extract::State;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, Lost, Request};
-use driftline_protocol::ledger::Motion;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -108,24 +104,4 @@ pub struct Dismissal {
 #[utoipa::path(post, path = "/v1/losses/dismiss", request_body = Dismissal, responses((status = OK, body = Dismissal)))]
 pub(super) async fn dismiss(State(app): State<App>, Body(it): Body<Dismissal>) -> Answer<Dismissal> {
     app.engine.request(Request::Dismiss { through: it.through }).await.map(|_| Json(it))
-}
-
-/// Empty a damaged document on every peer. Each gets the text that it had as a loss
-#[utoipa::path(post, path = "/v1/docs/{name}/give-up", params(Named, Wait), responses((status = OK, body = Agreed)))]
-pub(super) async fn give_up(
-    State(app): State<App>,
-    Path(Named { name }): Path<Named>,
-    Query(wait): Query<Wait>,
-) -> Answer<Agreed> {
-    let doc = name.to_string();
-    let look = app.engine.inspect(move |node| {
-        // Damage is only known once the document has been read.
-        let _ = node.peer.peek(&name);
-        Ok((node.peer.health().damaged.contains(&name), node.ledger()?.index()))
-    });
-    let (is_damaged, read) = look.await?;
-    if !is_damaged {
-        return Err(Code::Denied.because("that document is not damaged on this peer"));
-    }
-    submit(&app, wait, Motion::GiveUp { doc, read }).await
 }

@@ -4,6 +4,7 @@ pub mod attempts;
 mod cleanup;
 pub mod documents;
 pub mod fleet;
+mod give_up;
 mod guard;
 pub mod losses;
 mod metrics;
@@ -42,6 +43,8 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     guard: Arc<Guard>,
+    /// Held by a give-up until its fate is known, so that it takes no other's for its own.
+    giving_up: Arc<tokio::sync::Mutex<()>>,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -55,7 +58,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Description;
 
 pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Router {
-    let app = App { engine, guard: Arc::new(guard) };
+    let app = App { engine, guard: Arc::new(guard), giving_up: Arc::default() };
     let mut api = api();
     if adjustable_clock {
         api = api.routes(routes!(status::set_clock));
@@ -82,7 +85,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::reports))
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
-        .routes(routes!(losses::give_up))
+        .routes(routes!(give_up::give_up))
         .routes(routes!(search::search))
         .routes(routes!(socket::follow_one))
         .routes(routes!(socket::follow_any))

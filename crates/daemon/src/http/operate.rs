@@ -31,13 +31,18 @@ pub(super) struct Wait {
 pub struct Agreed {}
 
 pub(super) async fn submit(app: &App, wait: Wait, motion: Motion) -> Answer<Agreed> {
-    ask(app, wait, motion, "though it may still agree").await
+    ask(app, wait, app.engine.submit(motion), "though it may still agree").await
 }
 
 /// The `outlook` is what it means for the operator if no answer comes.
-async fn ask(app: &App, Wait { wait }: Wait, motion: Motion, outlook: &str) -> Answer<Agreed> {
+pub(super) async fn ask(
+    app: &App,
+    Wait { wait }: Wait,
+    decision: impl Future<Output = Result<(), Problem>>,
+    outlook: &str,
+) -> Answer<Agreed> {
     let seconds = wait.unwrap_or(WAIT_SECONDS);
-    let mut decision = std::pin::pin!(app.engine.submit(motion));
+    let mut decision = std::pin::pin!(decision);
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
         return decision.map(|()| Json(Agreed {}));
     }
@@ -49,8 +54,12 @@ async fn ask(app: &App, Wait { wait }: Wait, motion: Motion, outlook: &str) -> A
 
 /// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
 async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
-    let motion = Motion::Remove { peers: Vec::new(), reason: String::new() };
-    ask(app, wait, motion, "so nothing is changed, and you must ask again").await.map(drop)
+    ask(app, wait, submit_nothing(app), "so nothing is changed, and you must ask again").await.map(drop)
+}
+
+/// Once this is decided, no motion that this peer has retracted can still take effect.
+pub(super) async fn submit_nothing(app: &App) -> Result<(), Problem> {
+    app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() }).await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

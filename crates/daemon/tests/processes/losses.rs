@@ -88,6 +88,29 @@ async fn a_document_is_given_up_only_while_it_is_damaged() {
 }
 
 #[tokio::test]
+async fn a_give_up_that_is_agreed_after_its_command_has_ended_keeps_the_text() {
+    use rustix::process::{Signal, kill_process};
+    let [mut ada, mut shore, mut camp] = fleet(["ada", "shore", "camp"], "Day 1. ").await;
+    ada.says("voters ada shore");
+    hears_of(&ada, &["ada", "shore"]).await;
+    ada.reaches("it is compacted", |status| status.reach == Reach::Everyone).await;
+    camp.stop();
+    ada.append("2", "Man overboard. ").await.unwrap();
+    shore.shows("Day 1. Man overboard. ").await;
+    [&mut ada, &mut shore].into_iter().for_each(|station| destroy(station, "Man overboard"));
+    ada.start().await;
+    shore.start().await;
+    until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;
+    ada.reaches("it is damaged", |status| !status.damaged.is_empty()).await;
+    kill_process(shore.pid(), Signal::STOP).unwrap();
+    ada.refuses("give-up log --wait 1s", "may yet be given up");
+    kill_process(shore.pid(), Signal::CONT).unwrap();
+    // It is not agreed if the first was seen to be out of contact. Then the second does the work.
+    ada.output("give-up log", "");
+    shore.shows("Day 1. ").await;
+}
+
+#[tokio::test]
 async fn a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read() {
     let [mut ada] = fleet(["ada"], "Day 1. ").await;
     ada.append("2", "Man overboard. ").await.unwrap();

@@ -62,6 +62,8 @@ pub(super) struct Leader {
     /// While any voter in contact lags.
     resend_at: Option<Time>,
     look_at: Time,
+    /// An entry whose only purpose is that the other voter answers.
+    roll_call: Option<Index>,
 }
 
 impl Leader {
@@ -77,6 +79,7 @@ impl Leader {
             batches: BTreeMap::new(),
             resend_at: None,
             look_at: turn.now,
+            roll_call: None,
         };
         // Tells every peer where to send its rows and batches.
         leader.propose(turn, consensus, Subject::Exclusive, Record::Tick);
@@ -127,8 +130,14 @@ impl Leader {
         // The leader never removes itself: its row is only waiting for the next checkpoint. And if it gave up its seat
         // to be removed, its successor might hand that back.
         overdue.retain(|&peer| peer != turn.me);
+        let has_just_answered = self.roll_call.take() == Some(turn.ledger.index());
         if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
-            if self.undecided.is_empty() {
+            // A voter that is to be left alone may have been put back since it last said which folder it runs on.
+            let may_have_moved = voters.len() == 1 && voters != [turn.me] && !has_just_answered;
+            if self.undecided.is_empty() && may_have_moved {
+                self.propose(turn, consensus, Subject::Exclusive, Record::Tick);
+                self.roll_call = Some(consensus.log().last().index);
+            } else if self.undecided.is_empty() {
                 turn.counts.bump("voters-changed");
                 self.propose(turn, consensus, Subject::Exclusive, Record::Voters(voters));
             }

@@ -44,11 +44,12 @@ pub(super) enum Message {
     Starved,
     /// To the leader: its sender has been warned by the policy, and documents are crossing its links.
     CatchingUp,
-    /// Its sender is about to restore the council. Whoever has read further says so.
-    Listening {
-        read: Index,
-    },
-    ReadFurther,
+    /// Its sender is about to restore the council. The answer is how far the other has read.
+    Listening,
+    HasRead(Index),
+    /// From an old disk to a voter, which answers only if its own counts. See `sound_voters`.
+    AskIfSound,
+    Sound,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -69,7 +69,7 @@ pub(super) struct Motions {
     sent: Option<SentBatch>,
     /// The ledger's index at the last turn.
     read: Index,
-    vigil: Vigil,
+    pub vigil: Vigil,
 }
 
 impl Motions {
@@ -84,14 +84,9 @@ impl Motions {
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
         if matches!(motion, Motion::Restore { .. }) {
-            self.listen_anew();
+            self.vigil.begin_again();
         }
         self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
-    }
-
-    /// Puts off any restoration.
-    pub fn listen_anew(&mut self) {
-        self.vigil.begin_again();
     }
 
     pub fn retract(&mut self, id: MotionId) {
@@ -174,7 +169,7 @@ impl Motions {
     /// The reason for restoring the council, once a motion to do so has waited in vain for any sign of life.
     pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<String> {
         if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
-            self.listen_anew();
+            self.vigil.begin_again();
         }
         let at = self.pending.iter().position(|pending| matches!(pending.motion, Motion::Restore { .. }))?;
         if !self.vigil.is_over(turn) {

@@ -148,6 +148,11 @@ impl Turn<'_, '_> {
         if reason.whom.is_empty() { Ok(()) } else { Err(reason) }
     }
 
+    /// Whether this disk has shown that it may lack what the peer once had.
+    pub fn has_forgotten(&self) -> bool {
+        self.cx.may_be_old || self.cx.held < self.ledger.row(self.me)
+    }
+
     pub fn other_voters(&self) -> Vec<PeerId> {
         self.ledger.voters().iter().copied().filter(|&voter| voter != self.me).collect()
     }

@@ -93,8 +93,7 @@ impl Voter {
         if is_voter {
             let voter = voter.get_or_insert_with(|| {
                 let mut log = RaftLog::load(turn.cx.store, turn.ledger, turn.storage_id);
-                let has_forgotten = turn.cx.may_be_old || turn.cx.held < turn.ledger.row(turn.me);
-                log.was_emptied |= turn.is_first_ledger || has_forgotten;
+                log.was_emptied |= turn.is_first_ledger || turn.has_forgotten();
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
                 Box::new(Voter { confirmation, has_sat_before: log.storage_id.is_some(), ..Voter::new(turn, log) })
             });
@@ -229,8 +228,9 @@ impl Voter {
     fn confirm(&mut self, turn: &mut Turn, lost_cut: &LostCut) -> Result<(), Reason> {
         // Two copies of a folder may each have been confirmed while there were other voters. Only the one that the roster
         // names goes on alone, unless an operator has restored the council here.
-        let is_alone = turn.other_voters().is_empty() && turn.ledger.voters_index() != turn.ledger.restored();
-        if is_alone && turn.copied_at.is_some() {
+        let is_restored_here =
+            turn.ledger.voters_index() == turn.ledger.restored() && !self.consensus.log().is_foreign(turn.storage_id);
+        if turn.other_voters().is_empty() && !is_restored_here && turn.copied_at.is_some() {
             if self.is_confirmed() {
                 self.consensus.rewrite(|_| {});
                 (self.confirmation, self.leader) = (Some(Confirmation::begin(turn)), None);

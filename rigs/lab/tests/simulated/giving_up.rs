@@ -180,11 +180,13 @@ fn markers_go_when_a_give_up_takes_back_the_only_uncut_edit() {
 
 #[test]
 #[should_panic = "nobody put the text back"]
-fn known_issue_a_give_up_that_outlasts_its_command_leaves_the_document_empty() {
+fn known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty() {
     let mut fleet = at_sea("Day 1.");
     fleet.order(SHORE[1], Order::GiveUp(Fleet::LOG.into()));
     fleet.run_for(Duration::from_millis(100));
     fleet.give_up_errands(SHORE[1]);
+    fleet.crash(SHORE[1], Crash::Kill);
+    fleet.start(SHORE[1]);
     fleet.settle();
     assert_eq!(fleet.text(SHORE[1]), "Day 1.", "nobody put the text back");
 }

@@ -1,8 +1,9 @@
 //! Stories of a council that is lost, or cannot trust its disks.
 
-use driftline_lab::fleet::Fleet;
-use driftline_lab::host::Order;
+use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Reach;
+use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Epoch, EpochKind, Standing};
 use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
@@ -149,4 +150,129 @@ fn a_restored_voter_is_named_in_the_roster_before_it_is_left_alone() {
         fleet.settle();
         assert_eq!((fleet.standing(base, camp), fleet.needs_restoring(base)), (Some(Standing::Retired), false));
     }
+}
+
+fn read_up_to(fleet: &mut Fleet, peer: usize) -> Option<Index> {
+    fleet.inspect(peer, |it| it.ledger().unwrap().index())
+}
+
+fn leave_alone(fleet: &mut Fleet, operator: usize, voter: usize) {
+    fleet.agree(operator, Order::SetVoters(vec![voter]));
+    assert!(fleet.run_until(|fleet| fleet.voters(operator) == Some(vec![voter])));
+    fleet.settle();
+}
+
+#[test]
+fn a_voter_that_was_put_back_unnoticed_is_named_in_the_roster_before_it_is_left_alone() {
+    for voter in [0, 1] {
+        let (mut fleet, _) = Fleet::with_text([0, 1], "wind");
+        fleet.settle();
+        let (backup, other) = (fleet.backup(voter), 1 - voter);
+        fleet.restore_copy(voter, &backup);
+        fleet.order(other, Order::Remove(vec![other]));
+        fleet.run_for(Duration::from_secs(2));
+        fleet.start(voter);
+        fleet.settle();
+        assert!(!fleet.needs_restoring(voter));
+    }
+}
+
+#[test]
+fn a_moved_lone_voter_that_is_emptied_may_restart_while_it_waits_for_a_member() {
+    let (mut fleet, [operator, ship]) = shore_and_two();
+    let (voter, files) = (VOTERS[1], fleet.backup(VOTERS[1]));
+    fleet.restore_copy(voter, &files);
+    fleet.start(voter);
+    fleet.settle();
+    leave_alone(&mut fleet, operator, voter);
+    fleet.stop(ship);
+    fleet.restore_copy(voter, &Backup::default());
+    fleet.start(voter);
+    fleet.settle();
+    fleet.stop(voter);
+    [voter, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert!(!fleet.needs_restoring(voter));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too() {
+    let (mut fleet, [operator, _]) = shore_and_two();
+    let voter = VOTERS[1];
+    fleet.restore_copy(voter, &Backup::default());
+    fleet.start(voter);
+    fleet.settle();
+    let copy = fleet.backup(voter);
+    fleet.pause(voter);
+    fleet.start_exact_twin(voter, &copy);
+    fleet.settle();
+    leave_alone(&mut fleet, operator, voter);
+    fleet.stop_twin();
+    assert_decides_nothing(&mut fleet, voter, operator);
+}
+
+#[test]
+fn a_lone_voter_decides_nothing_once_its_copy_has_restored_the_council() {
+    let (mut fleet, [operator, _]) = shore_and_two();
+    let voter = VOTERS[1];
+    leave_alone(&mut fleet, operator, voter);
+    let files = fleet.backup(voter);
+    fleet.restore_copy(voter, &files);
+    fleet.start(voter);
+    fleet.agree(voter, Order::RestoreCouncil);
+    fleet.settle();
+    fleet.restore_copy(voter, &files);
+    assert_decides_nothing(&mut fleet, voter, operator);
+}
+
+fn assert_decides_nothing(fleet: &mut Fleet, voter: usize, witness: usize) {
+    let left_at = read_up_to(fleet, witness);
+    fleet.start(voter);
+    fleet.append(witness, ", ice");
+    fleet.settle();
+    assert_eq!(read_up_to(fleet, voter), left_at, "the other folder may have gone on from there");
+    assert!(fleet.needs_restoring(voter));
+}
+
+#[test]
+fn a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good() {
+    let (mut fleet, _) = shore_and_two();
+    let [operator, restless, lost] = VOTERS;
+    fleet.stop(lost);
+    fleet.crash(operator, Crash::Kill);
+    fleet.stop(restless);
+    fleet.start(operator);
+    fleet.order(operator, Order::RestoreCouncil);
+    for _ in 0..5 {
+        fleet.start(restless);
+        fleet.run_for(Duration::from_secs(45));
+        fleet.stop(restless);
+        fleet.hint_reset(operator, restless);
+        fleet.run_for(Duration::from_secs(15));
+    }
+    assert!(has_restored(&mut fleet, operator));
+}
+
+/// Each folder is confirmed by both other voters, and then makes a majority with one of them.
+#[test]
+#[should_panic = "both sides decided"]
+fn known_issue_a_voter_and_its_running_copy_can_fork_across_a_partition() {
+    let (mut fleet, _) = shore_and_two();
+    let [near, voter, far] = VOTERS;
+    let copy = fleet.backup(voter);
+    fleet.pause(voter);
+    fleet.start_exact_twin(voter, &copy);
+    fleet.settle();
+    fleet.isolate(&[near]);
+    fleet.agree(far, Order::Invite(3));
+    fleet.stop_twin();
+    fleet.isolate(&[near, voter]);
+    fleet.connect(&[near, voter]);
+    fleet.start(voter);
+    fleet.order(near, Order::Invite(4));
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert!(!waits_for(&mut fleet, near, Cause::Fork), "both sides decided");
 }

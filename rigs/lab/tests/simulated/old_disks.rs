@@ -392,7 +392,8 @@ fn an_old_voter_does_not_count_itself_among_those_that_confirm_it() {
 }
 
 #[test]
-#[should_panic = "a restored voter counted"]
-fn known_issue_an_old_disk_counts_a_restored_voter_among_those_that_confirm_it() {
-    assert!(!confirms_its_old_text(3, 1, &[1, 3], false), "a restored voter counted");
+fn an_old_disk_counts_no_restored_voter_among_those_that_confirm_it() {
+    for is_empty in [false, true] {
+        assert!(!confirms_its_old_text(3, 1, &[1, 3], is_empty));
+    }
 }

@@ -702,20 +702,26 @@ fn a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it() {
 #[test]
 #[should_panic(expected = "has no report for the edit")]
 fn known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a_damaged_author() {
-    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
-    let peers @ [ada, bo, ship] = [0, 1, 2];
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
-    fleet.stop(ship);
-    for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
-        fleet.append(peer, &text);
+    for seed in 0..16 {
+        let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+        let peers @ [ada, bo, ship] = [0, 1, 2];
+        fleet.agree(ada, Order::SetVoters(vec![ada]));
         fleet.settle();
+        fleet.stop(ship);
+        for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
+            fleet.append(peer, &text);
+            fleet.settle();
+        }
+        [ada, bo].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 1"));
+        peers.into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(600));
+        // In about one history of five, the damage costs nothing.
+        if fleet.text(bo) == format!("Day 1.{}Day 3.", "Day 2.".repeat(100)) {
+            continue;
+        }
+        assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
+        assert!(!fleet.reports(bo).is_empty(), "it has no report for the edit");
     }
-    [ada, bo].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 1"));
-    peers.into_iter().for_each(|peer| fleet.start(peer));
-    fleet.run_for(Duration::from_secs(600));
-    assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
-    assert!(!fleet.reports(bo).is_empty(), "it has no report for the edit");
 }
 
 #[test]

@@ -540,7 +540,7 @@ An independent tester ran `removed_again`, `comings_and_goings`, `comings_and_a_
 | Seeds | Story | Broken | Why |
 |---|---|---|---|
 | 302997341 | `give_up` | M7 | The judge was wrong, and [is ported](changed-checks/reports.md). The later runs had the port. |
-| 584361707 | `give_up` | A1 | A retry crossed the give-up, and so took effect in the new text, under new ids. The documents say that it does, but A1 allows no exception. |
+| 584361707 | `give_up` | A1 | A retry crossed the give-up, and so took effect in the new text, under new ids. A1 allows no exception. [Mended since](bugs/retry-crossed-a-give-up.md). |
 | 163757432, 584361716 | `comings_and_a_lost_disk` | T3 | [Two concurrent inserts change sides](bugs/concurrent-edits-change-sides.md). Open. |
 | 163757456, 584361734 | `comings_and_a_lost_disk` | T4 | A member's edit beside a dead one was reported. These runs were before c1ae99b, which is meant to mend that. |
 

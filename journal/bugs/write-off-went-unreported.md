@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the fixes to reports
 - Cases: none
-- Test: `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` and `a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` in `rigs/lab/tests/simulated/lost_cut.rs`
+- Test: `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` and `a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` in `rigs/lab/tests/simulated/lost_cut.rs`, and there `a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview`
 
 **How it showed.** On real peers, the only voter and a ship each had a damaged base, and the document was pieced together from an older copy. The ship's saved edit was gone. The voter listed its own losses,
 and the ship none. The simulator then showed a sibling on a sound disk: a saved delete was written off, the text came back, and no loss said so.
@@ -18,3 +18,6 @@ and the ship none. The simulator then showed a sibling on a sound disk: a saved 
 **Not covered.** Only the leader and [a damaged peer](written-off-edit-was-not-named.md) name their lost edits one by one, so on any other peer a retry of one still answers that it was saved. A base that has been purged cannot show which edits it lacks.
 
 **Independent reading.** The tester of the disk fixes found the same silence apart, in the simulator and on real peers. The case `write_off_on_a_damaged_member` is broken at 9b56c233, and holds without its trigger.
+
+**Independent reading.** In the simulator, a ship that had a delete only in a preview was not told when that text came back, since the new base was compared with its older one. It is now compared with the preview.
+By reading, that also keeps a second write-off from repeating the first one's report. A removed ship's undelivered delete was not called undone. Damaged real peers said `unknown`. No false `undeleted` was found.

@@ -3,7 +3,7 @@
 use super::receipts::{Receipt, Receipts};
 use crate::api::{Loss, Lost};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Documents, journal};
+use crate::documents::{Documents, journal, preview};
 use crate::env::Env;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Span, Version};
@@ -19,6 +19,8 @@ pub struct Losses {
     edits: Version,
     /// Those of them that were written off. Cuts go on covering them, and they never come back.
     void: Version,
+    /// Its edits that went with a document which was given up. That was their report, and their receipts still answer a retry.
+    given_up: Version,
     /// There is new damage, and the receipts have yet to be held against what is left.
     is_unaudited: bool,
 }
@@ -26,15 +28,15 @@ pub struct Losses {
 impl Losses {
     pub(super) fn load(store: &mut Store) -> Losses {
         let state = store.try_load(STATE).inspect_err(|_| store.delete(STATE));
-        let (next_number, edits, void, is_unaudited) =
-            state.unwrap_or(Some((0, Version::default(), Version::default(), true))).unwrap_or_default();
+        let (next_number, [edits, void, given_up], is_unaudited) =
+            state.unwrap_or(Some((0, <[Version; 3]>::default(), true))).unwrap_or_default();
         let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
         let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
-        Losses { list, next_number, edits, void, is_unaudited }
+        Losses { list, next_number, edits, void, given_up, is_unaudited }
     }
 
     fn save(&self, store: &mut Store) {
-        store.save(STATE, &(self.next_number, &self.edits, &self.void, self.is_unaudited));
+        store.save(STATE, &(self.next_number, [&self.edits, &self.void, &self.given_up], self.is_unaudited));
     }
 
     /// Oldest first, leaving out the edits that another peer has brought back, and a double of which one never came.
@@ -130,7 +132,7 @@ impl Losses {
 
     /// For a saved edit that a cut covers, and that no disk has.
     pub(super) fn report_void(&mut self, env: &mut Env, doc: &str, Receipt { id, ids, .. }: Receipt) {
-        if !self.void.touches(ids) {
+        if !self.void.touches(ids) && !self.given_up.touches(ids) {
             env.counts.bump("saved edit of a cut lost");
             self.edits.insert(ids);
             self.void.insert(ids);
@@ -157,7 +159,7 @@ impl Losses {
         if !self.is_unaudited {
             return;
         }
-        let unheld = receipts.ids().without(documents.have()).without(&self.edits);
+        let unheld = receipts.ids().without(documents.have()).without(&self.edits).without(&self.given_up);
         let mut is_complete = true;
         for receipt in receipts.of(&mut env.store, &unheld) {
             let doc = Some(receipt.doc).filter(|&doc| documents.catalog.is_listed(doc));
@@ -175,6 +177,16 @@ impl Losses {
         self.save(&mut env.store);
     }
 
+    /// No disk is to blame for this document's edits among these first ids.
+    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version) {
+        self.given_up.extend(receipts.of(store, ids).into_iter().filter(|it| it.doc == doc).map(|it| it.ids));
+        self.save(store);
+    }
+
+    pub(super) fn given_up(&self) -> &Version {
+        &self.given_up
+    }
+
     /// The first ids of the saved edits that an audit has ever missed.
     pub(super) fn edits(&self) -> &Version {
         &self.edits
@@ -188,10 +200,12 @@ impl Losses {
 
 /// The text of `newer` that was deleted here before this write-off. None if the document is damaged.
 fn undeleted(env: &mut Env, documents: &mut Documents, doc: DocId, newer: &Document, at: Index) -> Option<String> {
-    let mut old = documents.load_base(env, doc)?;
+    let base = documents.load_base(env, doc)?;
+    let previewed = documents.previews.at(doc).map(|at| &at.cut);
+    let mut old = if previewed.is_some() { preview::load(&mut env.store, doc) } else { base };
     let apply = |change: Change| _ = (change.basis < at).then(|| change.apply_to(&mut old));
-    journal::for_each(&mut env.store, doc, |_| true, apply);
-    let was_here = |id| documents.level(doc).cut.contains(id) || old.position_of(id).is_some();
+    journal::for_each(&mut env.store, doc, |span| previewed.is_none_or(|cut| !cut.covers(span)), apply);
+    let was_here = |id| documents.shown(doc).cut.contains(id) || old.position_of(id).is_some();
     let back = newer.missing_from(&Document::new(), |id| was_here(id) && old.stretches_of(id.into()).is_empty());
     Some(back.into_iter().map(|(_, text)| text).collect())
 }

@@ -131,8 +131,8 @@ impl Receipts {
         self.index(number, &receipt);
     }
 
-    /// Drops one document's receipts for these ids, so that a retry takes effect.
-    pub fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+    /// Drops one document's receipts for these ids.
+    pub(super) fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
         let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
         self.look_afresh();
         self.forget_names();

@@ -165,6 +165,7 @@ impl Reports {
         if documents.stranded.is_empty() && !self.are_owed() {
             let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());
+            done.merge(self.losses.given_up());
             self.receipts.expire(&mut env.store, env.now, &done);
         }
     }

@@ -271,8 +271,10 @@ impl Fleet {
     pub fn retry(&mut self, peer: usize) {
         self.poll_for_input(peer);
         let mut all = std::mem::take(&mut self.machines[peer].client.sent);
-        // A retry of an edit to a text that has been given up is a new edit.
-        all.retain(|Sent { made_on: (doc, read), .. }| !self.has_given_up(peer, doc, *read));
+        // With no receipt, a retry of an edit to a text that has been given up is a new edit.
+        all.retain(|Sent { made_on: (doc, read), saved_as, may_be_forgotten, .. }| {
+            saved_as.is_some() && !may_be_forgotten || !self.has_given_up(peer, doc, *read)
+        });
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
         all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
         all.retain_mut(|sent| {

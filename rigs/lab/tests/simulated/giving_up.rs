@@ -190,3 +190,26 @@ fn known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty() {
     fleet.settle();
     assert_eq!(fleet.text(SHORE[1]), "Day 1.", "nobody put the text back");
 }
+
+/// The answer never reached the client, and the operator has put the ship's text back meanwhile.
+#[test]
+fn a_retry_that_crosses_a_give_up_does_not_take_effect_again() {
+    for is_cut in [false, true] {
+        let mut fleet = at_sea("Day 1.");
+        let ids = fleet.append_as(SHIP, "entry", " Soundings.");
+        if is_cut {
+            fleet.heal();
+            fleet.settle();
+        }
+        fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+        fleet.append(SHORE[0], "Day 1. Soundings.");
+        fleet.heal();
+        fleet.settle();
+        fleet.crash(SHIP, Crash::PowerLoss);
+        come_home(&mut fleet, SHIP);
+        assert!(ids.is_some());
+        assert_eq!(fleet.append_as(SHIP, "entry", " Soundings."), ids);
+        assert_eq!(fleet.text(SHIP), "Day 1. Soundings.");
+        assert!(fleet.losses(SHIP).iter().all(|loss| matches!(loss.what, Lost::GivenUp(_))));
+    }
+}

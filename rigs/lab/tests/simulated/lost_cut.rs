@@ -1,8 +1,9 @@
 //! Stories of a cut that the voters lose before they have passed it on.
 
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, State};
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::Cause;
@@ -215,4 +216,72 @@ fn text_that_a_damaged_ship_cannot_show_is_reported_when_it_is_written_off() {
     fleet.settle();
     assert_eq!([base, ship].map(|peer| fleet.text(peer)), ["wind"; 2]);
     assert!(fleet.losses(ship).iter().any(|loss| loss.what == Lost::Text(readings())));
+}
+
+fn undeleted(fleet: &mut Fleet, peer: usize) -> Vec<String> {
+    let losses = fleet.losses(peer).into_iter();
+    losses.filter_map(|loss| if let Lost::Undeleted(text) = loss.what { Some(text) } else { None }).collect()
+}
+
+/// The ship has seen the delete only in a preview, and is shut before the markers come.
+#[test]
+fn a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview() {
+    let thresholds = Thresholds { limits: Thresholds::USUAL.limits, many_markers: 1 << 20, ..Thresholds::TINY };
+    let plan = Plan { thresholds, ..Plan::new(&[0, 1, 3, 4], "Fog. Route is safe.") };
+    let (mut fleet, peers @ [base, hut, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3]);
+    fleet.agree(base, Order::SetVoters(vec![base, hut]));
+    fleet.settle();
+    fleet.stop(camp);
+    fleet.isolate(&[ship]);
+    fleet.stop(ship);
+    fleet.start(ship);
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    for _ in 0..40 {
+        fleet.append(base, " floe");
+        fleet.delete(base, " floe");
+    }
+    fleet.append(base, &readings());
+    fleet.delete(base, " Route is safe.");
+    fleet.run_for(Duration::from_secs(600));
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.text(ship).contains("Route"));
+    assert!(fleet.counts().contains_key("preview"));
+    lose_the_cut(&mut fleet, peers);
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.text(ship), "Fog. Route is safe.");
+    assert_eq!(undeleted(&mut fleet, ship), [" Route is safe."]);
+}
+
+/// Its delete was in no cut, and so is issued again.
+#[test]
+fn a_removed_ship_is_not_told_that_a_delete_is_undone_which_it_has_yet_to_deliver() {
+    for thresholds in [Thresholds { preview_markers: 0, ..Thresholds::USUAL }, Thresholds::USUAL] {
+        let plan = Plan { thresholds, ..Plan::new(&[0, 1, 2, 3], "Route is safe. Fog.") };
+        let (mut fleet, peers @ [base, hut, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3]);
+        fleet.agree(base, Order::SetVoters(vec![base, hut]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.delete(ship, "Route is safe. ");
+        fleet.stop(camp);
+        fleet.agree(base, Order::Remove(vec![ship]));
+        fleet.append(base, &readings());
+        fleet.settle();
+        lose_the_cut(&mut fleet, peers);
+        for _ in 0..2 {
+            if write_offs(&mut fleet, camp) == Some(0) {
+                fleet.agree(camp, Order::RestoreCouncil);
+                fleet.settle();
+            }
+        }
+        fleet.start(ship);
+        fleet.settle();
+        assert_eq!((write_offs(&mut fleet, ship), fleet.text(ship)), (Some(1), "Fog.".into()));
+        assert_eq!(undeleted(&mut fleet, ship), [""; 0]);
+    }
 }

@@ -1,17 +1,23 @@
 # An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: an independent tester of the disk fixes, in the simulator
 - Cases: none
-- Test: `known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a_damaged_author` in `rigs/lab/tests/simulated/mending.rs`
+- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** Every base that had some text was damaged, past parity. A member's later edit was anchored in that text. The leader pieced the document together and anchored the edit anew.
 Its author reports [a loss in that document](write-off-went-unreported.md), but not that this edit has moved. Its text is kept.
 
 **Cause.** Only the leader knows what it has anchored anew, and a write-off carries no outcomes.
 
-**Tried.** On paper, to have the author infer it from the new base. That shows an anchor that is gone, but not an edit that went along with someone else's, so some reports would be guesses.
-A true fix sends the outcomes with the write-off, as a claim does.
+The fuzzer found it too, in 3 of 2,000 seeds, once it damaged two holders of a cut. It shows on real peers as well.
 
-The fuzzer found it too, in 3 of 2,000 seeds, once it damaged two holders of a cut. Its checker excuses this case alone (`is_untold`).
+**Fix.** A damaged peer that takes a base from after a write-off reports each edit of its own that may have been put back (`reports/written_off.rs`). It is `moved` if its anchor is gone from that base, or it hangs on such an edit, and otherwise `unchecked`.
+If the change went with the damaged base, the receipt names it, and its text is what the new base has left of it.
+
+**Cost.** Edits that kept their place are `unchecked` too: one report for each since the checkpoint of the older copy.
+
+**What is left.** An edit that went with the base has no report if its receipt has expired, or if none of its text is left. It was tried to report the latter too, but a receipt does not say whether its edit was a delete or is lost,
+and two tests had a lost edit called `unchecked`. An author with a sound disk, whom an operator would not wait for, is told only of the lost text.
+To send the outcomes with the write-off was not built: the leader has them only after the decision, and the author would still lack the text.

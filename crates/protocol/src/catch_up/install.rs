@@ -7,7 +7,7 @@ use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
-use driftline_text::{Document, Span, Version, last_ids, with_markers_of};
+use driftline_text::{Document, with_markers_of};
 use std::sync::Arc;
 
 /// A neighbour has counted on something that this peer does not have, or no longer has.
@@ -98,7 +98,7 @@ impl Installing {
             };
         }
         if documents.catalog[doc].is_damaged() {
-            report_own_written_off(env, documents, reports, doc, &base, at.index, &purged);
+            reports.report_own_written_off(env, documents, doc, &base, at.index, &purged.cut);
         }
         documents.catalog[doc].fetch = Fetch::Difference;
         if purged_here.index > purged.index {
@@ -107,23 +107,6 @@ impl Installing {
         env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
         Ok(install_base(env, documents, reports, doc, base, &at, &purged_here))
     }
-}
-
-/// A damaged peer may have no text to show for its own edits, so it names those that `base` is sure to lack.
-fn report_own_written_off(
-    env: &mut Env,
-    documents: &Documents,
-    reports: &mut Reports,
-    doc: DocId,
-    base: &Document,
-    at: Index,
-    purged: &Checkpoint,
-) {
-    let passed = documents.progress.write_offs(documents.level(doc).index, at);
-    let doubtful = Version::from_iter(passed.iter().flat_map(|write_off| write_off.ids.spans()));
-    let taken = Version::from_iter(last_ids(base).map(|last| Span::new(last.stream, 0..last.counter + 1)));
-    // A base forgets a stream once all of that is purged.
-    reports.report_lost_edits(env, documents, doc, &doubtful, |ids| !taken.touches(ids) && !purged.cut.touches(ids));
 }
 
 /// Makes `base`, which holds checkpoint `at` and has lost the markers of `purged`, the document's own.

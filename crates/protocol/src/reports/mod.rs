@@ -26,6 +26,7 @@ mod stranded;
 mod stubs;
 mod survivors;
 mod unreported;
+mod written_off;
 
 pub use judge::add_followers;
 pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};

@@ -2,8 +2,9 @@
 
 use super::history::{History, Origin, Original};
 use super::survival::Fates;
+use super::write_off::deleted_by;
 use super::{Evidence, LastLook, edit_id, show};
-use driftline_protocol::api::{Lost, Outcome, Report, State};
+use driftline_protocol::api::{Outcome, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
@@ -40,7 +41,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         for report in reports {
             let fault = match history.find(report.ids.start) {
                 _ if !reported.insert((peer, report.ids.start)) => Some("twice"),
-                Some(original) if report.text != inserted(original) => Some("with the wrong text"),
+                Some(original) if !case.has_right_text(report, original, peer) => Some("with the wrong text"),
                 Some(original) if original.author == Some(peer) => {
                     case.fault_of(report, original, peer, &mut deletions)
                 }
@@ -131,15 +132,26 @@ impl Case<'_> {
         !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
     }
 
-    /// The known issue of `journal/bugs/move-at-a-write-off-is-not-told-to-its-author.md`: only another peer's
-    /// write-off has anchored it anew, and its author, being damaged too, says no more than that edits may be lost.
-    fn is_untold(&self, original: &Original, author: usize) -> bool {
-        let (record, agreed) = (&self.evidence.records[author], self.evidence.fleet_record.agreed());
+    /// A damaged author may know an edit that a write-off has kept only by its receipt, and by those of its characters that
+    /// nobody has deleted. These are they.
+    fn left_by_a_write_off(&self, original: &Original, author: usize) -> Option<String> {
+        let agreed = self.evidence.fleet_record.agreed();
         let is_put_back = |claim| agreed.write_offs.get(claim).is_some_and(|it| it.cut.covers(original.ids));
-        let mut losses = self.evidence.looks[author].iter().flat_map(|look| &look.losses);
-        !record.has_written_off
-            && self.history.claims_of(original).all(is_put_back)
-            && losses.any(|loss| loss.what == Lost::Unknown)
+        let is_kept = agreed.write_offs.keys().any(is_put_back) && self.history.claims_of(original).all(is_put_back);
+        let record = &self.evidence.records[author];
+        (is_kept && record.damage.is_any && !record.has_written_off).then(|| {
+            let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
+            inserted(original).chars().filter(|it| !deleted.contains(it)).collect()
+        })
+    }
+
+    fn has_right_text(&self, report: &Report, original: &Original, peer: usize) -> bool {
+        let text = inserted(original);
+        let has_all_of = |left: String| {
+            let is_part = text.chars().filter(|&it| report.text.contains(it)).eq(report.text.chars());
+            is_part && report.outcome == Outcome::Unchecked && left.chars().all(|it| report.text.contains(it))
+        };
+        report.text == text || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
     }
 
     /// A report may be quiet only if its edit was stranded from birth, kept its place, and was not lacked at a removal.
@@ -170,7 +182,8 @@ impl Case<'_> {
                 State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ if record.lacked.covers(ids) => true,
-                _ => self.history.was_reissued(original) && !is_quiet() && !self.is_untold(original, author),
+                _ if !self.history.was_reissued(original) || is_quiet() => false,
+                _ => self.left_by_a_write_off(original, author).is_none_or(|left| !left.is_empty()),
             };
             // An edit that changed nothing is known only by its receipt.
             let is_empty = inserted(original).is_empty() && targets(&original.entry.edits).next().is_none();

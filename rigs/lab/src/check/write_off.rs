@@ -67,6 +67,14 @@ pub fn given_up(agreed: &Agreed) -> Version {
 /// Each character that was given up is in a report of every peer that had it then, unless somebody deleted it.
 pub fn check(doc: &str, evidence: &Evidence, history: &History) -> Result<(), String> {
     let void = |at| void_in(doc, at, &evidence.fleet_record.agreed());
+    let may_be_back = || deleted_by(&void(Index(u64::MAX)), history);
+    for (peer, look) in evidence.looks() {
+        for loss in look.losses.iter().filter(|loss| loss.doc.as_deref() == Some(doc)) {
+            if matches!(&loss.what, Lost::Undeleted(text) if !may_be_back().is_superset(&text.chars().collect())) {
+                return Err(format!("{} reports {loss:?}, and no delete of that was given up", evidence.name(peer)));
+            }
+        }
+    }
     if void(Index(u64::MAX)).is_empty() {
         return Ok(());
     }
@@ -76,14 +84,8 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History) -> Result<(), St
     // Those may have been dropped long before, with a report of another kind.
     let is_revoked = |author| evidence.fleet_record.agreed().revoked.contains(&author);
     let outlawed = history.originals.iter().filter(|it| it.author.is_some_and(is_revoked)).map(|it| it.ids).collect();
-    let may_be_back = deleted_by(&void(Index(u64::MAX)), history);
     for (peer, look) in evidence.looks() {
         let record = &evidence.records[peer];
-        for loss in look.losses.iter().filter(|loss| loss.doc.as_deref() == Some(doc)) {
-            if matches!(&loss.what, Lost::Undeleted(text) if !text.chars().all(|it| may_be_back.contains(&it))) {
-                return Err(format!("{} reports {loss:?}, and no delete of that was given up", evidence.name(peer)));
-            }
-        }
         // One that is away has yet to get the base that it compares with.
         let has_heard = look.island.is_some() || matches!(look.state, State::Retired | State::Revoked);
         if !has_heard || record.damage.may_lack_text {
@@ -110,7 +112,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History) -> Result<(), St
 }
 
 /// The characters that these changes deleted.
-fn deleted_by(changes: &Version, history: &History) -> BTreeSet<char> {
+pub(super) fn deleted_by(changes: &Version, history: &History) -> BTreeSet<char> {
     let edits = history.originals.iter().flat_map(|original| &original.entry.edits);
     let deletes = edits.clone().filter(|edit| matches!(edit, Edit::Delete { id, .. } if changes.contains(*id)));
     let (targets, mut deleted) = (Version::from_iter(deletes.flat_map(Edit::names)), BTreeSet::new());

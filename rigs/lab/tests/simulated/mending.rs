@@ -700,8 +700,8 @@ fn a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it() {
 }
 
 #[test]
-#[should_panic(expected = "has no report for the edit")]
-fn known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a_damaged_author() {
+fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
+    let mut moves = 0;
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
         let peers @ [ada, bo, ship] = [0, 1, 2];
@@ -720,8 +720,12 @@ fn known_issue_an_edit_that_a_damaged_leader_moves_has_no_report_of_its_own_on_a
             continue;
         }
         assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
-        assert!(!fleet.reports(bo).is_empty(), "it has no report for the edit");
+        let told = Vec::from_iter(fleet.reports(bo).into_iter().map(|it| (it.text, it.outcome, it.position)));
+        assert_eq!(told, [("Day 3.".into(), Outcome::Moved, Some(6))], "seed {seed}");
+        fleet.assert_promises_kept();
+        moves += 1;
     }
+    assert!(moves > 0);
 }
 
 #[test]

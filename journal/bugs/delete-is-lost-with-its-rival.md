@@ -3,7 +3,7 @@
 - Class: lost
 - State: partly mended
 - Cases: none
-- Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
+- Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` and `a_retired_authors_delete_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
 
 **How it showed.** Fuzz seed 400409692, once a remnant could pass a damaged peer. A removed ship and the shore had deleted the same words. The ship came home. Then every base that had the shore's delete was damaged,
 and the document was pieced together from an older copy. The words came back for everyone. The shore's delete was reported as lost to its author. The ship's still said `already-gone`, and no loss named it.
@@ -14,8 +14,14 @@ and the document was pieced together from an older copy. The words came back for
 
 **Cost.** A list on disk that is never shortened, with an entry for each return of a document that had a delete. After a write-off, each start looks once at the documents that were listed before it.
 
-**What is left.** The text shows until its author has passed the write-off. If that laptop is retired first, or loses the list, the text stays: the test is `known_issue_a_retired_authors_delete_is_lost_with_its_rival`.
-No member knows of the targets then. To keep them in the change would break the rule on which purging rests.
+**A retired author.** No member knew its targets, so the text stayed. Now a claim lists, by document, the targets that its deletes leave out because a cut has deleted them. After a write-off every member deletes those that are live again.
+That is safe even if the claim was never acted on, since a cut had deleted them. On real peers the text stayed before this, and goes with it. It costs a field in each claim, kept for ever: about two bytes for each range that both sides had deleted.
+Several members may delete the same text at once. A first form also listed targets that an earlier write-off had taken. That gave eight times the routed bytes in `two-lost-disks` at 12 kbit/s, and its test failed.
+
+**What is left.** Only the author knows the targets of a delete that needed no claim, having been made on an old copy, and those that a rival took between the claim and its issue. If it is retired or loses the list, that text stays.
+To claim those too would restart the fleet's feeds for each such edit, and to keep them in the change would break the rule on which purging rests.
 
 **Independent reading.** On real peers with damaged bases, with and without a kill of the author just after the write-off. The first form kept only the targets that the new version did not name. Where the damage took
 that version too, half of the delete was done again, which left a text that nobody had written. It now keeps them all. The same run showed [a write-off that went unreported](write-off-went-unreported.md).
+
+**Independent reading.** On real peers, a plain delete was done again whole. But keeping all the targets made a new bug: [half of a replacement was done again](half-of-a-replacement-was-done-again.md).

@@ -32,15 +32,27 @@ pub struct Claim {
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
     #[serde(with = "super::packed")]
     pub renamed: Version,
+    /// For each document, the targets that its deletes name no more, since a cut has deleted them. A write-off can lose that.
+    pub spared: Box<[Spared]>,
     /// An operator has given up this document, and every earlier edit to it counts for nothing.
     pub given_up: Option<String>,
+}
+
+/// See [`Claim::spared`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spared {
+    /// Its name.
+    pub doc: String,
+    /// All are in a cut.
+    #[serde(with = "super::packed")]
+    pub targets: Version,
 }
 
 impl Claim {
     /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
-        let (ids, moved, gone, renamed, given_up) = Default::default();
-        Claim { by, nonce, read, ids, moved, gone, renamed, given_up }
+        let (ids, moved, gone, renamed, spared, given_up) = Default::default();
+        Claim { by, nonce, read, ids, moved, gone, renamed, spared, given_up }
     }
 
     /// How the `renamed` ids change. Their new streams belong to the same authors.

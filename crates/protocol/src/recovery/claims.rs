@@ -5,11 +5,11 @@
 
 use super::reanchor::{carrying, reanchor};
 use super::reconstruct::after_gaps;
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::Claim;
+use crate::ledger::{Claim, Spared};
 use crate::reports::add_followers;
 use driftline_rules::Rule;
 use driftline_text::{Outcome, Span, Version};
@@ -101,7 +101,7 @@ impl Claims {
         unclaimed: Vec<(DocId, Arc<Version>)>,
     ) -> Option<Claim> {
         let mut claim = Claim::of_nothing(by, env.rng.random(), documents.progress.read());
-        let mut to_rename = Version::default();
+        let (mut to_rename, mut spared) = (Version::default(), Vec::new());
         self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, outstanding) in unclaimed {
             // A trial run, so that authors who return later can read in the claim what became of their edits.
@@ -120,7 +120,16 @@ impl Claims {
                     Outcome::Exact => {}
                 }
             }
+            let named = Version::from(Vec::from_iter(trial.changes.iter().flat_map(|(change, _)| change.targets())));
+            let targets = Version::from(Vec::from_iter(changes.iter().flat_map(Change::targets)));
+            let unnamed = targets.intersection(&documents.level(doc).cut).without(&named);
+            // What a write-off has taken was not deleted, and can be many ranges.
+            let write_offs = documents.progress.write_offs(Index(0), claim.read).iter();
+            let unnamed = write_offs.fold(unnamed, |rest, write_off| rest.without(&write_off.ids));
+            let targets = Version::from_iter(unnamed.spans().filter(|&ids| copy.stretches_of(ids).is_empty()));
+            spared.extend((!targets.is_empty()).then(|| Spared { doc: documents.name(doc).to_string(), targets }));
         }
+        claim.spared = spared.into();
         claim.rename(to_rename);
         self.nonces.push(claim.nonce);
         (!claim.ids.is_empty()).then_some(claim)

@@ -11,6 +11,7 @@ use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::ledger::{Ledger, Spared};
 use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Span, Splice, Version};
@@ -32,12 +33,24 @@ pub(super) struct UnfinishedDeletes {
     /// back under another number.
     targets: BTreeMap<String, Version>,
     looks: BTreeMap<DocId, Look>,
+    /// The newest write-off that has been read since the start.
+    written_off: Index,
 }
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        UnfinishedDeletes { targets, looks: BTreeMap::new() }
+        UnfinishedDeletes { targets, looks: BTreeMap::new(), written_off: Index(0) }
+    }
+
+    /// After a write-off every member looks for what claims have spared, since the author of the delete may be gone.
+    pub(super) fn read_ledger(&mut self, documents: &Documents, ledger: &Ledger) {
+        let Some(write_off) = ledger.write_offs_after(self.written_off).last() else { return };
+        self.written_off = write_off.index;
+        let claims = ledger.claims_after(Index(0)).take_while(|&(index, _)| index < write_off.index);
+        for Spared { doc, targets } in claims.flat_map(|(_, claim)| claim.spared) {
+            self.targets.entry(doc).or_default().merge(&documents.renames.all_original(targets));
+        }
     }
 
     /// For changes, as they were made, that have just been issued again.

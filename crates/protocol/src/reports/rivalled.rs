@@ -2,14 +2,15 @@
 //!
 //! A delete is issued again without the targets that a cut has deleted, since no change may name a marker of its basis. A
 //! write-off can lose that rival and bring them back. So their author keeps the targets, to delete them after all. It keeps
-//! all of them, since the write-off may take the new version too, and half a delete leaves a text that nobody wrote.
+//! all of them, since the write-off may take the new version too, and half a delete leaves a text that nobody wrote. For an
+//! author that is gone by then, its [claim](crate::ledger::Claim::spared) lists those that were left out.
 //!
 //! A retry of an edit that is named as lost takes effect, and would delete other text if this had done it too. So an edit that
 //! only deletes is never named, and one that also inserts is not done again once it has been.
 
 use super::losses::Losses;
 use crate::change::{Change, DocId, Index};
-use crate::documents::Documents;
+use crate::documents::{Documents, journal};
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Edit, Span, Version};
 use serde::{Deserialize, Serialize};
@@ -90,4 +91,28 @@ impl Rivalled {
         self.fresh.retain(|targets| !matches!(targets.made_by, Edits::Replacement(ids) if losses.is_void(ids)));
         std::mem::take(&mut self.fresh)
     }
+}
+
+/// Those of these changes that delete. One that also inserts has only the targets that its new version leaves to a rival, or a
+/// write-off that took that version would leave neither the old text nor the new. If that is in a base, its claim has them.
+pub(super) fn to_delete_again(store: &mut Store, doc: DocId, changes: &[Change]) -> Vec<Change> {
+    let inserts = |change: &Change| change.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }));
+    let (mut replacements, mut deletes): (Vec<_>, Vec<_>) =
+        changes.iter().filter(|change| change.targets().next().is_some()).cloned().partition(inserts);
+    let spans = Version::from(Vec::from_iter(replacements.iter().map(Change::span)));
+    let (mut found, mut named) = (Vec::new(), Vec::new());
+    let note = |issued: Change| {
+        found.push(issued.span());
+        named.extend(issued.targets());
+    };
+    journal::for_each(store, doc, |span| spans.touches(span), note);
+    let (found, named) = (Version::from(found), Version::from(named));
+    replacements.retain(|change| found.touches(change.span()));
+    for edit in replacements.iter_mut().flat_map(|change| &mut change.edits) {
+        if let Edit::Delete { targets, .. } = edit {
+            *targets = Version::from(targets.to_vec()).without(&named).spans().collect();
+        }
+    }
+    deletes.extend(replacements);
+    deletes
 }

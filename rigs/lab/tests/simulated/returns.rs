@@ -259,12 +259,42 @@ fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
     }
 }
 
-/// No member knows what it had deleted.
+/// Only its claim says what it had deleted.
 #[test]
-#[should_panic(expected = "the ship's delete is undone")]
-fn known_issue_a_retired_authors_delete_is_lost_with_its_rival() {
+fn a_retired_authors_delete_is_not_lost_with_its_rival() {
     let mut fleet = rival_is_damaged("40 ", GATEWAY, false);
     fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
     piece_together(&mut fleet);
-    assert_eq!(fleet.text(BASE), "wind kn", "the ship's delete is undone");
+    assert_eq!([BASE, CAMP].map(|peer| fleet.text(peer)), ["wind kn"; 2], "the ship's delete is undone");
+    fleet.assert_promises_kept();
+}
+
+/// The ship's new version goes with the damaged bases. Its delete alone would leave neither reading.
+#[test]
+fn half_of_a_replacement_is_not_done_again_after_a_write_off() {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.settle();
+    [CAMP, MATE].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.isolate(&[GATEWAY]);
+    fleet.splice(GATEWAY, 5..7, "55");
+    fleet.agree(BASE, Order::Remove(vec![CAMP, GATEWAY, MATE]));
+    fleet.delete(BASE, "w");
+    fleet.settle();
+    fleet.connect(&[BASE, GATEWAY]);
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("issued again"));
+    fleet.delete(BASE, "kn");
+    fleet.run_for(Duration::from_secs(600));
+    for peer in [BASE, GATEWAY] {
+        fleet.stop(peer);
+        assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+    }
+    for peer in [BASE, GATEWAY] {
+        fleet.start(peer);
+        fleet.read(peer, Fleet::LOG);
+    }
+    fleet.stop(MATE);
+    piece_together(&mut fleet);
+    assert_eq!(fleet.text(CAMP), "wind 40 kn");
+    fleet.assert_promises_kept();
 }

@@ -13,3 +13,5 @@
 **Fix.** A change that only deletes is `already-gone` if a rival deleted some of its targets, and shipmates the rest.
 
 **Cost.** None. If the rival's markers have gone by the look, the old rule holds.
+
+**Independent reading.** By reading alone. The rule does not ask which shipmate deleted first, so two that deleted the same text, part of which the shore had too, are both `already-gone`. For each, others did delete all of it. Nothing else was found.

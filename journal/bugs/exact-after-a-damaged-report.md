@@ -15,3 +15,5 @@ The entry that makes reports final also says which are not `exact`.
 **Cost.** The disk's format. After such damage, edits that were still to be reported are never `exact`.
 
 **Independent reading.** In the simulator, a provisional `exact` survived while its correction to `moved` was lost, and so became final. That is mended too.
+
+**Independent reading.** Of that last fix, by reading alone: each caller that makes reports final passes only the edits that it has just called `exact`, and a later settling takes nothing back. Nothing was found.

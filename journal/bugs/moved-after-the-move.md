@@ -22,3 +22,5 @@ The peer still remembered the old move. It now forgets its own findings when it 
 
 **Still open.** In 771209738, one seed of 12,000, text came to stand just before a moved passage after the last edit was typed, and was deleted. That counts as a new move, so the edit is `moved` without need:
 `known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage`. To tell it from a true move, each edit would have to keep the neighbour that its passage had then. That was not built.
+
+**Independent reading.** Of the forgetting, by reading alone: an own move is reported in the commit that finds it, and no later report takes a conflict back, so nothing that was told is lost. Nothing was found.

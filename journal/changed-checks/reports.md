@@ -43,9 +43,17 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 | ac57f29 | A new reason for `unchecked`, and a narrow one: a lost disk, an edit that this disk does not remember, and no id. The two seeds that it took out are scripts now. |
 | 5e2a426 | Stricter. |
 
+## The verdicts of a later reader, who wrote none of these
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 5aae263 | The edit between a follower and its leader may be `exact` only if it was typed on an old copy, or did not follow that leader. | Stricter: it only adds a condition to the old rule. Fuzz seed 5750024 failed at 23ddf2f on a follower that kept its anchor and is `moved`, and is said to pass at 9b56c23. It was not traced to the end. |
+| b1e15cf | The checker takes a loss of kind `undeleted` only after a write-off, and only for characters whose delete is void. | A new kind, so nothing is weaker. But the second rule was skipped where nothing of the document was void, which is where every such loss is false. It is not now. Nothing demands such a loss where one is due. |
+| ee9cb48 | The stories' judge allows the restoration of a lone voter that has restarted with a member out of reach. | The old rule was wrong, and this is as strict elsewhere. On real peers such a voter, with a sound disk and another member in contact, decided nothing in 120 s and named `restore-council`. The rule goes by the record's starts and links. |
+| cd72dd9 | The storm damages two holders of a cut, and `is_untold` excuses the missing report of [an edit that another's write-off moved](../bugs/move-at-a-write-off-is-not-told-to-its-author.md). | The fault is new. The excuse was **weaker**: it held in every storm, and any `unknown` loss would do, in any document. It is gone, but see below. |
+
 These have not had a reader yet.
 
-- The edit between a follower and its leader may be `exact` only if it was typed on an old copy, or did not follow that leader.
-- The checker takes a loss of kind `undeleted` only after a write-off, and only for characters whose delete is void.
-- The stories' judge called M7 broken when `give_up` restored a lone voter that had restarted with a member out of reach, and so could not decide. It now allows just that, going by the record's starts and links.
-- The storm that damages the only holder of a cut now often has two holders. In that new fault the checker **excuses** the missing report of [an edit that another peer's write-off moved](../bugs/move-at-a-write-off-is-not-told-to-its-author.md), if its author reports an `unknown` loss.
+- In place of `is_untold`: a damaged author owes no report of an edit that only another's write-off has put back, if it inserted nothing or all of that has been deleted. And its `unchecked` of an edit that such a write-off kept may lack the characters that were deleted.
+- The fuzzer's clients retry across a give-up, if they were answered and the receipt is unharmed.
+- Two tests that were expected to fail, of that move and of a retired author's delete, now want the outcome, and all promises kept.

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 impl Reports {
     /// Names its edits that `base`, a copy as of checkpoint `at`, is sure to lack through a write-off. The others that are in
-    /// doubt get their final reports.
+    /// doubt, and have text there, get their final reports.
     pub fn report_own_written_off(
         &mut self,
         env: &mut Env,
@@ -39,13 +39,14 @@ impl Reports {
         changes.extend(stranded::changes(store, doc));
         let receipts = self.receipts.of(store, &documents.renames.all_original(doubtful.clone()));
         let saved = receipts.iter().filter(|it| it.doc == doc).map(|it| documents.renames.current(it.ids));
-        changes.extend(saved.filter_map(|ids| as_it_reads(base, ids)));
+        changes.extend(saved.map(|ids| as_it_reads(base, ids)));
 
         self.log.read(store, documents, &self.outcomes);
         let mut met = BTreeSet::new();
         changes.retain(|change| {
             let span = change.span();
-            let is_kept = documents.is_ours(span) && doubtful.covers(span) && !is_lost(span);
+            // One that has left no text may as well be lost, and has nothing that could have moved.
+            let is_kept = documents.is_ours(span) && doubtful.covers(span) && !base.stretches_of(span).is_empty();
             is_kept && !self.log.is_settled(documents, span) && met.insert(span.start)
         });
         // No purge takes an anchor for a delete that came after the edit, unless it covers the edit too.
@@ -71,12 +72,11 @@ impl Reports {
     }
 }
 
-/// Stands in for a change that went with the damaged base. Its text is what the new one has left of it. If that is
-/// nothing, it may as well be lost.
-fn as_it_reads(base: &Document, ids: Span) -> Option<Change> {
+/// Stands in for a change that went with the damaged base. Its text is what the new one has left of it.
+fn as_it_reads(base: &Document, ids: Span) -> Change {
     let text = String::from_iter(base.stretches_of(ids).into_iter().filter_map(|it| base.slice(it).ok()));
-    let insert = Edit::Insert { id: ids.start, anchor: None, clock: 1, text: text.as_str().into() };
+    let insert = Edit::Insert { id: ids.start, anchor: None, clock: 1, text: text.into() };
     // A change reaches to the end of its last edit.
     let end = Edit::Delete { id: ids.start.plus(ids.len - 1), targets: Default::default() };
-    (!text.is_empty()).then(|| Change { basis: Index(0), edits: [insert, end].into_iter().collect() })
+    Change { basis: Index(0), edits: [insert, end].into_iter().collect() }
 }

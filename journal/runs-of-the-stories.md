@@ -560,13 +560,15 @@ With those fixes, 1,000 storms from 44120987 and 600 voyages from 221203311 all 
 ### A second reading of the fixes to reports
 
 Five scripts on real peers. At 23ddf2f four were broken: [half of a replacement](bugs/half-of-a-replacement-was-done-again.md), [a retry across a give-up](bugs/retry-crossed-a-give-up.md),
-[a retired author's delete](bugs/delete-is-lost-with-its-rival.md) and [an untold move](bugs/move-at-a-write-off-is-not-told-to-its-author.md). A plain delete held. All five hold with the fixes.
+[a retired author's delete](bugs/delete-is-lost-with-its-rival.md) and [an untold move](bugs/move-at-a-write-off-is-not-told-to-its-author.md). A plain delete held. All five held with the second or third form of the fixes.
 
 | Storms | First seed | Seeds | Failed |
 |---|--:|--:|---|
 | The first form, with no excuse for an untold move | 640190001 | 2,000 | 2, each an edit of one id that had no report. The checker now [excuses an edit with no text left](changed-checks/reports.md). |
 | The second | 640190001 | 2,000 | None |
 | The second | 88123401 | 2,500 | 88125394: `exact` though another peer had deleted the anchor. It has no write-off or give-up, passes at 23ddf2f, and looks like the known issue of a shipmate's delete. |
-| The last | 317700201 | 2,000 | None |
+| The third | 317700201 | 2,000 | None |
+| The third | 5512001 | 800 | 5512697: a lost edit was called `moved`. Now only an edit that has text left is reported. |
+| The last | 5512001 | 2,000 | None |
 
 `two-lost-disks` at 12 kbit/s, which is among the tests, has hardly time to settle. With the seeds 2 to 7 it failed four times at 23ddf2f, and three times with the first form. So any change to the protocol may turn that test.

@@ -25,3 +25,4 @@ A second reader's verdicts:
 
 With no verdict yet: `known_issue_an_edit_that_a_damaged_leader_moves_…` tries 16 histories, and passes over those in which the whole text survives. That was so in 3 of 16,
 and its one history became such when the council's timing changed. Its demands are the same, and it fails if none shows the bug.
+A reader's verdict: as strict, since it passes over only the histories in which nothing moved. The bug is mended since, and the test wants `moved` in each of the others.

@@ -572,3 +572,8 @@ Five scripts on real peers. At 23ddf2f four were broken: [half of a replacement]
 | The last | 5512001 | 2,000 | None |
 
 `two-lost-disks` at 12 kbit/s, which is among the tests, has hardly time to settle. With the seeds 2 to 7 it failed four times at 23ddf2f, and three times with the first form. So any change to the protocol may turn that test.
+
+## Churn at d689277
+
+The frozen check, seeds 682119811 to 682119870 in turn: `thin_churn` passed 30 of 30. `steady_churn` passed 18 of 30, and the rest broke only C4's
+[three times](bugs/cleaned-document-takes-over-three-times.md).

@@ -20,6 +20,8 @@ tests that for a preview, which the fuzzer reaches in 6 seeds of 3,000.
 | `thin-surge` | 95 | 1.66 |
 | `memory-behind` | 4,079 | 1.97 |
 
+At d689277 those two give 2.08 and 2.30, and the whole fleet at its mean load, unmetered, 0.70. All three pass. Resident memory on real peers was not measured for them.
+
 **Cost.** Processor time, for thinning and for building views again. [With all the other fixes](../what-the-fixes-cost.md), `memory-behind` takes three times as much. A prototype of this one alone took 2 to 14% more in most scenarios, and up to two and a half times where late edits keep naming markers (simulated, on a busy machine).
 A budget holds it to about a quarter of a processor. More views now freeze, until the repair, if their base proves damaged.
 

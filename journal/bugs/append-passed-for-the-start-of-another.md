@@ -16,3 +16,6 @@ Only the first was kept, and the report of the second said `exact`. With "to 20"
 **Cost.** Two readings of a document's stubs at a revert.
 
 **What is left.** Keystrokes and edits with a `base` leave no stub, and a stub goes after a day. The fleet's copy then looks just as it would after one edit before the snapshot and one after it.
+
+**Independent reading.** On real peers that were put back with their memory, "Valve 2 OPEN to 10" and "V" were kept beside the first life's longer append. An append of just the same length was not, in five runs of five:
+the same line stood once, and another line left the peers different, with no report. Nothing had proved the revert, so no stubs were compared. That is `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one`.

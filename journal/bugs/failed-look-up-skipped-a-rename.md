@@ -13,3 +13,6 @@
 **Fix.** The error fails that try at opening the disk. A draft's parity is removed first, and the draft only if that has worked.
 
 **Cost.** None.
+
+**Independent reading.** A real peer rebuilt its table beside a leftover draft, and beside a draft's parity alone, and reported the damage. With a parity that could not be looked up it said that the disk had failed,
+and went on by itself once that was over. Nothing was found.

@@ -17,3 +17,5 @@ Its author saw that for itself. But whoever typed in another's passage learns of
 
 **Tried.** The carrier cannot know of an edit in the passage that it lacks, and that one is still not reported. To claim again after every unforeseen move would mend it. But a long return would then start
 over with each delete ashore, for as long as anchors are left, so that was not built.
+
+**Independent reading.** On real peers and in the simulator, while the shore kept deleting. A carrier cannot claim for ever, since each new claim takes a deleted anchor. But [a return can wait](deletes-ashore-put-off-a-return.md) for as long as such deletes go on.

@@ -15,3 +15,6 @@ It also named a delete that had not been lost, if a rival had taken all its targ
 **Fix.** The list of targets says which edits they were of (`reports/rivalled.rs`). One that only deletes is made anew, and never named. One that also inserts is not made anew once it is named, so its retry does all of it.
 
 **Cost.** That list takes the ids of the deletes, and an entry for each edit that both deleted and inserted.
+
+**Independent reading.** In the simulator, both bases were damaged at 24 moments of a return, for a delete and a replacement, with a rival and without. Each took effect once, also with its retry, but in none was the edit named as lost.
+On real peers a delete outlived a write-off. A replacement that a write-off took unnamed left neither its old text nor its new, which fdffa09 has since taken up.

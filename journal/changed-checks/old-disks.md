@@ -34,3 +34,5 @@ A fourth reader's verdicts:
   Rightly: what it demanded lost text. Its successor demands that none is lost, and another test that the double is reported. The README lists the double.
 - **The stories' judge** tags a breach of F2 as `only-lost-disks-had-it` if every peer that had shown the text has since lost its disk. It is still a breach. As strict: nothing excuses that tag.
 - **`fuzz --backups`** begins a tenth of its fleets without newcomers by putting the voters back to before a ship's return. Its demands are the same. Stricter, and the other seeds keep their histories.
+
+A fifth reader, by reading: that narrowing is stricter. It only adds a condition to the excuse, and the seeds and the demand that nothing is lost are as they were.

@@ -89,4 +89,18 @@ mod tests {
         });
         assert!(meet);
     }
+
+    /// A restarted voter waits for both others. About half of all fleets take longer, so this cannot pass by chance.
+    #[test]
+    #[should_panic(expected = "after an hour")]
+    fn known_issue_three_peers_that_rest_in_turn_can_take_hours_to_be_up_together() {
+        for _fleet in 0..1_000 {
+            let mut visits = [Duration::ZERO, STAY, 2 * STAY];
+            while visits[2] - visits[0] >= STAY * 2 / 3 {
+                assert!(visits[0] < Duration::from_secs(3600), "they have not met after an hour");
+                visits[0] += STAY + draw_a_rest();
+                visits.sort();
+            }
+        }
+    }
 }

@@ -829,3 +829,30 @@ fn an_edit_that_goes_along_with_a_move_that_the_claim_did_not_foresee_is_reporte
 fn known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported() {
     a_claim_does_not_foresee_a_move(Hail::MateUnseenByTheCarrier);
 }
+
+/// Each line ashore has a note of the ship's, and the mate has typed on in that. The base deletes three lines a second.
+#[test]
+#[should_panic(expected = "waits for as long as the deletes go on")]
+fn known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside() {
+    let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
+    let (mut fleet, [base, ship, mate]) =
+        (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
+    fleet.settle();
+    lines.iter().for_each(|line| fleet.insert_after(mate, &format!("{line} Ice"), ", hail"));
+    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.heal();
+    for line in &lines {
+        fleet.delete(base, line);
+        fleet.run_for(Duration::from_millis(300));
+    }
+    let has_waited = !fleet.text(base).contains(" Ice");
+    fleet.settle();
+    assert_eq!(fleet.text(base).matches(" Ice, hail").count(), lines.len());
+    fleet.assert_promises_kept();
+    assert!(!has_waited, "it waits for as long as the deletes go on");
+}

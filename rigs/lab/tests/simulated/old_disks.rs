@@ -1,6 +1,6 @@
 //! A disk that was lost or put back does not pass for current, and a retry on it takes effect once.
 
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Rejection, Reply, Request};
 use driftline_protocol::store::{Harm, Region};
@@ -395,5 +395,41 @@ fn an_old_voter_does_not_count_itself_among_those_that_confirm_it() {
 fn an_old_disk_counts_no_restored_voter_among_those_that_confirm_it() {
     for is_empty in [false, true] {
         assert!(!confirms_its_old_text(3, 1, &[1, 3], is_empty));
+    }
+}
+
+/// A power cut leaves the first try in the log and not in its copy. The log is damaged there after the backup.
+/// About one history in sixteen has that.
+#[test]
+#[should_panic(expected = "stands twice, and its answer gave no warning")]
+fn known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since() {
+    for (seed, writes) in (0..200).flat_map(|seed| [2, 3].map(|writes| (seed, writes))) {
+        let (mut fleet, [base, ship]) = (Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "wind") }), [0, 1]);
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.crash_after(ship, writes);
+        if fleet.append_as(ship, "reading-1", FUEL).is_some() {
+            continue;
+        }
+        fleet.mend_disk(ship);
+        let backup = fleet.backup(ship);
+        fleet.crash(ship, Crash::PowerLoss);
+        fleet.damage_one_log_file(ship, Harm::ZeroSector);
+        fleet.start(ship);
+        fleet.heal();
+        fleet.settle();
+        let reply =
+            fleet.ask(ship, &Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: FUEL.into() });
+        fleet.settle();
+        fleet.restore_copy(ship, &backup);
+        fleet.start(ship);
+        fleet.settle();
+        if fleet.text(base) != format!("wind{FUEL}") {
+            assert_eq!(fleet.text(base), format!("wind{FUEL}{FUEL}"));
+            assert!(fleet.losses(ship).iter().any(|loss| matches!(loss.what, Lost::Doubled(_))));
+            let is_warned = matches!(reply, Some(Ok(Reply::Saved { maybe_saved_before: true, .. })));
+            assert!(is_warned, "it stands twice, and its answer gave no warning");
+        }
     }
 }

@@ -17,3 +17,6 @@ and appends the text unless somebody has written in the document, who may have p
 
 **Tried.** A peer that is restarted before it hears has forgotten the request. A second run of the command could append the text, but cannot tell an empty document that was meant, as by `import --replace`,
 and a wish that is kept on disk would be acted on again by every backup of it. The command says what may happen, and where the text is.
+
+**Independent reading.** On real peers, three more `give-up` commands behind one that had timed out were refused, and the text stood once. A peer with such a request waiting stopped at once when told to.
+A small `import --replace` just after the agreement, and a large one four seconds later, left exactly the file. But [the text can stand twice](late-give-up-doubles-its-text.md) beside an edit that is still on its way.

@@ -14,3 +14,6 @@ Each asked for `restore-council`, since [only the named folder goes on alone](co
 **Fix.** The leader first has that voter acknowledge an entry. A folder remembers that it began empty, until it is named.
 
 **Cost.** One more entry before the council shrinks to a voter that does not lead, and a byte on the disk.
+
+**Independent reading.** On real peers, a moved lone voter was emptied, and for minutes met only a peer that had been cut off before the move. It went on with no restoration once the rest were back,
+both when the council had shrunk to it since and when it had been alone before. One run of each. The leader's extra entry was only read.

@@ -17,3 +17,6 @@
 **Independent reading.** On real peers, the tester's story held with an old and an empty disk. A restored peer with no seat still counted a restored voter, and called its old text
 `confirmed`. Such a peer now asks each voter in contact, and counts those that may vote or whose disks are not old (`council/sound_voters.rs`). That costs two new messages,
 and a round trip before an old disk is confirmed. Beside voters that all wait for `restore-council`, it stays unconfirmed as they do.
+
+Another tester restarted the restored or emptied voter once more, on real peers, before the restored laptop started beside it and the voter that was cut off. Both times the laptop did not call its old text `confirmed`,
+and it was confirmed with the new text once the links were back.

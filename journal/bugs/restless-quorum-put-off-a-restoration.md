@@ -13,3 +13,6 @@
 **Fix.** Voters also answer when they have no news. Rounds in which a majority did so still count when the quorum comes back.
 
 **Cost.** A small answer from each voter in each round. The command can still need more than its usual two minutes.
+
+**Independent reading.** On real peers, a returning operator on links of 3 to 8 kbit/s was refused by a living council each time, unless [its claim was very large](large-claim-hides-a-living-council.md).
+By reading, that does not come from this fix. The restless quorum itself was not run again.

@@ -14,3 +14,6 @@ restored the council, decided too, and the fleet forked.
 **Fix.** A folder that began empty counts as any other once it has caught up and been named. A restoration excuses only the folder that it was made on.
 
 **Cost.** A lone voter's backup from before its last restoration needs `restore-council`, as a later one does.
+
+**Independent reading.** On real peers, a lone voter's copy restored the council and was then emptied. Beside a peer whose ledger was from before the move, and so named an original folder, it decided nothing
+until the last member had answered. One run. Two folders that run at once were only read about. Nothing was found.

@@ -23,6 +23,6 @@ A second reader's verdicts:
 | The test of a peer whose room is spent says `Room::Free(10 << 20)` for `Room::Short`. | As strict: with 10 MiB free, the same 256 KiB may wait for a flush. |
 | The test of an old page also rebuilds the table on disk. A new test of lines of damaged peers, and three new cases. | Stricter. But `write_off_on_a_damaged_member` takes any loss, so only the simulated test asks that the edit be named. |
 
-With no verdict yet: `known_issue_an_edit_that_a_damaged_leader_moves_…` tries 16 histories, and passes over those in which the whole text survives. That was so in 3 of 16,
+`known_issue_an_edit_that_a_damaged_leader_moves_…` tries 16 histories, and passes over those in which the whole text survives. That was so in 3 of 16,
 and its one history became such when the council's timing changed. Its demands are the same, and it fails if none shows the bug.
 A reader's verdict: as strict, since it passes over only the histories in which nothing moved. The bug is mended since, and the test wants `moved` in each of the others.

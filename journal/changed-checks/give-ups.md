@@ -16,4 +16,9 @@ The reader's own change: two tests in `crates/daemon/tests/processes/losses.rs` 
 A later reader's verdict on 8bc114f: stricter on losses, since a give-up no longer excuses one of kind `edit` or `text`. Its new reason for `refused` names all the ids that were given up, also those in a cut.
 But members hold those, so such a refusal still fails by another rule. As strict.
 
-With no verdict yet: `known_issue_a_give_up_that_outlasts_its_command_…` is now `…_its_process_…`, and restarts the peer, since the case with no restart is mended and tested on real processes.
+`known_issue_a_give_up_that_outlasts_its_command_…` is now `…_its_process_…`, and restarts the peer, since the case with no restart is mended and tested on real processes.
+
+Another reader's verdict: as strict, with the same demand. But the simulator has nothing that puts the text back, so that test fails with or without the restart, and would not notice a mend in the daemon.
+The test on real processes proves the fix only in runs in which the first request reached the council.
+
+With no verdict yet: two new cases in `known.py`, `late_give_up_doubles_its_text` and `large_claim_hides_a_living_council`, which `open.txt` expects to fail. No other check changed with them.

@@ -8,6 +8,7 @@ import functools
 import http.client
 import json
 import os
+import random
 import re
 import resource
 import shutil
@@ -501,12 +502,82 @@ def every_start_stays_in_memory(laptops_restart=True):
                                             f"{before >> 10} to {after >> 10} KiB: {(after - before) // 4000} bytes a start")
 
 
+def large_claim_hides_a_living_council(is_large=True):
+    """A removed operator returns at 3 kbit/s. Of its 80,000 deletes, a random half find nothing left, which its claim must list."""
+    with fleet(*SHORE, "ship", voters=SHORE, operators=["ship"]) as (a, b, c, ship):
+        a.write("table", "ab" * (pairs := 80_000))
+        until("it spreads", lambda: len(ship.text("table")) == 2 * pairs)
+        stop(a, b, c)
+        for at in sorted(random.Random(1).sample(range(2 * pairs), pairs if is_large else 20), reverse=True):
+            ship.edit("table", [at, 1, ""])
+        stop(ship)
+        start(a, b, c)
+        a.cli("remove", "ship")
+        for end in range(2 * pairs, 0, -1000):
+            a.edit("table", *([at, 1, ""] for at in range(end - 2, end - 1002, -2)))
+        clean_up(a, b, c)
+        configure(ship, up_kbit=3)
+        start(ship)
+        until("it is let in", lambda: a.standing("ship") == "member")
+        until("it hears so", lambda: ship.status()["in_contact"] == 4 and ship.status()["checkpoint"] >= a.status()["stable"])
+        for _ in range(20):
+            try:
+                ship.call("/v1/fleet/restore?wait=60", {"reason": "slow"})
+            except Refused:
+                time.sleep(1)
+            else:
+                raise Broken("the council was restored while all three voters ran, and were in contact")
+
+
+def late_give_up_doubles_its_text(is_apart=True):
+    """A give-up is agreed after its command has ended. A colleague puts the text back too, and is out of reach when the peer looks."""
+    def send(how, *peers):
+        for peer in peers:
+            peer.process.send_signal(how)
+
+    def is_damaged(peer):
+        soon(peer.text, 0.05)
+        return bool(peer.status()["damaged"])
+
+    with fleet(*SHORE, "office", "camp", voters=SHORE, operators=["office"]) as (a, b, c, office, camp):
+        a.write("log", lost := os.urandom(16).hex())
+        clean_up(*(peers := (a, b, c, office)), camp)
+        stop(camp)
+        a.write("log", line := "Sound entry.\n")
+        until("it spreads", lambda: all(line in peer.text() for peer in peers))
+        stop(*peers)
+        start(*peers)
+        for peer in peers:
+            flip_past_parity(peer, lost)
+        start(*peers)
+        until("the damage shows", lambda: all([is_damaged(peer) for peer in peers]))
+        a.cli("invite")
+        time.sleep(4)
+        send(signal.SIGSTOP, a, b, c)
+        office.cli("give-up", "log", "--wait", "1s", check=False)
+        send(signal.SIGSTOP, office)
+        send(signal.SIGCONT, a, b, c)
+        until("it is agreed", lambda: not any(map(is_damaged, (a, b, c))), 20)
+        if is_apart:
+            stop(c)
+            send(signal.SIGSTOP, a, b)
+            start(c)
+        c.write("log", line)
+        time.sleep(2)
+        stop(c)
+        send(signal.SIGCONT, a, b, office)
+        time.sleep(12)
+        start(c)
+        until("they agree", lambda: c.status()["confirmed"] and line in c.text() == office.text())
+        expect(c.text() == line, f"everyone reads {c.text()!r}")
+
+
 CASES = [one_bit_after_a_power_cut, one_sector_after_a_power_cut, export_from_an_old_disk, import_on_an_old_disk,
          lone_voter_cannot_be_mended, write_off_on_a_damaged_member,
          exact_after_a_second_removal, exact_after_a_shipmate_came_first,
          exact_on_a_retired_laptop, exact_on_a_revoked_laptop, late_edit_lands_on_a_look_alike, same_correction_imported_twice,
          retry_doubles_its_edit, crew_of_which_one_is_back, members_edits_wait_for_the_council, table_asks_for_four_gib,
-         command_waits_for_ever, every_start_stays_in_memory]
+         command_waits_for_ever, every_start_stays_in_memory, large_claim_hides_a_living_council, late_give_up_doubles_its_text]
 
 
 def without_its_trigger(case):

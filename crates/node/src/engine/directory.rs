@@ -68,7 +68,9 @@ impl Directory {
             let known =
                 advertised.into_iter().chain(others).chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
             let overridden = self.override_of(it);
-            let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
+            // An entry under a former name may be forgotten, and must not hide where the peer is now.
+            let known = known.filter(|_| !self.overrides.contains_key(&it.name));
+            let addresses = overridden.cloned().into_iter().chain(known).collect();
             let for_other_sites = if is_one_network { &it.local_address } else { &it.address };
             let fallback = overridden.or(for_other_sites.as_ref()).filter(|_| !is_mate).cloned();
             (it.key, Listing { is_mate, addresses, fallback })
@@ -160,6 +162,20 @@ mod tests {
         directory.note_reached(key, address.parse().unwrap());
         directory.contacts.peers[0].name = "rothera".into();
         assert_eq!(directory.addresses().last().unwrap().1.addresses, ["nowhere:7701", address]);
+    }
+
+    #[test]
+    fn an_entry_under_a_former_name_does_not_hide_a_new_local_address() {
+        let (old, new) = ("10.0.0.1:7701", "10.0.0.2:7701");
+        let hub = Contact { key: Key([1; 32]), name: "hub".into(), address: None, local_address: Some(old.into()) };
+        let contacts = Contacts { peers: vec![hub], ..Contacts::default() };
+        let mut directory = Directory::new(contacts, [("hub".into(), old.into())].into());
+        directory.note_who_is_overridden();
+        let tried = |directory: &Directory| directory.addresses().last().unwrap().1.addresses;
+        directory.contacts.peers[0].local_address = Some(new.into());
+        assert_eq!(tried(&directory), [old]);
+        directory.contacts.peers[0].name = "rothera".into();
+        assert_eq!(tried(&directory), [old, new]);
     }
 
     #[test]

@@ -1,0 +1,16 @@
+# An entry in `[addresses]` under a former name hid the peer's new local address
+
+- Class: promise
+- State: mended
+- Found by: an independent tester of the last fixes for imports, lists and addresses
+- Cases: none
+- Test: `an_entry_under_a_former_name_does_not_hide_a_new_local_address` in `crates/node/src/engine/directory.rs`
+
+**How it showed.** In a fleet with private addresses only, and no mDNS, a hub was renamed and later moved. The ship had heard of both, but dialled only the address that its settings gave for the old name, and its saved edits never left.
+With no such entry they did, and so they had before [the entry followed the peer](renamed-hub-is-not-tunnelled-to.md).
+
+**Cause.** That entry lapses only with a new public address, and took the place of all other addresses.
+
+**Fix.** Under a former name it is tried as well as the others. It does not lapse with a new local address, since a hub behind a router can get one any day.
+
+**Cost.** A few more dials. A tunnel still goes only to the entry's address.

@@ -14,3 +14,5 @@ in 2,700 more, of which 180 had that seed. So it is not certain that this was it
 **Fix.** Where the sent edit may have been saved, the deletes within it are listed too.
 
 **Cost.** Such a delete is listed even if the edit was not saved after all.
+
+**Independent reading.** Read the three places that list such deletes, also for an inherited draft, and ran the tests. Nothing found. It was not tried in a browser.

@@ -15,3 +15,5 @@ Where the file swapped two reports that each follow a rule, a colleague's word w
 Nor does a change count as made already, unnamed, because such a line happens to read that way.
 
 **Cost.** A few more warnings. If both sides drop sections that begin with the same rule, one rule can be left over, and a change to the rule itself can go to its twin.
+
+**Independent reading.** 900 more random merges on a real peer, with rules, a title or no blank lines. With a title or no blank lines, none of 617 was wrong in silence. With rules 18 of 283 were, and in the six that were read [a rule was left over](import-takes-a-rule-for-its-twin.md), which is open.

@@ -13,3 +13,5 @@
 **Fix.** One word in the place of one is a correction. In any changed line, new words in a row are typed with their spaces.
 
 **Cost.** A line that shares a word still loses that word, and its end, to a late delete, as it would if it had been changed by hand.
+
+**Independent reading.** Ten imports on real peers with a late edit each, before the fixes and after. The numbered job keeps its spaces. [A late edit among the retyped words moves behind them](late-edit-leaves-text-that-was-typed-anew.md), and an item of two words still loses its tick; that is open.

@@ -13,3 +13,5 @@
 **Fix.** If the neighbour says that it can send none of the rest, the list waits only as on any old disk: four minutes at most after the last member was met.
 
 **Cost.** Such a list can lack that document. The commands say that it may be old.
+
+**Independent reading.** On real peers with two damaged documents, one of which the backup had in part. `ls` worked, `export` wrote the sound one once it could be read, and `import` refused until a sound copy came, and then doubled nothing. [`search` still fails](old-disk-cannot-search-past-one-document.md), which is open.

@@ -13,3 +13,5 @@
 **Fix.** It does so only if that finishes the line on which the typing began. Otherwise it follows the whole passage, or is listed if it would pass for part of that entry.
 
 **Cost.** None.
+
+**Independent reading.** In Chromium on real peers, six pairs of typing and a colleague's passage, with and without headings and line ends. No passage was split and no lines ran together. Five were placed, and one was listed.

@@ -36,3 +36,5 @@ A fourth reader's verdicts:
 - **`fuzz --backups`** begins a tenth of its fleets without newcomers by putting the voters back to before a ship's return. Its demands are the same. Stricter, and the other seeds keep their histories.
 
 A fifth reader, by reading: that narrowing is stricter. It only adds a condition to the excuse, and the seeds and the demand that nothing is lost are as they were.
+
+`an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document` now shares its set-up with a known issue. Its steps and assertions are the same. No verdict yet.

@@ -168,11 +168,15 @@ async fn neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_
     assert!(String::from_utf8_lossy(&ada.output("doctor", "").stdout).contains("\"log\" may lack text"));
 }
 
-#[tokio::test]
-async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document() {
+/// The shore, whose "readings" are damaged, and a ship that was put back from a copy that has `old_readings`.
+async fn an_old_disk_beside_a_damaged_one(old_readings: Option<&str>) -> [Station; 2] {
     let [mut shore, mut ship, mut camp] = fleet(["shore", "ship", "camp"], "Day 1.\n").await;
     shore.says("voters shore camp");
     hears_of(&shore, &["shore", "camp"]).await;
+    if let Some(text) = old_readings {
+        write(&ship, "readings", text).await;
+        ship.reaches("everyone has it", |status| status.reach == Reach::Everyone).await;
+    }
     keep_a_copy(&mut ship).await;
     let readings = hex(&random::<3000>());
     write(&shore, "readings", &readings).await;
@@ -189,7 +193,20 @@ async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one
     ship.start().await;
     ship.shows("Day 1.\nDay 2.\n").await;
     until("it lists", async || ship.output("ls", "").status.success().then_some(())).await;
+    [shore, ship]
+}
+
+#[tokio::test]
+async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document() {
+    let [_shore, ship] = an_old_disk_beside_a_damaged_one(None).await;
     assert!(ship.says("search Day").contains("log"));
     ship.output("export backup", "");
     assert_eq!(fs::read_to_string(ship.path("backup/log")).unwrap(), "Day 1.\nDay 2.\n");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it cannot search")]
+async fn known_issue_an_old_disk_cannot_search_while_nobody_can_send_the_rest_of_one_document() {
+    let [_shore, ship] = an_old_disk_beside_a_damaged_one(Some("None yet. ")).await;
+    assert!(ship.output("search Day", "").status.success(), "it cannot search");
 }

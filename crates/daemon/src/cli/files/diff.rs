@@ -232,6 +232,28 @@ mod tests {
         assert_eq!(patched("Dig\n", "Order drums\n"), [Patch(0, 4, "Order drums\n".into())]);
     }
 
+    /// With a colleague's `late` text, which was typed at byte `at` of the old one. It follows what replaces its place.
+    fn with_late(old: &str, new: &str, at: usize, late: &str) -> String {
+        let mut hunks = diff(old, new);
+        let at = hunks.iter().find(|hunk| hunk.old.contains(&at)).map_or(at, |hunk| hunk.old.end);
+        hunks.push(Hunk { old: at..at, new: late });
+        hunks.sort_by_key(|hunk| hunk.old.start);
+        apply(old, &hunks)
+    }
+
+    #[test]
+    #[should_panic(expected = "they run together")]
+    fn known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next() {
+        let text = with_late("Dig out door\nCheck radio\n", "Order drums\nCheck radio\n", 12, "\nFix mast");
+        assert!(text.contains("\nCheck radio"), "they run together");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has moved")]
+    fn known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them() {
+        assert_eq!(with_late("Depths: 10 30", "Depths: 11 31", 10, " 20"), "Depths: 11 20 31", "it has moved");
+    }
+
     #[test]
     fn a_paragraph_that_is_wrapped_anew_keeps_its_words() {
         let patches = patched("one two three\nfour five six\n", "one two\nthree four\nfive six\n");

@@ -111,6 +111,22 @@ fn known_issue_a_new_section_splits_one_that_a_colleague_wrote_in_the_place_of_a
 }
 
 #[test]
+#[should_panic(expected = "a rule is left")]
+fn known_issue_a_rule_is_left_over_where_both_sides_drop_a_section() {
+    let [a, b] = ["a", "b"].map(|name| format!("---\nHut {name}\nfuel: ok\nfood: ok\n\n"));
+    let (text, conflicts) = merged(&format!("{a}{b}"), &b, &a);
+    assert!(text.is_empty() || !conflicts.is_empty(), "a rule is left");
+}
+
+#[test]
+#[should_panic(expected = "it went to its twin")]
+fn known_issue_a_change_to_a_rule_goes_to_its_twin() {
+    let [a, b] = ["a", "b"].map(|name| format!("Hut {name}\nfuel: ok\nfood: ok\n\n"));
+    let (text, conflicts) = merged(&format!("---\n{a}---\n{b}"), &format!("---\n{b}"), &format!("===\n{a}---\n{b}"));
+    assert!(text.contains("---\nHut b") || !conflicts.is_empty(), "it went to its twin");
+}
+
+#[test]
 fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
     assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
     assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());

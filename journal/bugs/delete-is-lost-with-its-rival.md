@@ -20,8 +20,13 @@ Several members may delete the same text at once. A first form also listed targe
 
 **What is left.** Only the author knows the targets of a delete that needed no claim, having been made on an old copy, and those that a rival took between the claim and its issue. If it is retired or loses the list, that text stays.
 To claim those too would restart the fleet's feeds for each such edit, and to keep them in the change would break the rule on which purging rests.
+The tests are `known_issue_a_retired_authors_delete_that_needed_no_claim_is_lost_with_its_rival` and `known_issue_a_retired_authors_delete_is_lost_with_a_rival_that_came_after_its_claim`. In both the text goes if the author is not retired.
 
 **Independent reading.** On real peers with damaged bases, with and without a kill of the author just after the write-off. The first form kept only the targets that the new version did not name. Where the damage took
 that version too, half of the delete was done again, which left a text that nobody had written. It now keeps them all. The same run showed [a write-off that went unreported](write-off-went-unreported.md).
 
 **Independent reading.** On real peers, a plain delete was done again whole. But keeping all the targets made a new bug: [half of a replacement was done again](half-of-a-replacement-was-done-again.md).
+
+**Independent reading.** Of the list in the claim. On real peers a retired author's delete held. By reading, no limit refuses a claim short of 16 million ranges. But with 20,000 rivals a return at 8 kbit/s took three times as long, and
+[it can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md). And [the rival's retry deletes other text](retry-of-a-lost-rival-deletes-other-text.md).
+By reading alone, the list also leaves out text that an earlier write-off had put in doubt and kept.

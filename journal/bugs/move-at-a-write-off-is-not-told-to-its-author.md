@@ -19,5 +19,8 @@ If the change went with the damaged base, the receipt names it, and its text is 
 **Cost.** Edits that kept their place are `unchecked` too: one report for each since the checkpoint of the older copy.
 
 **What is left.** An edit has no report if it went with the base and its receipt has expired, or if none of its text is left. It was tried to report the latter too, but a receipt does not say whether its edit was a delete or is lost,
-and two tests had a lost edit called `unchecked`, and fuzz seed 5512697 one called `moved`. An author with a sound disk, whom an operator would not wait for, is told only of the lost text.
+and two tests had a lost edit called `unchecked`, and fuzz seed 5512697 one called `moved`. An author with a sound disk, whom an operator would not wait for, is told only of the lost text:
+`known_issue_an_edit_that_a_damaged_leader_moves_is_not_reported_on_a_sound_author_that_was_away`.
 To send the outcomes with the write-off was not built: the leader has them only after the decision, and the author would still lack the text.
+
+**Independent reading.** On real peers, a damaged author had typed 1,500 keystrokes after the lost text. It had one `moved` report for each, the same after a kill, and every peer had them all. That run gave no `unchecked`, so a flood of those was not seen. Nothing was found.

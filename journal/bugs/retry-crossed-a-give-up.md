@@ -14,3 +14,5 @@
 An edit that was named as lost before still takes effect at its retry. The fuzzer now sends retries across a give-up.
 
 **Cost.** The disk's format: one more list of ids among the losses. Stubs still go at a give-up, so a peer that has also lost its receipts saves the retry anew, and says that it may have been saved before.
+
+**Independent reading.** On real peers, a removed hut's undelivered append was sent again after a give-up, before and after a kill. It got its first answer both times, the new text was untouched, and the edit was `refused` and in the `given-up` loss. Nothing was found.

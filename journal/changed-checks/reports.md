@@ -52,8 +52,11 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 | ee9cb48 | The stories' judge allows the restoration of a lone voter that has restarted with a member out of reach. | The old rule was wrong, and this is as strict elsewhere. On real peers such a voter, with a sound disk and another member in contact, decided nothing in 120 s and named `restore-council`. The rule goes by the record's starts and links. |
 | cd72dd9 | The storm damages two holders of a cut, and `is_untold` excuses the missing report of [an edit that another's write-off moved](../bugs/move-at-a-write-off-is-not-told-to-its-author.md). | The fault is new. The excuse was **weaker**: it held in every storm, and any `unknown` loss would do, in any document. It is gone, but see below. |
 
-These have not had a reader yet.
+## The verdicts of a last reader, who wrote none of these
 
-- In place of `is_untold`: a damaged author owes no report of an edit that only another's write-off has put back, if it inserted nothing or all of that has been deleted. And its `unchecked` of an edit that such a write-off kept may lack the characters that were deleted.
-- The fuzzer's clients retry across a give-up, if they were answered and the receipt is unharmed.
-- Two tests that were expected to fail, of that move and of a retired author's delete, now want the outcome, and all promises kept.
+| Commit | What changed | Verdict |
+|---|---|---|
+| 6a8e0f8 | In place of `is_untold`, a damaged author owes no report of an edit that only another's write-off has put back, if no text of it is left. | Narrower, but for one thing: it no longer wanted an `unknown` loss of that author. That condition is back, word for word. It is still an excuse, for [what is left of that bug](../bugs/move-at-a-write-off-is-not-told-to-its-author.md), and it counts a delete that was itself written off. |
+| 6a8e0f8 | Its `unchecked` of such an edit may lack the characters that were deleted. | **Weaker** than the rule that every report has the whole text, but only for reports that were not made before, whose text no disk has. Order and all other characters are still checked. |
+| 85837c9 | The fuzzer's clients retry across a give-up, if they were answered and the receipt is unharmed. | Stricter. A request that got no answer is still not sent across one. |
+| 6a8e0f8, fdffa09 | Two tests that were expected to fail now want the outcome, and all promises kept. | Stricter. The remainders of both bugs had lost their tests, and have new ones. |

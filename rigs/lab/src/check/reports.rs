@@ -4,7 +4,7 @@ use super::history::{History, Origin, Original};
 use super::survival::Fates;
 use super::write_off::deleted_by;
 use super::{Evidence, LastLook, edit_id, show};
-use driftline_protocol::api::{Outcome, Report, State};
+use driftline_protocol::api::{Lost, Outcome, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
@@ -183,6 +183,7 @@ impl Case<'_> {
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ if record.lacked.covers(ids) => true,
                 _ if !self.history.was_reissued(original) || is_quiet() => false,
+                _ if look.losses.iter().all(|loss| loss.what != Lost::Unknown) => true,
                 _ => self.left_by_a_write_off(original, author).is_none_or(|left| !left.is_empty()),
             };
             // An edit that changed nothing is known only by its receipt.

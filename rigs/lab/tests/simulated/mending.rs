@@ -729,6 +729,39 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
 }
 
 #[test]
+#[should_panic(expected = "it is not told of the move")]
+fn known_issue_an_edit_that_a_damaged_leader_moves_is_not_reported_on_a_sound_author_that_was_away() {
+    // In some histories the damage costs nothing.
+    for seed in 0..16 {
+        let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+        let [ada, bo, ship] = [0, 1, 2];
+        fleet.agree(ada, Order::SetVoters(vec![ada]));
+        fleet.settle();
+        fleet.stop(ship);
+        for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
+            fleet.append(peer, &text);
+            fleet.settle();
+        }
+        fleet.stop(bo);
+        fleet.flip_a_bit(ada, "Day 1");
+        [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(600));
+        for _ in 0..2 {
+            fleet.read(ada, Fleet::LOG);
+            if !fleet.damaged(ada).is_empty() {
+                fleet.agree(ada, Order::RestoreCouncil);
+                fleet.run_for(Duration::from_secs(600));
+            }
+        }
+        come_home(&mut fleet, bo);
+        if fleet.text(bo) == "Day 1.Day 3." {
+            assert!(fleet.losses(bo).iter().any(|loss| loss.what == Lost::Text("Day 2.".repeat(100))));
+            assert!(fleet.reports(bo).iter().any(|it| it.outcome == Outcome::Moved), "it is not told of the move");
+        }
+    }
+}
+
+#[test]
 fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up() {
     let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
     fleet.agree(voter, Order::SetVoters(vec![voter]));

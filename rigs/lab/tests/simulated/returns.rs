@@ -3,11 +3,13 @@
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Request, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::ops::Range;
 use std::time::Duration;
 
 const BASE: usize = 0;
@@ -187,13 +189,17 @@ fn rival_is_damaged(words: &str, author: usize, compacts: bool) -> Fleet {
         fleet.delete(BASE, &words);
         fleet.run_for(Duration::from_secs(5));
     }
+    damage_both_bases(&mut fleet);
+    fleet
+}
+
+fn damage_both_bases(fleet: &mut Fleet) {
     [BASE, GATEWAY].into_iter().for_each(|peer| fleet.stop(peer));
     for peer in [BASE, GATEWAY] {
         assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
         fleet.start(peer);
         fleet.read(peer, Fleet::LOG);
     }
-    fleet
 }
 
 fn piece_together(fleet: &mut Fleet) {
@@ -297,4 +303,118 @@ fn half_of_a_replacement_is_not_done_again_after_a_write_off() {
     piece_together(&mut fleet);
     assert_eq!(fleet.text(CAMP), "wind 40 kn");
     fleet.assert_promises_kept();
+}
+
+/// The ship has made this edit at sea, and the base then `theirs`. The link drops just as the ship's claim is granted.
+fn claimed(ours: (Range<usize>, &str), theirs: impl FnOnce(&mut Fleet)) -> Fleet {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn NNW");
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.settle();
+    fleet.stop(MATE);
+    [CAMP, GATEWAY].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.splice(GATEWAY, ours.0, ours.1);
+    fleet.agree(BASE, Order::Remove(vec![CAMP, GATEWAY, MATE]));
+    theirs(&mut fleet);
+    fleet.settle();
+    fleet.connect(&[BASE, GATEWAY]);
+    let claims = |fleet: &mut Fleet| fleet.inspect(BASE, |it| it.ledger().unwrap().claims_after(Index(0)).count());
+    fleet.run_to_the_moment(|fleet| claims(fleet) > Some(0));
+    fleet.isolate(&[GATEWAY]);
+    fleet
+}
+
+/// The ship's edits come home, and then only the camp's older copy is sound.
+fn come_home_and_be_damaged(fleet: &mut Fleet) {
+    fleet.settle();
+    fleet.connect(&[BASE, GATEWAY]);
+    fleet.run_for(Duration::from_secs(600));
+    assert!(fleet.text(BASE) == fleet.text(GATEWAY) && !fleet.text(BASE).contains("40"));
+    damage_both_bases(fleet);
+}
+
+fn assert_the_delete_outlasts_its_author(mut fleet: Fleet) {
+    come_home_and_be_damaged(&mut fleet);
+    fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
+    piece_together(&mut fleet);
+    assert!(!fleet.text(CAMP).contains("40"), "the ship's delete is undone");
+}
+
+#[test]
+#[should_panic(expected = "the ship's delete is undone")]
+fn known_issue_a_retired_authors_delete_that_needed_no_claim_is_lost_with_its_rival() {
+    let mut fleet = claimed((14..14, "."), |fleet| fleet.delete(BASE, "40 "));
+    fleet.delete(GATEWAY, "40 ");
+    assert!(fleet.counts().contains_key("stranded from birth"));
+    assert_the_delete_outlasts_its_author(fleet);
+}
+
+#[test]
+#[should_panic(expected = "the ship's delete is undone")]
+fn known_issue_a_retired_authors_delete_is_lost_with_a_rival_that_came_after_its_claim() {
+    let mut fleet = claimed((5..8, ""), |fleet| fleet.delete(BASE, "w"));
+    fleet.delete(BASE, "40 ");
+    assert_the_delete_outlasts_its_author(fleet);
+}
+
+#[test]
+#[should_panic(expected = "no reading is left")]
+fn known_issue_text_that_both_sides_replaced_is_deleted_again_though_both_new_texts_are_lost() {
+    let mut fleet = claimed((5..7, "55"), |fleet| fleet.splice(BASE, 5..7, "45"));
+    fleet.connect(&[BASE, GATEWAY]);
+    fleet.run_to_the_moment(|fleet| fleet.text(BASE).contains("55"));
+    // Purging this compacts both into the bases.
+    fleet.delete(BASE, " NNW");
+    come_home_and_be_damaged(&mut fleet);
+    piece_together(&mut fleet);
+    assert!(["40", "45", "55"].iter().any(|it| fleet.text(CAMP).contains(it)), "no reading is left");
+}
+
+#[test]
+#[should_panic(expected = "it has deleted other text")]
+fn known_issue_the_retry_of_a_lost_rival_deletes_other_text_once_its_own_is_deleted_again() {
+    let patches = vec![Splice { position: 5, deleted: 3, inserted: "".into() }];
+    let request = Request::Edit { doc: Fleet::LOG.into(), id: "rival".into(), base: None, patches };
+    let mut fleet = claimed((5..8, ""), |fleet| assert!(matches!(fleet.ask(BASE, &request), Some(Ok(_)))));
+    come_home_and_be_damaged(&mut fleet);
+    piece_together(&mut fleet);
+    assert_eq!(fleet.text(BASE), "wind kn NNW");
+    fleet.ask(BASE, &request);
+    assert_eq!(fleet.text(BASE), "wind kn NNW", "it has deleted other text");
+}
+
+/// The ship's one delete covers thousands of the base's, and its claim lists each.
+#[test]
+#[should_panic(expected = "the claim never crosses")]
+fn known_issue_a_claim_that_lists_thousands_of_rivals_outlasts_each_contact() {
+    const RIVALS: usize = 40_000;
+    let plan = Plan { audit_chance: 0.0, site_kbit: vec![10_000, 8], ..Plan::new(&[0, 1], &"a".repeat(10 * RIVALS)) };
+    let (mut fleet, ship) = (Fleet::new(plan), 1);
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..10 * RIVALS, "Fire.");
+    fleet.agree(BASE, Order::Remove(vec![ship]));
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let patch = |row| Splice {
+        position: 10 * row + rng.random_range(0..5),
+        deleted: rng.random_range(1..5),
+        inserted: "".into(),
+    };
+    for patches in Vec::from_iter((0..RIVALS).rev().map(patch)).chunks(5000) {
+        let now = fleet.read(BASE, Fleet::LOG).unwrap();
+        assert!(fleet.edit(BASE, &now, patches.to_vec()));
+    }
+    fleet.stop(ship);
+    fleet.settle();
+    fleet.heal();
+    for _ in 0..10 {
+        fleet.start(ship);
+        fleet.run_for(Duration::from_secs(60));
+        fleet.stop(ship);
+        fleet.settle();
+    }
+    let has_crossed = fleet.text(BASE).contains("Fire.");
+    fleet.start(ship);
+    assert!(fleet.run_until(|fleet| fleet.text(BASE).contains("Fire.")));
+    assert!(has_crossed, "the claim never crosses");
 }

@@ -577,3 +577,78 @@ Five scripts on real peers. At 23ddf2f four were broken: [half of a replacement]
 
 The frozen check, seeds 682119811 to 682119870 in turn: `thin_churn` passed 30 of 30. `steady_churn` passed 18 of 30, and the rest broke only C4's
 [three times](bugs/cleaned-document-takes-over-three-times.md).
+
+## At 4dcb0fb, by another tester
+
+This tester wrote none of the product. Release builds, fresh seeds, a very busy machine. No run was repeated, and every story reached its state.
+With the frozen check, **3 of the 30 runs failed, and 4 promises were broken**: S2, S6, T4 and C4. Of the rest, 68 held and 12 are not checked by this. There were 56,939 saved edits.
+The four newer stories add F2. No saved edit that a surviving disk had shown was lost, and no marker went early.
+Fault 4 did not show, nor did 8 in `lost_cut`. Both are open, and one run each clears nothing. Every failure is the system's, not the judge's, and is a known issue:
+
+- **Fault 6**, in `newcomer`: after 15 minutes in contact, [the newcomer and the ship](bugs/no-proof-of-admission.md) lacked each other's edits.
+- **Fault 8**, in `backups_of_three_days`: the three copies [answered 155 reads with old text](bugs/old-disk-passed-for-current.md), unconfirmed, once their four minutes had passed.
+  All but 14 came before the ship was let back into contact, and those within about 7 s of that.
+- **Fault 10**, in `steady_churn`, which drew its 2 kB document of single letters: at rest, 1,997 bytes of text [took about 7 times that](bugs/cleaned-document-takes-over-three-times.md). All four peers were over three times.
+- **Fault 22**, in `no_council`: `di` was never removed, and typed one character just before a returned ship's stranded text. A voter that was out of its reach had deleted the character before it.
+  [The edit was kept, and reported as `moved`](bugs/bystander-waits-for-a-claim.md). It stands in the same place among the characters that are left.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 785405618 | `preview_drop` | 577 | passed | | |
+| 785405619 | `old_disk` | 1,057 | passed | | |
+| 785405620 | `empty_disk` | 1,042 | passed | | |
+| 785405621 | `retry_on_lost_disk` | 308 | passed | | |
+| 785405622 | `one_sector` | 1,162 | passed | | |
+| 785405623 | `worse_damage` | 850 | passed | | |
+| 785405624 | `lone_voter_damage` | 306 | passed | | |
+| 785405625 | `lone_voter_copy` | 988 | passed | | |
+| 785405626 | `many_restarts` | 2,711 | passed | | |
+| 785405627 | `steady_churn` | 2,050 | **failed** | C4 | 10 |
+| 785405628 | `thin_churn` | 2,137 | passed | | |
+| 785405629 | `ten_thousand` | 14,343 | passed | | |
+| 785405630 | `retirement` | 660 | passed | | |
+| 785405631 | `revocation` | 471 | passed | | |
+| 785405632 | `lost_council` | 872 | passed | | |
+| 785405633 | `policy` | 2,699 | passed | | |
+| 785405634 | `each_other` | 2,245 | passed | | |
+| 785405635 | `lost_cut` | 1,969 | passed | | |
+| 785405636 | `comings_and_goings` | 3,584 | passed | | |
+| 785405637 | `comings_and_a_lost_disk` | 5,065 | passed | | |
+| 785405638 | `failing_disk` | 583 | passed | | |
+| 785405639 | `commands` | 58 | passed | | |
+| 785405640 | `storm` | 1,736 | passed | | |
+| 785405641 | `removal` | 510 | passed | | |
+| 785405642 | `removed_again` | 927 | passed | | |
+| 785405643 | `good_standing` | 2,370 | passed | | |
+| 785405644 | `handed_in` | 1,079 | passed | | |
+| 785405645 | `no_council` | 752 | **failed** | T4 | 22 |
+| 785405646 | `half_a_crew` | 879 | passed | | |
+| 785405647 | `newcomer` | 2,949 | **failed** | S2, S6 | 6 |
+
+The four newer stories, from `rigs/stories`, with its own judge:
+
+| Seed | Story | Saved edits | Verdict | Broken promises | Faults |
+|---|---|--:|---|---|---|
+| 370208450 | `imports` | 61 | passed | | |
+| 370208451 | `short_contacts` | 211 | passed | | |
+| 370208452 | `backups_of_three_days` | 1,973 | **failed** | F2 | 8 |
+| 370208453 | `give_up` | 878 | passed | | |
+
+`driftline-promises run driftline --first 1050396200 --seeds 12 --jobs 6`: all 12 passed, with 135,824 saved edits.
+
+| Seed | Saved edits | Verdict |
+|---|--:|---|
+| 1050396200 | 10,257 | passed |
+| 1050396201 | 11,103 | passed |
+| 1050396202 | 8,794 | passed |
+| 1050396203 | 10,602 | passed |
+| 1050396204 | 17,774 | passed |
+| 1050396205 | 8,844 | passed |
+| 1050396206 | 7,924 | passed |
+| 1050396207 | 16,092 | passed |
+| 1050396208 | 12,098 | passed |
+| 1050396209 | 5,960 | passed |
+| 1050396210 | 10,190 | passed |
+| 1050396211 | 16,186 | passed |

@@ -314,11 +314,11 @@ def join_as_a_guest(address, leaves_gaps=False):
     stranger, version = Stranger(address), wire_version()
     stranger.drain(0.1)
     # The variant, a nonce, a start, a site, no cap, a round trip of 1 µs, and three times "no".
-    stranger.send(bytes([version, 2, 1, 1, 0]) + b"nowhere." + bytes([0, 1, 0, 0, 0]))
+    stranger.send(bytes([version, 2, 1, 1, 0, 0]) + b"nowhere." + bytes([0, 1, 0, 0, 0]))
+    number = b"[\x80-\xff]*[\0-\x7f]"
+    welcome = stranger.find(b"\x31." + re.escape(bytes([version, 3, 1])) + number + b"\0\0(" + number + b")")
     if leaves_gaps:
         # Single bytes, far apart, on both channels. Every probe then lists them all.
-        number = b"[\x80-\xff]*[\0-\x7f]"
-        welcome = stranger.find(b"\x31." + re.escape(bytes([version, 3, 1])) + number + b"\0(" + number + b")")
         session = sum((byte & 127) << 7 * at for at, byte in enumerate(welcome[1])).to_bytes(4, "little")
         varint = lambda n: bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
         for kind, first, after in ((4, 0, b""), (12, 48, b"\0")):

@@ -113,3 +113,19 @@ No failure was a panic. Seeds in brackets are placed by their message alone.
 | 400421828 | The same: text left a peer, and came back without being issued again. |
 | 400409692 | [A remnant stops at a damaged peer](bugs/remnant-stops-at-a-damaged-peer.md). With that mended, [a delete is lost with its rival](bugs/delete-is-lost-with-its-rival.md). |
 | 400413889 | [The fuzzer follows half of the advice](bugs/fuzzer-follows-half-the-advice.md). |
+
+## At 4dcb0fb
+
+100,000 seeds from 2879917311, of which the first 20,000 ran at 373dedf. **Five fail**, and none is a panic.
+
+| Seed | What failed |
+|---|---|
+| 2879969920 | [A retry is put off while its peer joins again](bugs/retry-put-off-while-joining-again.md). |
+| 2879993128 | [A retry is put off after a give-up](bugs/retry-put-off-after-a-give-up.md). |
+| 2879985950 | The fleet stays in two parts. By the trace, a newcomer has retired the only voter that the old members know: [they have no proof of its admission](bugs/no-proof-of-admission.md). |
+| 2879991903 | [The checker misses a delete](bugs/nameless-edit-not-handed-back.md). |
+| 2880009070 | An `unchecked`, though cleanup had waited for the look. Not traced, and with no test of its own. |
+
+`rigs/cases/run`, with a build of 4dcb0fb: 202 cases hold, 12 are broken as expected, and 2 could not be run.
+`strangers_that_have_left_stop_the_edits` spoke an older wire, and holds now that it is ported. The set-up of `last_edit_never_shows` timed out on a machine with four times its load,
+waiting for an edit to reach the ship. Why is not known. Run again by itself, it held.

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` in `crates/protocol/src/reports/stubs.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` in `crates/protocol/tests/network/tree.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: none: it is a fault of the check, in `rigs/promises/src/faults/absence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `refused text that was added at the end and deleted can be added again` in `web/tests/return.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `one_host_s_announcements_push_out_no_other_s` in `crates/node/src/transport/address_book.rs`
 

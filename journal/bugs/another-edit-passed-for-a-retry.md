@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `another_edit_under_an_id_that_went_with_the_disk_is_saved` in `rigs/lab/tests/simulated/old_disks.rs`
 

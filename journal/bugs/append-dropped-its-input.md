@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `append_drops_its_input`
 - Test: `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` in `crates/daemon/tests/processes/files.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `base_of_a_private_file`
 - Test: `a_base_is_as_private_as_its_file` in `crates/daemon/tests/processes/files.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none (`a_sleep_is_not_taken_for_contact` of `make test-networks`)
 - Test: `the_briefest_contact_is_remembered` in `crates/daemon/tests/processes/fleet.rs`
 

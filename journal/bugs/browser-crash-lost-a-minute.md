@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `browser_crash_loses_a_minute`
 - Test: `typing is kept though a crash has taken localStorage back to before it` in `web/tests/storage.test.ts`
 

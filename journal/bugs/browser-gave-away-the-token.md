@@ -2,6 +2,7 @@
 
 - Class: security
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `nothing that the browser sends or stores while the peer is stopped is of use later` in `web/tests/access.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` in `rigs/lab/tests/simulated/withdrawals.rs`, and `a_member_that_types_beside_stranded_text_is_not_reported` and `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` in `rigs/lab/tests/simulated/crews.rs`
 

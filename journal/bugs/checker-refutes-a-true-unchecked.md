@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` and `a_removed_peer_looks_at_a_cut_that_has_its_edit_before_a_newer_base_takes_the_markers` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` in `rigs/lab/tests/simulated/unsaid.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `claims_in_batches_lock_a_mate_out`
 - Test: `claims_on_different_ids_do_not_lengthen_a_lock_out` in `crates/protocol/src/ledger/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `table_takes_five_times_its_text`
 - Test: `an_open_document_gives_its_history_back_at_rest` in `rigs/lab/tests/simulated/memory.rs`; `a_table_whose_every_comma_was_replaced_takes_under_four_times_its_text` and `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` in `crates/text/tests/memory.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `command_waits_for_ever`, `busy_peer_is_called_an_impostor`
 - Test: `a_port_that_says_nothing_is_given_up` in `crates/daemon/src/client.rs`
 

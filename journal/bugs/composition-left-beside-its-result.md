@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a composition is replaced by its result, though a colleague has written beside it: %j, %j` in `web/tests/typing.test.ts`, `an edit that waits for a composition is warned of, and shown once that has rested for long` in `web/tests/typing.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: a reading of the code
 - Cases: none
 - Test: `contacts_that_could_not_be_saved_are_saved_later` in `crates/node/src/engine/directory.rs`
 

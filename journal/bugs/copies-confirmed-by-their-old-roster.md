@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` in `rigs/lab/tests/simulated/old_disks.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `two_copies_take_turns_at_a_slow_link` in `rigs/lab/tests/simulated/administration.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_copy_of_a_folder_does_not_acknowledge_for_its_original` in `rigs/lab/tests/simulated/administration.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `crew_is_split_by_a_short_pass`, `crew_of_which_one_is_back`
 - Test: `a_crew_of_which_one_is_back_goes_on_syncing` in `rigs/lab/tests/simulated/crews.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` in `rigs/lab/tests/simulated/voyages.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` in `rigs/lab/tests/simulated/unsaid.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `one_bit_after_a_power_cut`, `one_sector_after_a_power_cut`, `power_cut_tears_the_log`
 - Test: `a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit` in `crates/protocol/src/store/tests/damage.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `damaged_birthmark`
 - Test: `a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does` in `crates/node/src/folder/storage_id.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: crash
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `table_asks_for_four_gib`
 - Test: `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `modem_that_held_packets_makes_a_dead_link_pass_for_alive`, `naps_make_a_dead_link_pass_for_alive`
 - Test: `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` in `crates/protocol/src/network/session/liveness.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `delete_across_a_renaming`
 - Test: `a waiting delete finds its text, though damage to an earlier edit has had that renamed` in `web/tests/unsaved.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: partly mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` and `a_retired_authors_delete_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
 

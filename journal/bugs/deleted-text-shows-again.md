@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `deleted_text_shows_again`
 - Test: `a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete` in `rigs/lab/tests/simulated/withdrawals.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_delta_that_was_coded_before_a_give_up_does_not_bring_the_old_text_back` in `rigs/lab/tests/simulated/giving_up.rs`
 

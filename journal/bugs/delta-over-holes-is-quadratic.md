@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `half_a_backlog_makes_catching_up_quadratic`
 - Test: `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` in `crates/text/src/outline.rs`
 

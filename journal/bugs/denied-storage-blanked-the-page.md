@@ -2,6 +2,7 @@
 
 - Class: crash
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `denied_storage_blanks_the_page`
 - Test: `where a browser stores nothing, the page works, and says that its tab must stay open` in `web/tests/storage.test.ts`
 

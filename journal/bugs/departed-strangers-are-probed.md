@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `strangers_that_have_left_stop_the_edits`, `strangers_that_have_left_are_sent_megabytes`
 - Test: `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` in `crates/protocol/tests/network/guests.rs`
 

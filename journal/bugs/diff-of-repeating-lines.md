@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `import_of_repeating_lines`
 - Test: `a_million_readings_that_repeat_are_all_found_again` in `crates/daemon/src/cli/files/common.rs`
 

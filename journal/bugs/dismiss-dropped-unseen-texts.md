@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `dismiss_drops_unseen_losses`
 - Test: `Dismiss takes only the losses that are drawn, and asks before it drops a text` in `web/tests/losses.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `doctor_after_a_power_cut`
 - Test: `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing`, `a_copy_without_the_end_of_its_last_frame_is_no_damage_and_any_other_difference_is` in `crates/node/src/disk/tests/failing.rs`
 

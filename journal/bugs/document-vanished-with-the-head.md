@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` in `rigs/lab/tests/simulated/mending.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` in `rigs/lab/tests/simulated/priority.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `emoji_in_halves`
 - Test: `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` in `web/tests/odd-text.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `emptied_settings`
 - Test: `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` in `crates/node/src/folder/spares.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: open
+- Found by: the audits of 0d7b917
 - Cases: `every_start_stays_in_memory`
 - Test: the cases, which `rigs/cases/open.txt` expects to fail
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` and `a_provisional_exact_does_not_become_final_when_damage_takes_its_correction` in `rigs/lab/tests/simulated/unsaid.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_members_delete_is_a_rival_though_it_is_removed_soon_after`, `the_delete_of_a_removed_peer_of_another_site_is_a_rival`, `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` and `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `exact_after_a_second_removal`, `exact_after_a_shipmate_came_first`, `carried_edits_are_called_exact`, `exact_on_a_retired_laptop`, `exact_on_a_revoked_laptop`, `retired_laptop_says_exact`
 - Test: `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `revoked_key_follows_the_roster`
 - Test: `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` in `crates/protocol/src/ledger/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `revoked_key_takes_over`, `retired_key_takes_over`
 - Test: `an_expelled_key_never_returns_whoever_relays_its_ledger` in `crates/protocol/src/ledger/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `expired_ticket_comes_back`, `expired_ticket_writes_the_ledger`
 - Test: `a_ticket_expires_by_either_clock_and_stays_dead` in `crates/protocol/src/ledger/tests.rs`
 

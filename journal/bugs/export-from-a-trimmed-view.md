@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` in `crates/protocol/src/peer/tests/replica.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `export_from_an_old_disk`
 - Test: `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest`, `an_export_from_an_old_disk_does_not_undo_a_delete_that_cleanup_has_passed` in `crates/daemon/tests/processes/files.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: open
+- Found by: the audits of 0d7b917, as a suspicion
 - Cases: none
 - Test: `known_issue_a_member_of_a_real_fleet_can_be_run_with_fast_timers` in `crates/daemon/tests/processes/fleet.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_final_report_stays_final_through_another_return` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `an_edit_that_goes_along_with_a_moved_anchor_has_moved` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: partly mended
+- Found by: an independent reader
 - Cases: none
 - Test: `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` in `crates/protocol/src/ledger/tests.rs`
 

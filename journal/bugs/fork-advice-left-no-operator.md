@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `fork_advice_leaves_no_operator`
 - Test: `the_advice_for_a_fork_keeps_an_operator` in `crates/daemon/src/http/waits.rs`
 

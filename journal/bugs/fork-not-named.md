@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `fork_is_never_named`, `forked_stations_lose_each_other`
 - Test: `two_sides_that_have_removed_each_other_both_name_the_fork`, `a_side_that_has_retired_the_other_names_the_fork_for_as_long_as_that_one_runs` and `stations_that_are_shut_out_by_a_restoration_go_on_syncing_with_each_other` in `rigs/lab/tests/simulated/forks.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `nor, for its %s, because what was saved under it is gone` in `web/src/sync/tab.test.ts`, `nor when that smaller delete comes as a change, just ahead of the answer` in `web/src/sync/tab.test.ts`
 

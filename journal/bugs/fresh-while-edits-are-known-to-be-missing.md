@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `fresh_while_edits_are_on_their_way`, `fresh_while_the_feed_waits_for_the_ledger`, `fresh_while_a_preview_hides_edits`
 - Test: `a_document_is_not_fresh_while_a_paste_is_on_its_way` in `rigs/lab/tests/simulated/priority.rs`
 

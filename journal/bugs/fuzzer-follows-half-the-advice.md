@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `the_operator_follows_the_advice_to_give_up_a_document_that_is_damaged_on_every_disk` in `rigs/lab/src/fuzz/storm/advice.rs`
 

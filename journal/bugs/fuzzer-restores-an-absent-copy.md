@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `the_operator_brings_a_copy_back_before_restoring_the_council_on_it` in `rigs/lab/src/fuzz/storm/disks.rs`
 

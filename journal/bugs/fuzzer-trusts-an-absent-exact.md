@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_followers_move_is_not_refuted_by_the_provisional_exact_of_a_peer_that_is_away` in `rigs/lab/src/fuzz/places.rs`
 

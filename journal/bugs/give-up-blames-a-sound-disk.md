@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_removed_peers_edit_is_reported_whenever_its_document_is_given_up` and `a_give_up_does_not_blame_the_disk_of_a_member_whose_edit_was_in_no_cut` in `rigs/lab/tests/simulated/giving_up.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `give_up_of_a_large_document`
 - Test: `a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read` in `crates/daemon/tests/processes/losses.rs`
 

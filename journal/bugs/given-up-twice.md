@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` in `rigs/lab/tests/simulated/giving_up.rs`
 

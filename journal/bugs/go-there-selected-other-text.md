@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `go_there_selects_other_text`
 - Test: `an operator removes a ship, which returns and is told where its edits went` in `web/tests/return.test.ts`, `a hit selects its words, though the text has changed since the search` in `web/tests/search.test.ts`
 

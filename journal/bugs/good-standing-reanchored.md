@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `good-standing`
 - Test: `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` in `rigs/lab/tests/simulated/scenarios.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `held_by_everyone_on_one_disk`
 - Test: `an edit that only one laptop has is not said to be held by everyone` in `web/tests/restarts.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_renumbered_step_is_not_taken_for_its_twin`, `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` in `crates/daemon/src/cli/files/merge/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `large_import_beside_a_colleague`
 - Test: `a_large_paste_leaves_the_line_below_it_to_a_colleague` in `crates/daemon/tests/processes/files.rs`
 

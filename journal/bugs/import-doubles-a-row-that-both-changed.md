@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: partly mended
+- Found by: the check from outside
 - Cases: none
 - Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place` in `crates/daemon/src/cli/files/merge/tests.rs`
 

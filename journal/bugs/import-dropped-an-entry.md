@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `import_drops_a_log_entry`
 - Test: `an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent` in `crates/daemon/src/cli/files/merge/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: an independent reader
 - Cases: none
 - Test: `rows_keep_their_characters_when_a_column_of_readings_changes` in `crates/daemon/src/cli/files/merge/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `import_on_an_old_disk`
 - Test: `an_import_on_an_old_disk_waits_for_what_that_lacks`, `a_file_with_no_base_waits_until_an_old_disk_has_caught_up` and `an_import_waits_for_what_the_peer_lacks_though_every_member_is_in_contact` in `crates/daemon/tests/processes/files.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: an independent reader
 - Cases: none
 - Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two` in `crates/daemon/src/cli/files/merge/tests.rs`
 

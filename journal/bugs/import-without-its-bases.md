@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `import_from_a_read_only_export`, `import_of_a_file_with_another_owner`, `import_through_a_linked_folder`
 - Test: `a_base_that_cannot_be_read_or_written_is_not_taken_for_none` in `crates/daemon/tests/processes/files.rs`
 

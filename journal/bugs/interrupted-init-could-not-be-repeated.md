@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `interrupted_init`
 - Test: `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` in `crates/node/src/folder/unfinished.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `lacks_part_of_a_run`
 - Test: `a_run_is_lacking_until_all_of_it_has_come` in `crates/daemon/tests/processes/api.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `reports_stop_the_peer`, `return_to_many_documents_stops_the_peer`
 - Test: `the_reports_of_many_documents_read_their_bundle_once` in `crates/protocol/src/reports/receipts.rs`, and `looking_for_text_that_has_gone_does_not_take_a_step_for_each_character` in `crates/text/tests/text/cases.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `empty_edit_has_a_length`
 - Test: `an_edit_that_changes_nothing_uses_one_id` in `crates/daemon/tests/processes/api.rs`
 

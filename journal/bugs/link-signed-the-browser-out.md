@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `link_signs_the_browser_out`
 - Test: `a link with a bad token signs nobody out` in `web/tests/access.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_peer_that_a_shipmates_claim_locks_out_says_so` in `rigs/lab/tests/simulated/waits.rs`
 

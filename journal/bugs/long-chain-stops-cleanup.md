@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `wire-long-chain`
 - Test: `voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it` in `rigs/lab/tests/simulated/elections.rs`
 

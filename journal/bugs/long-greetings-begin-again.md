@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: open
+- Found by: not recorded
 - Cases: none
 - Test: `known_issue_a_subscription_that_outlasts_each_contact_never_crosses` in `rigs/lab/tests/simulated/transfers.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `line_freezes_the_editor`
 - Test: `a document of %s opens, and takes a log entry` in `web/tests/odd-text.test.ts`
 

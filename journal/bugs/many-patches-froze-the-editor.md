@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `ten thousand changes to one long line of emoji are shown` in `web/tests/odd-text.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `markers_go_when_a_give_up_takes_back_the_only_uncut_edit` in `rigs/lab/tests/simulated/giving_up.rs`
 

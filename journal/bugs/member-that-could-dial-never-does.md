@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `member_that_could_dial_never_does`
 - Test: `any_member_finds_a_station_that_only_it_can_dial` in `crates/protocol/tests/network/tree.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed`, `an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return` and `it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end` in `rigs/lab/tests/simulated/withdrawals.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `second_return_is_not_announced`
 - Test: `a report is announced though there are no more than have been read` in `web/tests/return.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` in `rigs/lab/tests/simulated/mending.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `last_edit_never_shows`, `busy_document_hides_the_others`
 - Test: `a_large_old_copy_shows_the_last_edit_of_a_burst`, `a_busy_open_document_does_not_keep_another_old_copy_from_its_refresh` in `crates/protocol/src/peer/tests/replica.rs`
 

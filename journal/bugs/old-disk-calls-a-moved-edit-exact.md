@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` and `an_old_disk_finds_that_an_edit_which_needed_no_claim_went_along_with_its_anchor` in `rigs/lab/tests/simulated/unsaid.rs`
 

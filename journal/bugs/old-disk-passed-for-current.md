@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: the check from outside
 - Cases: none
 - Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` in `rigs/lab/tests/simulated/old_disks.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `restored_voters_forget_a_newcomer`, `emptied_voters_go_by_an_old_roster`, `restored_voters_lose_saved_edits`, `restored_voters_split_the_text`
 - Test: `a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_member`, `a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_roster_lacks` and `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` in `rigs/lab/tests/simulated/council.rs`
 

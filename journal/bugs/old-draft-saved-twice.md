@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a saved draft that a crash of the browser brings back is not saved again two days later` in `web/src/sync/tab.test.ts`, `a paused tab that wakes after two days does not save again what another has saved for it` in `web/src/sync/tab.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `without_parity_no_old_page_or_sector_is_believed`, `without_parity_or_sums_a_leaf_that_may_be_old_is_a_loss_until_the_next_commit` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `old_refusal_haunts_a_member`
 - Test: `a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined` in `rigs/lab/tests/simulated/council.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `old_first_sector_of_the_log`
 - Test: `of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins` in `crates/protocol/src/store/tests/damage.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `old_table_among_new_files`
 - Test: `an_old_table_among_new_files_is_a_loss_until_the_next_commit` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `nearly_full_disk_freezes_the_text`, `hung_peer_looks_well`
 - Test: `a text is not fresh while a full disk keeps its changes away` in `web/src/sync/tab.test.ts`, `a text is not fresh while its socket is silent` in `web/src/sync/tab.test.ts`, `a peer that hangs is noticed, and so is its recovery` in `web/tests/restarts.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `once_removed_member_is_stranded`
 - Test: `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` in `rigs/lab/tests/simulated/crews.rs`
 

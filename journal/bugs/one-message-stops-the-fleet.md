@@ -2,6 +2,7 @@
 
 - Class: security
 - State: open
+- Found by: the audits of 0d7b917
 - Cases: `member_stops_the_council`, `member_blocks_typing`
 - Test: the cases, which `rigs/cases/open.txt` expects to fail
 
@@ -10,3 +11,5 @@
 **Cause.** Neither jump is bounded.
 
 **Tried.** Nothing yet. Both could be, with status naming the peer to revoke.
+
+A fix for some of this is [written, and not yet merged](../signing-not-yet-merged.md).

@@ -2,6 +2,7 @@
 
 - Class: crash
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `one_message_takes_a_gigabyte`
 - Test: `a_message_takes_little_more_memory_than_its_size` in `crates/daemon/tests/processes/api.rs`
 

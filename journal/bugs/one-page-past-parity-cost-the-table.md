@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `without_parity_neither_the_header_nor_any_of_redbs_own_pages_costs_the_whole_table`, `without_parity_a_branch_of_the_tree_costs_nothing` in `crates/node/src/disk/tests/failing.rs`
 

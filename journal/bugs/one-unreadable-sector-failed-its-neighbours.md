@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `one_unreadable_sector`
 - Test: `one_unreadable_sector_does_not_take_its_neighbours_with_it` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `lone_voter_cannot_be_mended`
 - Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: cannot be mended
+- Found by: the audits of 0d7b917
 - Cases: `original_folder_comes_back`
 - Test: `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` in `rigs/lab/tests/simulated/council.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: not recorded
 - Cases: `others_edits_fill_the_disk`
 - Test: `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` in `rigs/lab/tests/simulated/mending.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a provisional report is shown as such until it is settled` in `web/tests/return.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `revoke_hits_another_member`
 - Test: `the page names a member by its key, which no renaming changes` in `web/tests/return.test.ts`
 

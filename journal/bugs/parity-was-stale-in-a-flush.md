@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `power_cut_tears_the_header`, `zeroed_sector_after_the_table_shrank`
 - Test: `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing`, `parity_stays_true_while_the_table_shrinks` in `crates/node/src/disk/tests/failing.rs`
 

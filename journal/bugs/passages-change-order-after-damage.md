@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: cannot be mended
+- Found by: a reading of the code
 - Cases: none
 - Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs` shows the report
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `import_never_ends`
 - Test: `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` in `crates/daemon/tests/processes/files.rs`
 

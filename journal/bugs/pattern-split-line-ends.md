@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `pattern_splits_line_ends`
 - Test: `replacing the pattern %s splits no line end` in `web/tests/odd-text.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `frozen_tab_loses_later_typing`
 - Test: `what a paused tab types after its draft was taken over is saved too` in `web/src/sync/tab.test.ts`, `an edit does not pass for saved because another tab has saved less under its id` in `web/src/sync/tab.test.ts`
 

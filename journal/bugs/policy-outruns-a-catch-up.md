@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `policy_outruns_a_catch_up`, `ship_that_the_policy_removes_never_catches_up`
 - Test: `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` in `rigs/lab/tests/simulated/transfers.rs`
 

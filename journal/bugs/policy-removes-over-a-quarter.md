@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the check from outside
 - Cases: none (the story `policy`)
 - Test: `a_return_makes_no_room_for_the_policy_to_remove_another` in `crates/protocol/src/council/tests/cleanup.rs`
 

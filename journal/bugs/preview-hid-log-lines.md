@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a line of a log is not taken for the definition of a link` in `web/src/editor/render.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `proxy_password_after_a_copy`
 - Test: `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` in `crates/daemon/tests/processes/privacy.rs`
 

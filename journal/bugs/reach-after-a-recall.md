@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `reach_after_a_recall`
 - Test: `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` in `crates/daemon/tests/processes/api.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: a reading of the code
 - Cases: none
 - Test: `a_read_error_does_not_undo_an_edit` in `crates/node/src/folder/spares.rs`
 

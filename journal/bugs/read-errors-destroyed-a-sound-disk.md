@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `passing_read_errors`, `passing_read_errors_at_a_start`
 - Test: `read_errors_that_pass_leave_the_table_and_its_parity_as_they_were`, `read_errors_that_pass_do_not_empty_the_logs` in `crates/node/src/disk/tests/failing.rs`
 

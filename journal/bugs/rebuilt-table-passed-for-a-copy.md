@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `give_up_of_a_large_document`
 - Test: `a_table_that_is_rebuilt_is_no_copy_unless_it_was_one_before`, `a_stop_just_after_a_rebuilding_makes_no_copy_unless_the_table_is_then_swapped` in `crates/node/src/folder/storage_id.rs`
 

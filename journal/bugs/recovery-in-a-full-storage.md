@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `a draft that took the room which another gave up is recovered in a full storage` in `web/src/sync/durable-store.test.ts`
 

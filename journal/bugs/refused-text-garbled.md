@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `refused_text_is_garbled`
 - Test: `refused_text_is_kept_as_its_author_last_saw_it` in `rigs/lab/tests/simulated/withdrawals.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `refused_revocation_takes_effect`
 - Test: `a_motion_that_may_have_left_is_never_called_rejected` in `crates/daemon/tests/processes/api.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `an_older_copy_passes_through_a_peer_that_is_damaged_too` in `rigs/lab/tests/simulated/mending.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `so is one that ends at once, even a word that was only opened again: %j, %j` in `web/tests/typing.test.ts`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `report_tells_a_namesakes_story`
 - Test: `a report does not tell of the revocation of an earlier laptop with the same name` in `web/tests/return.test.ts`
 

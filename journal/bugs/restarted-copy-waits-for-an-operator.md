@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it` in `rigs/lab/tests/simulated/council.rs`
 

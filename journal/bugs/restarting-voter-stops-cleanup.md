@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `restarting_voter_stops_cleanup`
 - Test: `markers_go_while_one_voter_keeps_restarting` in `rigs/lab/tests/simulated/elections.rs`
 

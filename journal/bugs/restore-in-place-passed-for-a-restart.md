@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `restore_in_place_loses_saved_edits`, `restored_in_place`
 - Test: `data_that_is_put_back_in_place_is_a_copy` in `crates/node/src/folder/storage_id.rs`
 

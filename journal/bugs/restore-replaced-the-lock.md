@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: a reading of the code
 - Cases: none
 - Test: `a_restore_of_every_file_does_not_let_a_second_process_in` in `crates/node/src/folder/unfinished.rs`
 

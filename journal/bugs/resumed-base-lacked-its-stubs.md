@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` in `rigs/lab/tests/simulated/transfers.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `retired_laptop_locks_its_crew_out`
 - Test: `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` in `rigs/lab/tests/simulated/retiring.rs`
 

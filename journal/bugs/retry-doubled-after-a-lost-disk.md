@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `retry_after_a_lost_disk`, `retry_doubles_its_edit`, `draft_doubles_on_an_empty_disk`
 - Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk`, `a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported` and `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`
 

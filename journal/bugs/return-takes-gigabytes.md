@@ -2,6 +2,7 @@
 
 - Class: crash
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `half_a_backlog_makes_a_return_take_gigabytes`
 - Test: `old_copies_share_a_cut_that_is_full_of_holes` in `crates/protocol/src/peer/tests/replica.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `returned_member_cannot_deliver`, `members_edits_wait_for_the_council`
 - Test: `a_returned_members_edits_reach_another_site_without_the_council` in `rigs/lab/tests/simulated/crews.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` in `rigs/lab/tests/simulated/council.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `snapshot_with_memory`
 - Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: partly mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` in `crates/protocol/src/council/tests/voters.rs`, and `known_issue_a_leader_that_is_reverted_with_its_memory_forks_unseen` in `crates/protocol/src/ledger/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `revocation_by_an_old_roster`
 - Test: `an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked` in `crates/daemon/tests/processes/fleet.rs`
 

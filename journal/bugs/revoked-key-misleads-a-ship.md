@@ -2,6 +2,7 @@
 
 - Class: security
 - State: open
+- Found by: the audits of 0d7b917
 - Cases: `revoked_operator_captures_a_ship`, `revoked_key_writes_as_another`
 - Test: the cases, which `rigs/cases/open.txt` expects to fail
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` in `rigs/lab/tests/simulated/crews.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `saved_delete_comes_back`
 - Test: `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` in `rigs/lab/tests/simulated/withdrawals.rs`
 

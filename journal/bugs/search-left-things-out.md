@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `search_misses_the_best`, `search_hides_documents`, `phrase_with_a_thin_space`
 - Test: `every_match_is_counted` in `crates/daemon/src/http/search.rs`
 

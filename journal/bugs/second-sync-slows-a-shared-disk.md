@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: a run of `peak-short`
 - Cases: none
 - Test: `driftline-lab run scenarios/peak-short.toml --mode real` (32 cores, 60 GB of disk); `a_usual_flush_writes_little_parity` in `crates/node/src/disk/tests/failing.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `ship_never_leaves_a_dead_parent`
 - Test: `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` in `crates/protocol/tests/network/tree.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: partly mended
+- Found by: the check from outside
 - Cases: none
 - Test: `shipmates_go_on_syncing_if_the_link_drops_during_a_preview`, `a_laptop_gets_no_preview_while_a_shipmate_that_has_seen_more_is_out_of_contact` and `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker` in `rigs/lab/tests/simulated/crews.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `sleep_counts_as_silence`
 - Test: `time_in_which_all_voters_slept_is_no_silence` in `crates/protocol/src/council/tests/cleanup.rs`
 

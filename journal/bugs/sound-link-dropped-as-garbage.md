@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` in `rigs/lab/tests/simulated/scenarios.rs`
 

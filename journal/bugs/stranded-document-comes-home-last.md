@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `thin_link_never_brings_it_home`, `own_log_comes_home_last`
 - Test: `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first`, `a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers` and `a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate` in `rigs/lab/tests/simulated/returns.rs`
 

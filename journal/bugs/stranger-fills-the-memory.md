@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `stranger_fills_the_memory`
 - Test: `a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten` in `crates/node/src/transport/tests/mod.rs`
 

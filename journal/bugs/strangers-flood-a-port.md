@@ -2,6 +2,7 @@
 
 - Class: security
 - State: open
+- Found by: a reading of the code
 - Cases: none
 - Test: `known_issue_a_flood_of_echoes_is_answered_in_full` in `crates/node/src/transport/tests/mod.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: open
+- Found by: a run of `peak-short`
 - Cases: none
 - Test: `driftline-lab run scenarios/peak-short.toml --mode sim`, which passes, and is expected to miss its goal for `bytes_per_edit`
 

@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `typing that a paused tab takes back is deleted or listed, though another has saved it` in `web/src/sync/tab.test.ts`
 

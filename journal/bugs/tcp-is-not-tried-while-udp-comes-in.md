@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `tcp_is_not_tried_while_udp_comes_in`
 - Test: `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` in `crates/protocol/tests/network/tree.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `reason_commands_the_terminal`
 - Test: `nobody_s_text_commands_the_terminal` in `crates/daemon/tests/processes/privacy.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `thief_renames_the_laptop`, `thief_takes_a_key_for_its_name`, `revoking_a_name_that_is_a_key`
 - Test: `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` in `crates/daemon/tests/processes/fleet.rs`
 

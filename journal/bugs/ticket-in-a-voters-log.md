@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `stolen_voter_has_the_ticket`
 - Test: `no_entry_holds_the_secret_of_a_ticket` in `crates/protocol/src/ledger/tests.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `paste_never_leaves_a_laptop_that_is_shut_down`, `base_never_arrives_over_a_backup_link`, `base_under_128_kib_never_arrives`, `base_never_arrives_from_a_sender_that_restarts`, `four_abandoned_parts_stop_all_resuming`, `nine_ships_never_get_a_large_document`, `text-off-for-five-days`, `wire-worn-camp`
 - Test: `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` in `rigs/lab/tests/simulated/transfers.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `two_full_halves_shut_newcomers_out`
 - Test: `a_base_of_any_length_is_taken` in `crates/protocol/src/peer/tests/replica.rs`
 

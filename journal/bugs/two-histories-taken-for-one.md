@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `restored_voters_lose_saved_edits`, `restored_voters_split_the_text`, `one_laptops_backup_wipes_the_fleets_edits`, `one_laptops_backup_differs_for_good`
 - Test: `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` in `rigs/lab/tests/simulated/forks.rs`
 

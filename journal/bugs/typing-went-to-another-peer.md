@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: not recorded
 - Cases: none
 - Test: `typing is not sent to another peer that has taken the address` in `web/tests/access.test.ts`
 

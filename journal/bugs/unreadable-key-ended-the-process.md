@@ -2,6 +2,7 @@
 
 - Class: crash
 - State: mended
+- Found by: a reading of the code
 - Cases: none
 - Test: `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` in `crates/daemon/tests/processes/disks.rs`
 

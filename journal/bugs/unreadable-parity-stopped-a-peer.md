@@ -2,6 +2,7 @@
 
 - Class: hang
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `unreadable_end_of_the_parity`
 - Test: `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` in `crates/node/src/disk/tests/failing.rs`
 

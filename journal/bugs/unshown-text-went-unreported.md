@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `give_up_drops_a_carried_log`
 - Test: `edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_up` in `rigs/lab/tests/simulated/giving_up.rs`
 

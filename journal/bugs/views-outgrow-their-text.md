@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: partly mended
+- Found by: the audits of 0d7b917
 - Cases: `thin-surge`, `memory-behind`
 - Test: `a_small_busy_document_keeps_within_its_multiple_between_cleanups` in `rigs/lab/tests/simulated/scenarios.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` and `a_ship_that_reaches_only_a_retired_voter_is_sent_to_the_fleet` in `rigs/lab/tests/simulated/waits.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: an independent reader
 - Cases: none
 - Test: `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` in `rigs/lab/tests/simulated/priority.rs`
 

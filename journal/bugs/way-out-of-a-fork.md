@@ -2,6 +2,7 @@
 
 - Class: lost
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `way_out_of_a_fork_drops_an_edit`
 - Test: `an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop` in `crates/daemon/tests/processes/files.rs`
 

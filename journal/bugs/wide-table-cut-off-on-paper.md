@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `wide_table_is_cut_off_on_paper`
 - Test: `a table of a month's days fits on paper` in `web/tests/odd-text.test.ts`
 

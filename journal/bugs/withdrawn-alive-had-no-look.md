@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the fuzzer
 - Cases: none
 - Test: `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` in `rigs/lab/tests/simulated/evidence.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: wrong
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` in `rigs/lab/tests/simulated/withdrawals.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the check from outside
 - Cases: none
 - Test: `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` in `crates/daemon/tests/processes/guide.rs`
 

@@ -2,6 +2,7 @@
 
 - Class: promise
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `write_off_goes_by_an_old_word`
 - Test: `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` in `rigs/lab/tests/simulated/lost_cut.rs`
 

@@ -9,3 +9,10 @@
 
 The reader also changed the rig of `make test-networks`: each peer has its own process group, and a failed wait gives its last error. No limit, timing or assertion changed.
 [The reason](../finding-a-path.md#a-sleep-that-seemed-not-to-be-noticed). A second reader found cb943ff as strict: a wait still ends only on a true answer, within the same limit.
+
+A last reader's verdicts:
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 05f9db56 | The strangers' join and the pattern of its welcome have the start's new field, and both cases wait for that welcome. | Stricter. The bytes match `Join` and `Welcome`, and the 32 strangers, the limits and the assertions are the same. With the old bytes one case could not be set up, and `strangers_that_have_left_are_sent_megabytes` held with nobody let in, so those runs showed nothing. A missing welcome is now an error. Both hold, in one run each. |
+| 0e7bfded | The liar's patch, which did not compile, follows two changed fields of a subscription. | As strict. The same version is sent against the held cut, and the other field is still empty. Only the order `cuts` sends that message, and no case gives it. With the new liar, `revoked_key_writes_as_another` is still broken by its forgery. The other cases were not run for this reading. |

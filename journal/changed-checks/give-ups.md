@@ -21,4 +21,7 @@ But members hold those, so such a refusal still fails by another rule. As strict
 Another reader's verdict: as strict, with the same demand. But the simulator has nothing that puts the text back, so that test fails with or without the restart, and would not notice a mend in the daemon.
 The test on real processes proves the fix only in runs in which the first request reached the council.
 
-With no verdict yet: two new cases in `known.py`, `late_give_up_doubles_its_text` and `large_claim_hides_a_living_council`, which `open.txt` expects to fail. No other check changed with them.
+23e1f649 added two cases to `known.py`, `late_give_up_doubles_its_text` and `large_claim_hides_a_living_council`, which `open.txt` expects to fail.
+
+A last reader's verdict: nothing is weaker, since no other check changed with them. In one run each, both were broken by the fault that they name, and both held without their triggers.
+The second takes any refusal or time-out for the right answer, so when it holds it shows only that no restoration was accepted.

@@ -37,4 +37,5 @@ A fourth reader's verdicts:
 
 A fifth reader, by reading: that narrowing is stricter. It only adds a condition to the excuse, and the seeds and the demand that nothing is lost are as they were.
 
-`an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document` now shares its set-up with a known issue. Its steps and assertions are the same. No verdict yet.
+`an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document` now shares its set-up with a known issue. A sixth reader, by reading 054a6470: as strict.
+Its steps and assertions are the same, the added step is skipped for it, and the shore runs until it ends. Only the camp, which was stopped already, is dropped sooner.

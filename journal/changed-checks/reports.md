@@ -60,3 +60,6 @@ Of 3,000 fresh fuzz seeds one failed, 3315601425 at 037bdfb, with an `unchecked`
 | 6a8e0f8 | Its `unchecked` of such an edit may lack the characters that were deleted. | **Weaker** than the rule that every report has the whole text, but only for reports that were not made before, whose text no disk has. Order and all other characters are still checked. |
 | 85837c9 | The fuzzer's clients retry across a give-up, if they were answered and the receipt is unharmed. | Stricter. A request that got no answer is still not sent across one. |
 | 6a8e0f8, fdffa09 | Two tests that were expected to fail now want the outcome, and all promises kept. | Stricter. The remainders of both bugs had lost their tests, and have new ones. |
+
+Another reader's verdict on a5047fc6, which put that condition back, by reading: stricter. The new line can only make a report owed, and is the exact opposite of the old demand for a loss.
+As before, an `unknown` loss in any document will do.

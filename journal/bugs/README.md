@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 217 mended, 29 partly mended, 27 open, and 2 that no program can mend.
+One file for each bug that has been found since 0d7b917: 218 mended, 29 partly mended, 27 open, and 2 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -275,6 +275,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [SIGTERM ended in exit code 1 if the stop was the first to find the disk full](stop-fails-on-a-full-disk.md) | promise | mended | `a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
+| [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |

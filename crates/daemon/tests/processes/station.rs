@@ -15,7 +15,7 @@ use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_driftline");
@@ -72,9 +72,11 @@ pub async fn fleet<const N: usize>(names: [&str; N], text: &str) -> [Station; N]
 impl Station {
     /// Each has a loopback address of its own, so its ports are free and last through restarts.
     pub fn new(name: &str) -> Station {
-        static COUNT: AtomicU8 = AtomicU8::new(1);
-        let [.., high, low] = std::process::id().to_be_bytes();
-        let ip = Ipv4Addr::new(127, high | 128, low, COUNT.fetch_add(1, Ordering::Relaxed));
+        static COUNT: AtomicU32 = AtomicU32::new(1);
+        let number = COUNT.fetch_add(1, Ordering::Relaxed);
+        assert!(number < 1023, "the tests need more addresses");
+        // After the prefix 127.128/9 come thirteen bits of the process's id, and ten of the number.
+        let ip = Ipv4Addr::from(0x7f80_0000 | (std::process::id() & 0x1fff) << 10 | number);
         let (listen, http) = ((ip, 17701).into(), (ip, 17700).into());
         let settings = Settings { listen, http, up_kbit: 10_000, down_kbit: 10_000, ..Settings::new(name, name) };
         let home = tempfile::tempdir().unwrap();

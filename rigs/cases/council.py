@@ -541,6 +541,8 @@ def forked_stations_lose_each_other(heard_later=True):
 
 # A changed program
 
+FORGERIES = 6  # See `forged` in council-liar.patch.
+
 
 @contextmanager
 def with_liar():
@@ -610,16 +612,19 @@ def removed_key_takes_over(lies=True):
         stop(a, b)
         start(liar)
         until("it is told", lambda: liar.status()["state"] == "removed")
-        if lies:
-            lie(liar, "ledger,coup")
+        revoked = lambda peers: [peer.name for peer in peers if peer.status()["state"] == "revoked"]
+        for way in range(FORGERIES if lies else 0):
+            until("it has a link again, and lies", lambda: lie(liar, f"ledger,coup,{way}") or True)
+            expect(not soon(lambda: revoked([c, ship]), 3), f"forgery {way} has revoked {revoked([c, ship])}")
         start(a, b)
-        revoked = lambda: [peer.name for peer in (a, b, c, ship) if peer.status()["state"] == "revoked"]
-        expect(not soon(revoked, 20), f"it has revoked {revoked()}")
+        expect(not soon(lambda: revoked([a, b, c, ship]), 20), f"it has revoked {revoked([a, b, c, ship])}")
 
 
 def member_forges_a_motion(lies=True):
     with with_liar() as (a, b, c, ship, liar):
-        lie(liar, "motion,a,ship") if lies else agrees(liar, "revoke", "ship")
+        for way in range(1, 5):  # See `forged_order` in council-liar.patch.
+            lie(liar, f"motion,a,ship,{way}") if lies else agrees(liar, "revoke", "ship")
+            expect(not soon(lambda: b.standing("ship") == "revoked", 3), f"forgery {way} revoked a member in an operator's name")
         expect(not soon(lambda: b.standing("ship") == "revoked", 20), "it revoked a member in an operator's name")
 
 

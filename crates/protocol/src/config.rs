@@ -1,7 +1,7 @@
 //! What a peer is told at each start. Unlike its disk, this is assumed to survive.
 
 use crate::change::Index;
-use crate::identity::{Invitation, Key, Profile};
+use crate::identity::{Invitation, Key, Profile, Secret};
 use std::time::Duration;
 
 /// What a driver tells its peer at each start.
@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct Config {
     /// Who this peer is. The fleet is told if the roster has it otherwise.
     pub profile: Profile,
+    /// That of the profile's key. It signs this peer's motions.
+    pub secret: Secret,
     /// The driver finds the addresses out as it runs. While the profile has no local one, those in the roster stand.
     pub guesses_address: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
@@ -88,7 +90,7 @@ impl Limits {
 
     /// Lets a fuzzer meet each limit with a few edits.
     pub const TINY: Limits = Limits {
-        untrusted_bytes: 160,
+        untrusted_bytes: 240,
         unpacked_batch_bytes: 1400,
         unpacked_delta_bytes: 2000,
         small_change_bytes: 375,
@@ -139,11 +141,12 @@ impl Config {
     /// For `memory_budget_bytes`.
     pub const DEFAULT_MEMORY_BUDGET_BYTES: usize = 8 << 20;
 
-    /// With no contacts and no invitation, which suits a founder.
+    /// With no contacts and no invitation, which suits a founder. A peer must also be given its `secret`.
     pub fn new(profile: Profile) -> Config {
         let memory_budget_bytes = Config::DEFAULT_MEMORY_BUDGET_BYTES;
         Config {
             profile,
+            secret: Secret([0; 32]),
             guesses_address: false,
             contacts: Vec::new(),
             invitation: None,

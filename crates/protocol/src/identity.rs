@@ -1,6 +1,7 @@
 //! Who a peer is: to the transport, to the ledger, and to people.
 
 use driftline_text::StreamId;
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -13,6 +14,44 @@ impl fmt::Debug for Key {
         self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
     }
 }
+
+impl Key {
+    pub(crate) fn has_signed(&self, message: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature.0.as_flattened()).is_ok()
+    }
+}
+
+/// The private half of a [`Key`].
+#[derive(Clone)]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    /// The public half.
+    pub fn key(&self) -> Key {
+        Key(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    /// The transport signs with it too, so a message must begin with words that say what it is for.
+    pub(crate) fn sign(&self, message: &[u8]) -> Signature {
+        let signature = self.pair().sign(message);
+        Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed")
+    }
+}
+
+/// It must not get into a log.
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Ed25519 draws no randomness, so a seed still replays exactly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signature([[u8; 32]; 2]);
 
 /// A peer's place in the roster. It is kept through removal and return, and never given to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::{Config, Limits, Thresholds};
-use driftline_protocol::identity::{Invitation, Key, PeerId, Profile};
+use driftline_protocol::identity::{Invitation, Key, PeerId, Profile, Secret};
 use driftline_protocol::ledger::{Founder, Ledger, Motion, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
@@ -16,6 +16,7 @@ const INVITATION: Invitation = Invitation([7; 16]);
 
 /// A peer that is switched off.
 pub struct Machine {
+    number: u8,
     pub config: Config,
     pub disk: MemoryDisk,
 }
@@ -23,14 +24,25 @@ pub struct Machine {
 impl Machine {
     fn new(number: u8, disk: MemoryDisk) -> Machine {
         let thresholds = Thresholds { limits: Limits::USUAL, ..Thresholds::TINY };
-        Machine { config: Config { thresholds, ..Config::new(profile(number)) }, disk }
+        Machine {
+            number,
+            config: Config { thresholds, secret: Secret([number; 32]), ..Config::new(profile(number)) },
+            disk,
+        }
     }
 
     /// Runs on a copy of the disk, the same way each time.
     pub fn start(&self) -> Running {
         let (key, disk) = (self.config.profile.key, self.disk.fork());
-        let peer = Peer::open(self.config.clone(), Box::new(disk.clone()), key.0[0].into(), Time::default(), WALL);
-        Running { peer: peer.expect("the disk is sound"), key, disk, now: Time::default(), edits: 0 }
+        let peer = Peer::open(self.config.clone(), Box::new(disk.clone()), self.number.into(), Time::default(), WALL);
+        Running {
+            peer: peer.expect("the disk is sound"),
+            number: self.number,
+            key,
+            disk,
+            now: Time::default(),
+            edits: 0,
+        }
     }
 }
 
@@ -40,7 +52,7 @@ const WALL: Wall = Wall { unix_seconds: 1_800_000_000 };
 pub fn profile(number: u8) -> Profile {
     let (name, site) = (format!("peer {number}"), format!("site {}", number.max(1)));
     Profile {
-        key: Key([number; 32]),
+        key: Secret([number; 32]).key(),
         address: Some(name.clone()),
         local_address: None,
         name,
@@ -54,6 +66,7 @@ pub fn profile(number: u8) -> Profile {
 
 pub struct Running {
     pub peer: Peer,
+    number: u8,
     pub key: Key,
     disk: MemoryDisk,
     pub now: Time,
@@ -85,7 +98,7 @@ impl Running {
     }
 
     fn switch_off(&self) -> Machine {
-        Machine::new(self.key.0[0], self.disk.fork())
+        Machine::new(self.number, self.disk.fork())
     }
 }
 

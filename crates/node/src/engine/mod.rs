@@ -161,6 +161,7 @@ impl Engine {
             (profile.address, profile.local_address) = settings.addresses_by_guess(None);
         }
         let config = Config {
+            secret,
             guesses_address,
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,

@@ -18,8 +18,9 @@ pub use address_book::Listing;
 pub(crate) use address_book::{KeyPrefix, key_prefix};
 pub use attempt::{Attempt, Carrier, Outcome};
 pub(crate) use dialler::HTTPS_PORT;
+pub use driftline_protocol::identity::Secret;
 pub(crate) use tls::Tls;
-pub use tls::{Secret, WIRE_FORMAT};
+pub use tls::WIRE_FORMAT;
 pub use tunnel::{TunnelId, TunnelOrder};
 
 use anyhow::Result;

@@ -1,9 +1,8 @@
 //! Mutual authentication by raw Ed25519 keys (RFC 7250). There are no certificates: the roster says who a key is.
 
 use anyhow::{Context, Result};
-use driftline_protocol::identity::Key;
+use driftline_protocol::identity::{Key, Secret};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use ring::signature::{Ed25519KeyPair, KeyPair};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring as provider, verify_tls13_signature_with_raw_key};
@@ -20,17 +19,6 @@ pub const WIRE_FORMAT: &str = "driftline/13";
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-/// A peer's private key.
-#[derive(Clone)]
-pub struct Secret(pub [u8; 32]);
-
-impl Secret {
-    pub fn key(&self) -> Key {
-        let pair = Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed");
-        Key(pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
-    }
-}
 
 /// This peer's side of TLS, for QUIC and for tunnels.
 #[derive(Clone)]

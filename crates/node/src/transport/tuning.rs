@@ -1,7 +1,7 @@
 //! QUIC, told to do nothing but authenticate and encrypt datagrams. The protocol paces, acknowledges and resends.
 
 use super::allowance::Rate;
-use super::tls::Secret;
+use driftline_protocol::identity::Secret;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig};
 use ring::hmac;

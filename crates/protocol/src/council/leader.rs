@@ -87,7 +87,7 @@ impl Leader {
     }
 
     pub fn hold(&mut self, turn: &Turn, batch: MotionBatch) {
-        if turn.ledger.would_hear(batch.from, batch.read) {
+        if turn.ledger.would_hear(batch.from, batch.read) && batch.is_genuine(turn.ledger) {
             self.batches.insert(batch.from, (batch, turn.now + HOLD));
         }
     }

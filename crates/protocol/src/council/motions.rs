@@ -9,7 +9,7 @@ use super::turn::Turn;
 use super::vigil::Vigil;
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Denial, Ledger, Motion, MotionBatch};
+use crate::ledger::{Denial, Ledger, Motion, MotionBatch, SignedMotion};
 use crate::store::encode;
 use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
@@ -42,6 +42,13 @@ struct PendingMotion {
 }
 
 impl PendingMotion {
+    fn sign(&self, turn: &Turn) -> SignedMotion {
+        let &PendingMotion { token, on_behalf_of, .. } = self;
+        let (from, read, motion) = (turn.me, turn.ledger.index(), self.motion.clone());
+        let unsigned = SignedMotion { from, read, token, on_behalf_of, motion, signature: Default::default() };
+        unsigned.signed(turn.secret, turn.ledger)
+    }
+
     /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
     fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Vec<PeerId> {
         let expelled = self.motion.expels();
@@ -154,8 +161,7 @@ impl Motions {
         }
         let mut repeat_at = turn.now + REPEAT;
         if let Some(leader) = to.0 {
-            let motions =
-                ready.iter().map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
+            let motions = ready.iter().map(|pending| pending.sign(turn)).collect();
             let batch = MotionBatch { from: me, read, motions };
             let bytes = encode(&batch).len();
             let backoff = if is_claiming { turn.time_to_cross(bytes) * (1 << repeats) } else { Duration::ZERO };
@@ -166,8 +172,8 @@ impl Motions {
         turn.wake(repeat_at);
     }
 
-    /// The reason for restoring the council, once a motion to do so has waited in vain for any sign of life.
-    pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<String> {
+    /// A motion to restore the council, once it has waited in vain for any sign of life.
+    pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<SignedMotion> {
         if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
             self.vigil.begin_again();
         }
@@ -175,12 +181,9 @@ impl Motions {
         if !self.vigil.is_over(turn) {
             return None;
         }
-        let PendingMotion { id, on_behalf_of, motion, .. } = self.pending.remove(at);
-        let decision = turn.ledger.check(turn.me, on_behalf_of, &motion);
-        decisions.push_back((id, decision));
-        match (motion, decision) {
-            (Motion::Restore { reason }, Ok(())) => Some(reason),
-            _ => None,
-        }
+        let pending = self.pending.remove(at);
+        let decision = turn.ledger.check(turn.me, pending.on_behalf_of, &pending.motion);
+        decisions.push_back((pending.id, decision));
+        decision.is_ok().then(|| pending.sign(turn))
     }
 }

@@ -3,7 +3,7 @@
 use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
-use crate::identity::{Instance, Key, PeerId, PeerSet};
+use crate::identity::{Instance, Key, PeerId, PeerSet, Secret};
 use crate::ledger::{Age, Ledger, Position};
 use crate::store::Store;
 use crate::time::{Time, Wall};
@@ -62,6 +62,7 @@ pub(super) struct Turn<'a, 'cx> {
     pub now: Time,
     pub age: Age,
     pub me: PeerId,
+    pub secret: &'a Secret,
     pub cx: Context<'cx>,
     pub contact_changed: bool,
     /// Peers that the configuration names. It outlives the disk.

@@ -8,6 +8,7 @@ use super::checkpoint::Checkpoint;
 use super::claim::Claim;
 use super::entry::{CheckpointProposal, Entry, Record, StableCut};
 use super::epoch::EpochKind;
+use super::motion::Motion;
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::Founder;
@@ -15,6 +16,7 @@ use super::state::{Dated, Head, Ledger, Settings, Warning, is_council};
 use super::table::AckTable;
 use super::transition::Transition;
 use super::voters::{Attendance, choose_voters};
+use super::warrant::SignedMotion;
 use crate::change::Index;
 use crate::codec::decode_version;
 use crate::identity::{PeerId, PeerSet};
@@ -62,10 +64,11 @@ impl Ledger {
         self.derive();
     }
 
-    /// Begins a new council of `by` alone, `leap` places and terms on. Every member stays one and keeps its row, so
-    /// nothing is discarded that the old council could not have discarded. If `by` was removed, this admits it.
+    /// Begins a new council of the `order`'s sender alone, `leap` places and terms on. Every member stays one and keeps its row, so
+    /// nothing is discarded that the old council could not have discarded. If the sender was removed, this admits it.
     /// Named voters stay so only if they are all in `contact`.
-    pub(crate) fn restore(&mut self, by: PeerId, contact: &PeerSet, reason: String, leap: u64, age: Age, wall: Wall) {
+    pub(crate) fn restore(&mut self, order: SignedMotion, contact: &PeerSet, leap: u64, age: Age, wall: Wall) {
+        let (by, Motion::Restore { reason }) = (order.from, order.motion.clone()) else { panic!("not a restoration") };
         let index = Index(self.index().0 + leap);
         let follows = self.move_to(Position { term: self.position().term + leap, index });
         (self.head.leader, self.head.age, self.head.wall) = (Some(by), age.max(self.age()), wall);
@@ -75,7 +78,7 @@ impl Ledger {
         }
         let mut restoring = Transition { ledger: self, follows };
         restoring.readmit(by);
-        restoring.begin_epoch(EpochKind::Restored, given_up, Some(by), reason);
+        restoring.begin_epoch(EpochKind::Restored, given_up, Some(order.into()), reason);
         // Nobody takes edits from a peer that has not read the newest claim, and a forked peer cannot read this one.
         restoring.record_claim(Claim::of_nothing(by, leap, follows));
     }
@@ -132,7 +135,7 @@ impl Transition<'_> {
     /// checkpoint.
     fn write_off(&mut self, by: PeerId, ids: Version) {
         let index = self.ledger.index();
-        self.begin_epoch_with(EpochKind::Lost, Vec::new(), Some(by), WRITE_OFF_REASON.into(), ids);
+        self.begin_epoch_with(EpochKind::Lost, Vec::new(), Some(by), None, WRITE_OFF_REASON.into(), ids);
         self.record_claim(Claim::of_nothing(by, 0, self.follows));
         self.ledger.table = self.ledger.table.next(&self.ledger.rows(), Some(index), self.ledger.age());
         self.ledger.newest = Checkpoint { index, cut: self.ledger.newest.cut.clone() };

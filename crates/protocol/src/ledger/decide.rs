@@ -2,12 +2,13 @@
 
 use super::claim::Claim;
 use super::epoch::EpochKind;
-use super::motion::{Decision, Denial, Motion, MotionBatch};
+use super::motion::{Decision, Denial, Motion};
 use super::roster::Standing;
-use super::state::Ledger;
-use super::ticket::{Ticket, TicketProof};
+use super::state::{Ledger, warrants_of};
+use super::ticket::TicketProof;
 use super::transition::Transition;
-use crate::identity::PeerId;
+use super::warrant::{MotionBatch, SignedMotion, Ticket};
+use crate::identity::{PeerId, Profile};
 use crate::time::Wall;
 use driftline_rules::Rule;
 use std::time::Duration;
@@ -19,51 +20,48 @@ const MAX_DOUBLINGS: usize = 8;
 impl Transition<'_> {
     /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.
     pub fn decide(&mut self, batch: MotionBatch) {
-        if !self.ledger.would_hear(batch.from, batch.read) {
+        if !self.ledger.would_hear(batch.from, batch.read) || !batch.is_genuine(self.ledger) {
             return;
         }
         let (index, mut results) = (self.ledger.index(), Vec::new());
-        for (token, on_behalf_of, motion) in batch.motions {
-            let checked = self.ledger.check(batch.from, on_behalf_of, &motion);
+        for signed in &batch.motions {
+            let motion = &signed.motion;
+            let checked = self.ledger.check(batch.from, signed.on_behalf_of, motion);
             let must_wait = motion.expels().iter().any(|peer| self.ledger.voters().contains(peer))
                 || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. } | Motion::GiveUp { .. })
                     && self.ledger.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }
-            results.push((token, checked.and_then(|()| self.enact(batch.from, on_behalf_of, motion))));
+            results.push((signed.token, checked.and_then(|()| self.enact(signed))));
         }
         self.ledger.decisions.change(index).insert(batch.from, Decision { index, results });
     }
 
     /// Carries out a motion that has passed `check`. Asking for what is already so succeeds, and changes nothing.
-    fn enact(&mut self, from: PeerId, on_behalf_of: PeerId, motion: Motion) -> Result<(), Denial> {
+    fn enact(&mut self, signed: &SignedMotion) -> Result<(), Denial> {
+        let &SignedMotion { from, on_behalf_of, .. } = signed;
         let (index, wall) = (self.ledger.index(), self.ledger.wall());
-        match motion {
-            Motion::Invite { ticket: id, uses, asked, expires, operator } => {
+        match signed.motion.clone() {
+            Motion::Invite { ticket: id, asked, expires, .. } => {
                 let wall = Wall { unix_seconds: wall.max(asked).unix_seconds.saturating_add(expires.as_secs()) };
                 let expires = (wall, self.ledger.age().after(expires));
                 let tickets = &mut self.ledger.settings.change(index).tickets;
                 // Another operator's record of it stays, or revoking this one would take back what the other gave.
-                tickets.retain(|ticket| (ticket.id, ticket.by) != (id, from));
-                tickets.push(Ticket { id, by: from, uses, expires, operator });
+                tickets.retain(|ticket| (ticket.id(), ticket.invite.from) != (Some(id), from));
+                tickets.push(Ticket { invite: signed.clone(), expires });
             }
             Motion::Join { profile, proof } => match self.ledger.roster.by_key(&profile.key) {
                 Some(known) => self.readmit(known.id),
-                None => {
-                    let ticket = self.use_ticket(proof)?;
-                    let peer = self.enrol(profile, ticket.operator);
-                    self.inherit_seat(peer);
-                    self.begin_epoch(EpochKind::Joined, vec![peer], Some(ticket.by), String::new());
-                }
+                None => self.admit(profile, proof).ok_or(Denial::BadTicket)?,
             },
             Motion::Return { epoch } if self.ledger.roster.get(on_behalf_of).is_some_and(|peer| peer.epoch > epoch) => {
             }
             Motion::Return { .. } => self.readmit(on_behalf_of),
             Motion::SetProfile(profile) => self.ledger.roster.change(from, index).set_profile(profile),
-            Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(from), reason),
-            Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(from), reason),
-            Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(from), reason),
+            Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(signed), reason),
+            Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(signed), reason),
+            Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(signed), reason),
             Motion::SetVoters(mut voters) => {
                 voters.sort_unstable();
                 voters.dedup();
@@ -82,15 +80,16 @@ impl Transition<'_> {
         Ok(())
     }
 
-    fn use_ticket(&mut self, proof: TicketProof) -> Result<Ticket, Denial> {
-        let at = self.ledger.ticket(proof).ok_or(Denial::BadTicket)?;
-        let ticket = self.ledger.settings.value.tickets[at].clone();
+    fn admit(&mut self, profile: Profile, proof: TicketProof) -> Option<()> {
+        let warrant = self.ledger.warrant_for(&profile.key, proof)?;
+        let terms = warrant.order.terms()?;
+        let peer = self.enrol(profile, terms.operator);
+        self.inherit_seat(peer);
+        self.begin_epoch(EpochKind::Joined, vec![peer], Some(warrant), String::new());
+        let is_used_up = terms.are_used_up(warrants_of(&self.ledger.history));
         let tickets = &mut self.ledger.settings.change(self.ledger.head.position.index).tickets;
-        for record in tickets.iter_mut().filter(|record| record.id == ticket.id) {
-            record.uses = record.uses.saturating_sub(1);
-        }
-        tickets.retain(|ticket| ticket.uses > 0);
-        Ok(ticket)
+        tickets.retain(|ticket| !is_used_up || ticket.id() != Some(terms.ticket));
+        Some(())
     }
 
     /// An operator names a voter by its name, so a laptop that takes over the name takes over the seat.

@@ -4,10 +4,10 @@
 //! or an operator asks for is a [`Motion`](super::Motion), and needs no new record.
 
 use super::checkpoint::Checkpoint;
-use super::motion::MotionBatch;
 use super::position::Age;
 use super::state::Ledger;
 use super::table::AckTable;
+use super::warrant::MotionBatch;
 use crate::change::Index;
 use crate::codec::encode_version;
 use crate::identity::PeerId;

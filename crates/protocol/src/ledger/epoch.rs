@@ -4,6 +4,7 @@
 
 use super::position::Age;
 use super::roster::{Member, Standing};
+use super::warrant::Warrant;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
@@ -79,6 +80,8 @@ pub struct Epoch {
     /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest. For a write-off,
     /// the ids that it may have given up.
     pub held: Version,
+    /// Unless the council may begin such an epoch by itself.
+    pub(super) warrant: Option<Box<Warrant>>,
     /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
     pub(super) follows: Index,
     /// A hash of this epoch and all before it.
@@ -108,7 +111,7 @@ pub struct WriteOff {
     pub ids: Version,
 }
 
-pub(super) fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {
+fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {
     let mut digest = [0; N];
     blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
     digest

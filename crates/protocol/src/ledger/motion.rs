@@ -17,7 +17,7 @@ pub enum Motion {
     /// Operators only. The ticket admits `uses` peers, until `expires` has passed by the leader's wall clock or by the
     /// fleet's age.
     Invite {
-        /// Made from the secret that newcomers will show.
+        /// Made from the secret that newcomers will hold.
         ticket: TicketId,
         /// How many of them.
         uses: u32,
@@ -32,7 +32,7 @@ pub enum Motion {
     Join {
         /// The stranger's.
         profile: Profile,
-        /// Made from the secret that it showed.
+        /// What it showed.
         proof: TicketProof,
     },
     /// Any member may pass this on for a removed peer.
@@ -145,16 +145,6 @@ pub enum Denial {
     /// The text that was to be given up is gone, and the document has a new one.
     #[error("that document has been given up meanwhile, and begun anew; `driftline losses` has what it read here")]
     GivenUpSince,
-}
-
-/// One peer's undecided motions.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MotionBatch {
-    pub from: PeerId,
-    /// How far its sender had read. One that had not read its last decision may be a repeat, and is ignored.
-    pub read: Index,
-    /// Each with a random token to know it by, and the peer on whose behalf it is made.
-    pub motions: Vec<(u32, PeerId, Motion)>,
 }
 
 /// The council's answer to one peer's last batch of motions.

@@ -3,9 +3,10 @@
 //! A motion is judged when it is applied, against the ledger as it then stands. So it does not matter what its sender
 //! or the leader believed: an operator who has just been removed is refused.
 
-use super::motion::{Denial, Motion, MotionBatch};
+use super::motion::{Denial, Motion};
 use super::roster::{Member, Roster, Standing};
 use super::state::Ledger;
+use super::warrant::{MotionBatch, SignedMotion};
 use crate::change::is_valid_name;
 use crate::identity::{PeerId, Profile, looks_like_a_key, misspelt_site};
 
@@ -26,7 +27,7 @@ impl Ledger {
             Motion::Join { profile, proof } => match self.roster.by_key(&profile.key) {
                 Some(known) => require(!known.standing.is_final(), Denial::Revoked),
                 None => {
-                    self.ticket(*proof).ok_or(Denial::BadTicket)?;
+                    require(self.has_ticket(&profile.key, *proof), Denial::BadTicket)?;
                     require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
                     let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
                     let sites = peers.map(|peer| peer.profile.site.as_str());
@@ -64,16 +65,15 @@ impl Ledger {
     /// The peers that a batch would remove, retire or revoke. Voters among them must give up their seats first: removed
     /// peers are cut off from the rest, so removing them outright could cost the council its majority.
     pub(crate) fn expels<'a>(&'a self, batch: &'a MotionBatch) -> impl Iterator<Item = PeerId> + 'a {
-        let passes =
-            |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| self.check(batch.from, *on_behalf_of, motion).is_ok();
-        let mut expelled = batch.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
+        let passes = |it: &&SignedMotion| self.check(batch.from, it.on_behalf_of, &it.motion).is_ok();
+        let expelling = batch.motions.iter().filter(|it| !it.motion.expels().is_empty());
         // One motion at a time, since together they might leave nobody.
-        expelled.find(|peers| !peers.is_empty()).unwrap_or_default().iter().copied()
+        expelling.filter(passes).take(1).flat_map(|it| it.motion.expels()).copied()
     }
 
     /// Whether an operator asks in this batch to restore the council.
     pub(crate) fn asks_to_restore(&self, batch: &MotionBatch) -> bool {
-        batch.motions.iter().any(|(_, on_behalf_of, motion)| {
+        batch.motions.iter().any(|SignedMotion { on_behalf_of, motion, .. }| {
             matches!(motion, Motion::Restore { .. }) && self.check(batch.from, *on_behalf_of, motion).is_ok()
         })
     }

@@ -8,10 +8,11 @@ use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
 use super::table::AckTable;
-use super::ticket::{Ticket, TicketId, TicketProof, Tickets};
+use super::ticket::{TicketProof, Tickets};
 use super::trail::Trail;
+use super::warrant::{Keys, SignedMotion, Ticket, Warrant};
 use crate::change::Index;
-use crate::identity::PeerId;
+use crate::identity::{Key, PeerId};
 use crate::time::Wall;
 use driftline_text::StreamId;
 use serde::{Deserialize, Serialize};
@@ -295,8 +296,8 @@ impl Ledger {
 
     /// The tickets that are still good.
     pub(crate) fn tickets(&self) -> Tickets {
-        let good = self.settings.value.tickets.iter().filter(|ticket| self.stands_behind(ticket));
-        Tickets(good.map(|ticket| ticket.id).collect())
+        let good = self.settings.value.tickets.iter().filter(|ticket| stands_behind(self, ticket));
+        Tickets(good.filter_map(Ticket::id).collect())
     }
 
     /// Whether an entry that is made at this time would drop a ticket.
@@ -309,19 +310,18 @@ impl Ledger {
         self.settings.changed
     }
 
-    pub(crate) fn has_ticket(&self, proof: TicketProof) -> bool {
-        self.ticket(proof).is_some()
+    /// Whether the council would take it for a good ticket.
+    pub(crate) fn has_ticket(&self, newcomer: &Key, proof: TicketProof) -> bool {
+        self.warrant_for(newcomer, proof).is_some()
     }
 
-    /// If several operators issued it, the newest record that still has one behind it.
-    pub(super) fn ticket(&self, proof: TicketProof) -> Option<usize> {
-        let id = TicketId::from(proof);
-        self.settings.value.tickets.iter().rposition(|ticket| ticket.id == id && self.stands_behind(ticket))
-    }
-
-    /// A ticket is only as good as the operator who issued it.
-    fn stands_behind(&self, ticket: &Ticket) -> bool {
-        self.roster.get(ticket.by).is_some_and(|by| by.standing != Standing::Revoked)
+    /// If several operators issued the ticket, by the newest record that still has one behind it. The settings may have come
+    /// from a liar, so this checks all that a reader of the epoch will.
+    pub(super) fn warrant_for(&self, newcomer: &Key, proof: TicketProof) -> Option<Warrant> {
+        let records = self.settings.value.tickets.iter().rev();
+        let records = records.filter(|ticket| ticket.id() == Some(proof.ticket) && stands_behind(self, ticket));
+        let mut warrants = records.map(|it| Warrant { order: it.invite.clone(), handover: Some(proof.signature) });
+        warrants.find(|it| it.admits(newcomer, warrants_of(&self.history)).is_some() && it.order.is_genuine(self))
     }
 
     /// What became of one of `peer`'s motions, if its last decision says.
@@ -348,6 +348,33 @@ impl Ledger {
         }
         self.history.push(epoch);
     }
+}
+
+impl Keys for Ledger {
+    fn fleet(&self) -> u64 {
+        self.fleet
+    }
+
+    fn key_of(&self, peer: PeerId) -> Option<Key> {
+        Some(self.roster.get(peer)?.profile.key)
+    }
+}
+
+/// Whether the ledger has the ticket, or may yet read of it. If not, it has expired or is used up, or was signed by a key
+/// that was already retired.
+pub(super) fn may_honour(ledger: &Ledger, invite: &SignedMotion) -> bool {
+    let is_decided = ledger.decisions.value.get(&invite.from).is_some_and(|decision| decision.index > invite.read);
+    let is_expelled = ledger.roster.get(invite.from).is_some_and(|by| by.standing.is_final());
+    !(is_decided || is_expelled) || ledger.settings.value.tickets.iter().any(|ticket| ticket.invite == *invite)
+}
+
+/// A ticket is only as good as the operator who issued it.
+fn stands_behind(ledger: &Ledger, ticket: &Ticket) -> bool {
+    ledger.roster.get(ticket.invite.from).is_some_and(|by| by.operator && by.standing != Standing::Revoked)
+}
+
+pub(super) fn warrants_of(epochs: &[Epoch]) -> impl Iterator<Item = &Warrant> {
+    epochs.iter().filter_map(|epoch| epoch.warrant.as_deref())
 }
 
 /// Whether a list of voters is of a workable size, with distinct members only.

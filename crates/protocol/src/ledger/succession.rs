@@ -1,12 +1,17 @@
 //! Whether an honest council could have made the roster that a neighbour brings.
 //!
-//! Nothing is signed, so a retired or revoked key can make up a ledger for a ship that has not heard. If that leaves its
-//! expulsion out or changes it, the seals differ, and all who have heard refuse the ship's ledger as a fork. If it has the
-//! expulsion, nothing can undo that, and the ship takes nothing from the key.
+//! Each admission, retirement, revocation and restoration must have an operator's warrant. A return, and a removal by the
+//! policy, need none: a removed peer returns by itself.
+//!
+//! All else can be made up, also by a retired or revoked key for a ship that has not heard. If that leaves its expulsion out
+//! or changes it, the seals differ, and all who have heard refuse the ship's ledger as a fork. If it has the expulsion,
+//! nothing can undo that, and the ship takes nothing from the key.
 
 use super::epoch::{Epoch, EpochKind};
+use super::motion::Motion;
 use super::roster::{Member, Standing};
-use super::state::Ledger;
+use super::state::{Ledger, may_honour, warrants_of};
+use super::warrant::Keys;
 use crate::identity::{Key, PeerId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +32,19 @@ pub(super) struct Succession<'a> {
     pub voters: &'a [PeerId],
 }
 
+/// Those that the new epochs have given so far, each with the number of its epoch.
+type Standings = BTreeMap<PeerId, (Standing, u64)>;
+
+impl Keys for Succession<'_> {
+    fn fleet(&self) -> u64 {
+        self.fleet
+    }
+
+    fn key_of(&self, peer: PeerId) -> Option<Key> {
+        Some(self.line(peer)?.profile.key)
+    }
+}
+
 impl Succession<'_> {
     pub fn is_lawful(&self, reader: &Key) -> bool {
         let Some(standings) = self.replay(reader) else { return false };
@@ -45,18 +63,18 @@ impl Succession<'_> {
             && (self.expels(reader) || !self.lines.values().any(|line| line.is_withheld()))
     }
 
-    /// The standing that the new epochs leave each of their peers in, with the number of the epoch that gave it. `None` if
-    /// they do not follow from each other.
-    fn replay(&self, reader: &Key) -> Option<BTreeMap<PeerId, (Standing, u64)>> {
+    /// `None` if the new epochs do not follow from each other, or one lacks its warrant.
+    fn replay(&self, reader: &Key) -> Option<Standings> {
         let (mut standings, mut before) = (BTreeMap::new(), self.ledger.history.last());
         // From its own expulsion on, a reader is not given all that the seals cover. But then it passes nothing on.
         let mut sees_all = self.ledger.roster.by_key(reader).is_none_or(|reader| !reader.standing.is_final());
-        for epoch in self.epochs {
+        for (at, epoch) in self.epochs.iter().enumerate() {
             let lines = epoch.peers.iter().map(|&peer| self.line(peer)).collect::<Option<Vec<_>>>()?;
             let is_next = epoch.number == before.map_or(1, |before| before.number + 1)
                 && (epoch.event == EpochKind::Founded) == before.is_none()
                 && before.is_none_or(|before| before.index <= epoch.index)
-                && (!sees_all || epoch.seal == epoch.seal_after(before.map_or(self.fleet, |it| it.seal), &lines));
+                && (!sees_all || epoch.seal == epoch.seal_after(before.map_or(self.fleet, |it| it.seal), &lines))
+                && (!sees_all || self.is_warranted(at, &lines, &standings));
             before = Some(is_next.then_some(epoch)?);
             let Some(standing) = epoch.event.standing() else { continue };
             for line in lines {
@@ -66,6 +84,47 @@ impl Succession<'_> {
             }
         }
         Some(standings)
+    }
+
+    /// Whether an operator asked for the new epoch at that place, or none need have.
+    fn is_warranted(&self, at: usize, lines: &[&Member], standings: &Standings) -> bool {
+        let epoch = &self.epochs[at];
+        let Some(warrant) = &epoch.warrant else {
+            return matches!(
+                (epoch.event, epoch.by),
+                (EpochKind::Founded | EpochKind::Returned | EpochKind::Removed, None) | (EpochKind::Lost, _)
+            );
+        };
+        let as_operator = |peer: PeerId| {
+            let (standing, _) = standings.get(&peer).copied().or(self.standing_before(peer))?;
+            self.line(peer)?.operator.then_some(standing)
+        };
+        let is_in_office = |peer: PeerId| as_operator(peer).is_some_and(|standing| !standing.is_final());
+        let leaves_an_operator = || {
+            let everyone = self.ledger.roster.iter().map(|line| line.id).chain(self.lines.keys().copied());
+            everyone.filter(|&peer| is_in_office(peer)).any(|peer| !epoch.expels(peer))
+        };
+        let order = &warrant.order;
+        let is_asked_for = match (epoch.event, &order.motion, lines) {
+            // A ticket outlives its issuer's retirement.
+            (EpochKind::Joined, _, [line]) => {
+                let earlier = warrants_of(&self.ledger.history).chain(warrants_of(&self.epochs[..at]));
+                as_operator(order.from).is_some_and(|standing| standing != Standing::Revoked)
+                    && may_honour(self.ledger, order)
+                    && warrant.admits(&line.profile.key, earlier).is_some_and(|terms| terms.operator == line.operator)
+            }
+            (EpochKind::Removed, Motion::Remove { peers, reason }, _)
+            | (EpochKind::Retired, Motion::Retire { peers, reason }, _)
+            | (EpochKind::Revoked, Motion::Revoke { peers, reason }, _) => {
+                is_in_office(order.from)
+                    && *reason == epoch.reason
+                    && epoch.peers.iter().all(|peer| peers.contains(peer))
+                    && leaves_an_operator()
+            }
+            (EpochKind::Restored, Motion::Restore { reason }, _) => is_in_office(order.from) && *reason == epoch.reason,
+            _ => false,
+        };
+        is_asked_for && epoch.by == Some(order.from) && order.is_genuine(self)
     }
 
     fn standing_before(&self, peer: PeerId) -> Option<(Standing, u64)> {

@@ -1,6 +1,9 @@
+mod forgeries;
+
 use super::*;
 use crate::change::Index;
-use crate::identity::{Invitation, Key};
+use crate::config::Config;
+use crate::identity::{Invitation, Secret};
 use crate::identity::{PeerId, Profile};
 use crate::store::{MemoryDisk, Store, encode};
 use crate::time::Wall;
@@ -10,10 +13,18 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 const TICKET: Invitation = Invitation([7; 16]);
+const OTHER: Invitation = Invitation([8; 16]);
+
+pub(crate) fn secret(number: u16) -> Secret {
+    Secret(*blake3::hash(&number.to_le_bytes()).as_bytes())
+}
+
+pub(crate) fn config(number: u16) -> Config {
+    Config { secret: secret(number), ..Config::new(profile(number)) }
+}
 
 pub(crate) fn profile(number: u16) -> Profile {
-    let mut key = Key([0; 32]);
-    key.0[..2].copy_from_slice(&number.to_le_bytes());
+    let key = secret(number).key();
     let kbit = if number < 20 { 10_000 } else { 352 };
     let (name, site) = (format!("peer {number}"), format!("site {}", number / 5));
     Profile {
@@ -53,10 +64,18 @@ impl Ledger {
     }
 
     pub(crate) fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
-        let (from, token) = (PeerId(from), self.index().0 as u32);
-        let batch = MotionBatch { from, read: self.index(), motions: vec![(token, PeerId(on_behalf_of), motion)] };
-        self.record(0, Record::MotionBatch(batch));
+        let signed = self.sign(from, on_behalf_of, motion);
+        let SignedMotion { from, read, token, .. } = signed;
+        self.record(0, Record::MotionBatch(MotionBatch { from, read, motions: vec![signed] }));
         self.decision(from, token)
+    }
+
+    /// With the secret of the peer that is at that place in the roster.
+    fn sign(&self, from: u16, on_behalf_of: u16, motion: Motion) -> SignedMotion {
+        let (from, on_behalf_of, read, signature) = (PeerId(from), PeerId(on_behalf_of), self.index(), <_>::default());
+        let key = self.roster.get(from).unwrap().profile.key;
+        let secret = (from.0..1000).map(secret).find(|secret| secret.key() == key).unwrap();
+        SignedMotion { from, read, token: read.0 as u32, on_behalf_of, motion, signature }.signed(&secret, self)
     }
 
     pub(crate) fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
@@ -64,7 +83,7 @@ impl Ledger {
     }
 
     fn join(&mut self, number: u16) -> Option<Result<(), Denial>> {
-        self.ask(1, 1, Motion::Join { profile: profile(number), proof: TICKET.into() })
+        self.ask(1, 1, joining(profile(number), TICKET))
     }
 
     /// A checkpoint in which everyone has acknowledged the last.
@@ -75,13 +94,21 @@ impl Ledger {
 }
 
 fn invite(uses: u32) -> Motion {
+    invite_with(TICKET, uses)
+}
+
+fn invite_with(invitation: Invitation, uses: u32) -> Motion {
     Motion::Invite {
-        ticket: TICKET.into(),
+        ticket: invitation.into(),
         uses,
         asked: Wall::default(),
         expires: Duration::from_secs(100),
         operator: false,
     }
+}
+
+pub(crate) fn joining(profile: Profile, invitation: Invitation) -> Motion {
+    Motion::Join { proof: TicketProof::new(invitation, &profile.key), profile }
 }
 
 pub(crate) fn remove(peer: u16) -> Motion {
@@ -118,8 +145,8 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
     assert_eq!(ledger.ask(0, 0, invite(2)), Some(Ok(())));
     assert!(!ledger.update_since(Index(0)).rest.windows(16).any(|bytes| bytes == TICKET.0));
     assert_eq!([3, 3, 4, 5].map(|peer| ledger.join(peer).unwrap()), [Ok(()), Ok(()), Ok(()), Err(Denial::BadTicket)]);
-    ledger.ask(0, 0, invite(2));
-    let namesake = Motion::Join { profile: Profile { name: profile(0).name, ..profile(5) }, proof: TICKET.into() };
+    ledger.ask(0, 0, invite(4));
+    let namesake = joining(Profile { name: profile(0).name, ..profile(5) }, TICKET);
     assert_eq!(ledger.ask(0, 0, namesake), Some(Err(Denial::NameTaken)));
     ledger.record(101, Record::Tick);
     assert_eq!(ledger.join(5), Some(Err(Denial::BadTicket)));
@@ -133,14 +160,14 @@ fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() 
             0,
             0,
             Motion::Invite {
-                ticket: TICKET.into(),
+                ticket: OTHER.into(),
                 uses: 1,
                 asked: Wall::default(),
                 expires: Duration::ZERO,
                 operator: true,
             },
         );
-        assert_eq!(ledger.join(3), Some(Ok(())));
+        assert_eq!(ledger.ask(1, 1, joining(profile(3), OTHER)), Some(Ok(())));
         assert_eq!(issuers.map(|by| ledger.ask(by, by, invite(1))), [Some(Ok(())); 2]);
         if is_revoked {
             assert_eq!(ledger.ask(0, 0, revoke(3)), Some(Ok(())));
@@ -153,7 +180,7 @@ fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() 
 fn a_newcomer_is_refused_whose_site_differs_from_another_only_in_case() {
     let mut ledger = found(3);
     ledger.ask(0, 0, invite(1));
-    let join = |site| Motion::Join { profile: Profile { site, ..profile(3) }, proof: TICKET.into() };
+    let join = |site| joining(Profile { site, ..profile(3) }, TICKET);
     assert_eq!(ledger.ask(0, 0, join(profile(0).site.to_uppercase())), Some(Err(Denial::SiteMisspelt)));
     assert_eq!(ledger.ask(0, 0, join(profile(0).site)), Some(Ok(())));
 }
@@ -261,7 +288,7 @@ fn history(rng: &mut SmallRng) -> Vec<Ledger> {
         let mut cut = Version::clone(&ledger.newest.cut);
         cut.insert(Span::new(StreamId(peer.into()), 0..round.into()));
         match rng.random_range(0..8) {
-            0 => _ = ledger.ask(0, 0, invite(2)),
+            0 => _ = ledger.ask(0, 0, invite(ledger.roster.len() as u32 - 8 + 2)),
             1 => _ = ledger.join(round + 8),
             2 => _ = ledger.ask(0, 0, if rng.random_bool(0.2) { revoke(peer) } else { remove(peer) }),
             3 => _ = ledger.ask(0, peer, Motion::Return { epoch: u64::MAX }),
@@ -328,7 +355,8 @@ fn two_lives_of_a_lone_voter_are_told_apart_however_far_each_has_got() {
 #[test]
 fn a_restoration_counts_as_a_change_to_the_roster() {
     let mut ledger = found(3);
-    ledger.restore(PeerId(0), &Default::default(), String::new(), 1 << 24, Age::default(), Wall::default());
+    let order = ledger.sign(0, 0, Motion::Restore { reason: String::new() });
+    ledger.restore(order, &Default::default(), 1 << 24, Age::default(), Wall::default());
     assert_eq!(ledger.roster_index(), ledger.index());
 }
 
@@ -363,7 +391,7 @@ fn no_run_of_renamings_hides_a_name_and_none_is_a_key() {
 
 #[test]
 fn no_entry_holds_the_secret_of_a_ticket() {
-    for motion in [invite(1), Motion::Join { profile: profile(3), proof: TICKET.into() }] {
+    for motion in [invite(1), joining(profile(3), TICKET)] {
         assert!(!encode(&motion).windows(16).any(|bytes| bytes == TICKET.0));
     }
 }
@@ -376,7 +404,10 @@ fn a_ticket_expires_by_either_clock_and_stays_dead() {
         let (wall, age) = (Wall { unix_seconds: wall_seconds }, Age { seconds: age_seconds });
         let position = Position { index: Index(ledger.index().0 + 1), ..ledger.position() };
         ledger.apply(position, Some(Entry { leader: PeerId(0), age, wall, record: Record::Tick }));
-        assert!(!ledger.has_ticket(TICKET.into()), "a host would still ask the council");
+        assert!(
+            !ledger.has_ticket(&profile(77).key, TicketProof::new(TICKET, &profile(77).key)),
+            "a host would still ask the council"
+        );
         assert_eq!(ledger.join(3), Some(Err(Denial::BadTicket)));
     }
 }
@@ -422,10 +453,12 @@ fn an_expelled_key_never_returns_whoever_relays_its_ledger() {
             let (mut ship, update) = forged(expulsion.clone(), forge);
             assert_eq!(ship.hear(&update, passage(1, 8)), Err(BadUpdate::Forged), "forgery {number}");
         }
-        let (mut ship, update) = forged(expulsion, |it| {
+        let (mut ship, update) = forged(expulsion.clone(), |it| {
             let accomplice = it.enrol(profile(77), true);
             it.begin_epoch(EpochKind::Joined, vec![accomplice], None, String::new());
         });
+        assert_eq!(ship.hear(&update, passage(1, 8)), Err(BadUpdate::Forged));
+        let (mut ship, update) = forged(expulsion, |_| {});
         assert_eq!(ship.hear(&update, passage(9, 8)), Err(BadUpdate::SenderExpelled));
         assert_eq!(ship.hear(&update, passage(1, 8)), Ok(true));
     }
@@ -438,7 +471,7 @@ fn a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news() {
     home.record(0, Record::Tick);
     home.ask(0, 0, revoke(9));
     assert_eq!(ship.hear(&home.update_since(ship.index()), passage(0, 8)), Ok(true));
-    assert!(!ship.has_ticket(TICKET.into()));
+    assert!(!ship.has_ticket(&profile(77).key, TicketProof::new(TICKET, &profile(77).key)));
 }
 
 #[test]
@@ -554,6 +587,6 @@ fn a_ticket_outlives_the_setting_of_a_slow_leaders_clock() {
         let (wall, age) = (Wall { unix_seconds: asked.unix_seconds + seconds }, ledger.age());
         let position = Position { index: Index(ledger.index().0 + 1), ..ledger.position() };
         ledger.apply(position, Some(Entry { leader: PeerId(0), age, wall, record: Record::Tick }));
-        assert_eq!(ledger.has_ticket(TICKET.into()), is_good);
+        assert_eq!(ledger.has_ticket(&profile(77).key, TicketProof::new(TICKET, &profile(77).key)), is_good);
     }
 }

@@ -1,54 +1,45 @@
 //! Tickets: an operator's leave for some newcomers to join.
 //!
-//! A ticket's secret, its [`Invitation`], is shown only to a newcomer's hosts. Every peer holds the ledger, and voters keep
-//! entries on disk, so those have only hashes of it, which no host would accept.
+//! A ticket is a pair of keys. The operator signs the public one, and the newcomer signs its own key with the other, its
+//! [`Invitation`]. That never leaves the newcomer, so no host, voter or reader of the ledger can use the ticket.
 
-use super::epoch::digest;
-use super::position::Age;
-use crate::identity::{Invitation, PeerId};
-use crate::time::Wall;
+use crate::identity::{Invitation, Key, Secret, Signature};
 use serde::{Deserialize, Serialize};
 
-/// A member's word that it was shown an invitation: its hash. It is in no entry until the ticket is used.
+/// What the ledger knows a ticket by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TicketProof([u8; 16]);
-
-/// What the ledger knows a ticket by: the hash of its [`TicketProof`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TicketId([u8; 16]);
-
-impl From<Invitation> for TicketProof {
-    fn from(invitation: Invitation) -> TicketProof {
-        TicketProof(digest(&invitation.0))
-    }
-}
-
-impl From<TicketProof> for TicketId {
-    fn from(proof: TicketProof) -> TicketId {
-        TicketId(digest(&proof.0))
-    }
-}
+pub struct TicketId(Key);
 
 impl From<Invitation> for TicketId {
     fn from(invitation: Invitation) -> TicketId {
-        TicketProof::from(invitation).into()
+        TicketId(secret_of(invitation).key())
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ticket {
-    pub(super) id: TicketId,
-    pub(super) by: PeerId,
-    pub(super) uses: u32,
-    /// By whichever comes first, since a wall clock may be put back, and the fleet's age stops while its voters are down.
-    pub(super) expires: (Wall, Age),
-    pub(super) operator: bool,
+/// Shows that one key was given a ticket. It is of no use to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketProof {
+    pub(super) ticket: TicketId,
+    pub(super) signature: Signature,
 }
 
-impl Ticket {
-    pub(super) fn has_expired(&self, wall: Wall, age: Age) -> bool {
-        wall > self.expires.0 || age > self.expires.1
+impl TicketProof {
+    /// For the newcomer with that key.
+    pub fn new(invitation: Invitation, newcomer: &Key) -> TicketProof {
+        TicketProof { ticket: invitation.into(), signature: secret_of(invitation).sign(&handed_to(newcomer)) }
     }
+
+    pub(super) fn is_for(&self, newcomer: &Key) -> bool {
+        self.ticket.0.has_signed(&handed_to(newcomer), &self.signature)
+    }
+}
+
+fn secret_of(invitation: Invitation) -> Secret {
+    Secret(blake3::derive_key("driftline ticket", &invitation.0))
+}
+
+fn handed_to(newcomer: &Key) -> Vec<u8> {
+    [b"driftline newcomer", &newcomer.0[..]].concat()
 }
 
 /// The tickets that are still good, for telling a newcomer from a stranger.
@@ -57,7 +48,7 @@ pub struct Tickets(pub(super) Vec<TicketId>);
 
 impl Tickets {
     /// Whether the council would admit a newcomer that shows this.
-    pub(crate) fn honour(&self, invitation: &Invitation) -> bool {
-        self.0.contains(&(*invitation).into())
+    pub(crate) fn honour(&self, newcomer: &Key, proof: &TicketProof) -> bool {
+        self.0.contains(&proof.ticket) && proof.is_for(newcomer)
     }
 }

@@ -4,6 +4,7 @@ use super::claim::{Claim, Claimed};
 use super::epoch::{Epoch, EpochKind};
 use super::roster::{Member, Standing};
 use super::state::Ledger;
+use super::warrant::{SignedMotion, Warrant};
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
 use driftline_text::{Span, Version};
@@ -35,11 +36,12 @@ impl Transition<'_> {
         id
     }
 
-    pub fn begin_epoch(&mut self, event: EpochKind, peers: Vec<PeerId>, by: Option<PeerId>, reason: String) {
+    pub fn begin_epoch(&mut self, event: EpochKind, peers: Vec<PeerId>, warrant: Option<Warrant>, reason: String) {
         let is_theirs =
             |span: &Span| event == EpochKind::Removed && peers.contains(&PeerId::author_of(span.start.stream));
         let held = self.ledger.newest.cut.spans().filter(is_theirs).collect();
-        self.begin_epoch_with(event, peers, by, reason, held);
+        let by = warrant.as_ref().map(|warrant| warrant.order.from);
+        self.begin_epoch_with(event, peers, by, warrant, reason, held);
     }
 
     /// See [`Epoch::held`].
@@ -48,6 +50,7 @@ impl Transition<'_> {
         event: EpochKind,
         peers: Vec<PeerId>,
         by: Option<PeerId>,
+        warrant: Option<Warrant>,
         reason: String,
         held: Version,
     ) {
@@ -72,6 +75,7 @@ impl Transition<'_> {
             by,
             reason,
             held,
+            warrant: warrant.map(Box::new),
             follows: self.follows,
             seal,
         };
@@ -87,19 +91,19 @@ impl Transition<'_> {
     }
 
     /// Removes, retires or revokes those of the peers for whom that is a change.
-    pub fn expel(&mut self, event: EpochKind, peers: &[PeerId], by: Option<PeerId>, reason: String) {
+    pub fn expel(&mut self, event: EpochKind, peers: &[PeerId], order: Option<&SignedMotion>, reason: String) {
         let named = self.ledger.roster.iter().filter(|peer| peers.contains(&peer.id));
         let peers: Vec<PeerId> = named.filter(|peer| event.changes(Some(peer.standing))).map(|peer| peer.id).collect();
         if !peers.is_empty() {
-            self.begin_epoch(event, peers, by, reason);
+            self.begin_epoch(event, peers, order.cloned().map(Warrant::from), reason);
             if event != EpochKind::Removed {
                 // So they are sent again with this news, over any that such a key has made up for a ship meanwhile.
                 self.ledger.settings.change(self.ledger.head.position.index);
             }
-            if let (EpochKind::Revoked, Some(by)) = (event, by) {
+            if let (EpochKind::Revoked, Some(order)) = (event, order) {
                 // Revoking kills changes. So, as after any claim, votes must be cast again and replication must start
                 // over.
-                self.record_claim(Claim::of_nothing(by, 0, self.follows));
+                self.record_claim(Claim::of_nothing(order.from, 0, self.follows));
             }
         }
     }

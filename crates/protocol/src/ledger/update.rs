@@ -44,7 +44,7 @@ pub enum BadUpdate {
     /// Neither ledger is a past state of the other.
     #[error("the two ledgers have forked: one of them went on under a council that the other has given up")]
     Fork,
-    /// Its roster does not follow from its epochs, or those from each other.
+    /// Its roster does not follow from its epochs, or those from each other, or one lacks its warrant.
     #[error("no council could have made the ledger update")]
     Forged,
     /// Whoever has that key now may have made up all that follows its expulsion.
@@ -93,7 +93,7 @@ impl Ledger {
         let lines = rest.peers.iter_mut().filter(|line| line.changed > expulsion.index && line.id != reader.id);
         lines.for_each(Member::withhold);
         let epochs = rest.epochs.iter_mut().filter(|epoch| epoch.number > expulsion.number && !epoch.expels(reader.id));
-        epochs.for_each(|epoch| epoch.reason.clear());
+        epochs.for_each(|epoch| (epoch.reason, epoch.warrant) = Default::default());
         Some(update_with(self, &rest))
     }
 

@@ -9,8 +9,8 @@ use super::event::LinkId;
 use super::links::Link;
 use super::neighbours::Neighbours;
 use super::overlay::Topology;
-use crate::identity::{Invitation, Key};
-use crate::ledger::Tickets;
+use crate::identity::Key;
+use crate::ledger::{TicketProof, Tickets};
 use crate::time::Time;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -64,7 +64,7 @@ impl Guests {
         self.tickets = tickets;
     }
 
-    pub fn note_invitation(&mut self, topology: &Topology, key: Key, invitation: Option<Invitation>) {
+    pub fn note_invitation(&mut self, topology: &Topology, key: Key, invitation: Option<TicketProof>) {
         if invitation.is_some() && self.kind_of(topology, &key, invitation) == Kind::Invited {
             self.newcomer = Some(key);
         }
@@ -75,12 +75,12 @@ impl Guests {
         self.newcomer.take()
     }
 
-    fn kind_of(&self, topology: &Topology, key: &Key, invitation: Option<Invitation>) -> Kind {
+    fn kind_of(&self, topology: &Topology, key: &Key, invitation: Option<TicketProof>) -> Kind {
         if topology.trusts(key) {
             Kind::Trusted
         } else if topology.lists(key) {
             Kind::Expelled
-        } else if invitation.is_some_and(|invitation| self.tickets.honour(&invitation)) {
+        } else if invitation.is_some_and(|invitation| self.tickets.honour(key, &invitation)) {
             Kind::Invited
         } else {
             Kind::Stranger
@@ -108,7 +108,7 @@ impl Guests {
         now: Time,
         neighbours: &mut Neighbours,
         key: &Key,
-        invitation: Option<Invitation>,
+        invitation: Option<TicketProof>,
     ) -> bool {
         let kind = self.kind_of(&neighbours.topology, key, invitation);
         if matches!(kind, Kind::Expelled | Kind::Stranger) {

@@ -7,7 +7,8 @@ use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::traffic::Traffic;
 use super::wire::SessionId;
-use crate::identity::{Invitation, Key, PeerId, PeerSet};
+use crate::identity::{Key, PeerId, PeerSet};
+use crate::ledger::TicketProof;
 use crate::time::Time;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ pub struct Link {
     pub peer: Option<PeerId>,
     pub access: ReadAccess,
     /// What it showed when it joined.
-    pub invitation: Option<Invitation>,
+    pub invitation: Option<TicketProof>,
     /// It is our parent.
     pub upward: bool,
     pub session: Session,

@@ -5,8 +5,8 @@
 
 use super::offer::{Offer, Tree};
 use super::twins::Start;
-use crate::identity::{Invitation, PeerId};
-use crate::ledger::Position;
+use crate::identity::PeerId;
+use crate::ledger::{Position, TicketProof};
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -187,7 +187,7 @@ pub enum Control {
         /// The sender's parent has fallen silent.
         orphaned: bool,
         /// From a peer that its own roster lacks.
-        invitation: Option<Invitation>,
+        invitation: Option<TicketProof>,
         join: Option<EarlyJoin>,
     },
     Answer {
@@ -238,7 +238,7 @@ pub struct Join {
     /// The sender knows that the receiver has children enough, and has found nobody else.
     pub insists: bool,
     /// From a peer that its own roster lacks.
-    pub invitation: Option<Invitation>,
+    pub invitation: Option<TicketProof>,
     /// As in an answer.
     pub your_last: Option<Start>,
 }

@@ -53,7 +53,7 @@ impl Peer {
                     );
                 }
                 // A stranger must not be able to fill the council's log.
-                (Motion::Join { proof, .. }, None) if !ledger.has_ticket(*proof) => {
+                (Motion::Join { proof, .. }, None) if !ledger.has_ticket(&applicant.key, *proof) => {
                     self.deny(link, Denial::BadTicket);
                 }
                 (Motion::Join { .. }, None)

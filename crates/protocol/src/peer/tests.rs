@@ -7,7 +7,7 @@ mod reverts;
 use super::*;
 use crate::api::{Request, RequestId, RevertSign};
 use crate::identity::{Invitation, PeerId};
-use crate::ledger::tests::{profile, remove, revoke};
+use crate::ledger::tests::{config, profile, remove, revoke};
 use crate::ledger::{Founder, Motion, Policy, Position};
 use crate::network::Channel;
 use crate::store::MemoryDisk;
@@ -44,7 +44,7 @@ impl Site {
         let disks = [(); 3].map(|()| disk.fork());
         let open = |n: u16| {
             let disk = Box::new(disks[usize::from(n)].clone());
-            Peer::open(Config::new(profile(n)), disk, seed * 3 + u64::from(n), now, wall).unwrap()
+            Peer::open(Config { profile: profile(n), ..config(n) }, disk, seed * 3 + u64::from(n), now, wall).unwrap()
         };
         let peers = (0..3).map(open).collect();
         let mut site = Site { peers, absent: Vec::new(), now, lost_time: Default::default(), disks };
@@ -68,7 +68,7 @@ impl Site {
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };
-                    let to = usize::from(to.0[0]);
+                    let to = self.peers.iter().position(|peer| peer.config.profile.key == to).unwrap();
                     if !self.absent.contains(&to) {
                         let now = self.clock_of(to);
                         self.peers[to].handle_packet(now, from, &bytes);
@@ -81,7 +81,7 @@ impl Site {
     /// A new key with an empty disk, which knows only the first peer.
     fn add_newcomer(&mut self, invitation: Option<Invitation>) -> usize {
         let number = self.peers.len();
-        let config = Config { contacts: vec![profile(0).key], invitation, ..Config::new(profile(number as u16)) };
+        let config = Config { contacts: vec![profile(0).key], invitation, ..config(number as u16) };
         let peer = Peer::open(config, Box::new(MemoryDisk::new()), number as u64, self.now, Wall::default());
         self.peers.push(peer.unwrap());
         number
@@ -118,7 +118,7 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
     let first = open().read(slot).unwrap();
 
-    let mut peer = Peer::open(Config::new(profile(0)), Box::new(disk.clone()), 0, now, wall).unwrap();
+    let mut peer = Peer::open(config(0), Box::new(disk.clone()), 0, now, wall).unwrap();
     peer.handle_request(now, RequestId(0), Request::Create { doc: "ice".into() });
     (0..120).for_each(|second| peer.poll(now + Duration::from_secs(second), wall, &mut Vec::new()).unwrap());
     peer.close().unwrap();
@@ -126,7 +126,7 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
     store.put(slot, &first);
     store.commit().unwrap();
 
-    let mut peer = Peer::open(Config::new(profile(0)), Box::new(disk), 1, now, wall).unwrap();
+    let mut peer = Peer::open(config(0), Box::new(disk), 1, now, wall).unwrap();
     let peer = peer.inspect().unwrap();
     assert!(peer.ledger().is_none() && peer.losses().count() == 1);
 }

@@ -16,7 +16,7 @@ use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
 use crate::config::Config;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Denial, Ledger, Position, Standing};
+use crate::ledger::{Denial, Ledger, Position, Standing, TicketProof};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
@@ -163,7 +163,8 @@ impl Link {
         }
         match (ours, config.invitation) {
             (None, Some(invitation)) if trust.is_believed() => {
-                self.send(&Message::Join { profile: config.profile.clone(), invitation }, cx);
+                let proof = TicketProof::new(invitation, &config.profile.key);
+                self.send(&Message::Join { profile: config.profile.clone(), proof }, cx);
             }
             (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => {
                 self.send(&Message::Return(ledger.map_or(0, Ledger::epoch)), cx)

@@ -4,19 +4,38 @@ use super::blob_pool::BlobPool;
 use crate::chance::generator;
 use crate::check::FleetRecord;
 use driftline_protocol::config::Config;
-use driftline_protocol::identity::{Invitation, Key, Profile};
+use driftline_protocol::identity::{Invitation, Key, Profile, Secret};
 use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Peer, found};
 use rand::Rng;
-use std::sync::Arc;
+use rustc_hash::FxHashMap;
+use std::sync::{Arc, LazyLock};
 
 /// The wall clock when a simulated fleet is founded: 1 January 2027.
 pub(super) const FOUNDED: Wall = Wall { unix_seconds: 1_798_761_600 };
 
 /// How many peers at other sites a configuration names, besides those at its own.
 const FAR_CONTACTS: usize = 8;
+
+const MOST_PEERS: usize = 1536;
+/// A seed picks one for each peer, since the order of keys breaks ties.
+const KEYS_PER_PEER: usize = 4;
+
+/// Whose each key is, in any simulated fleet.
+static OWNERS: LazyLock<FxHashMap<Key, usize>> = LazyLock::new(|| {
+    (0..MOST_PEERS).flat_map(|peer| (0..KEYS_PER_PEER).map(move |choice| (secret(peer, choice).key(), peer))).collect()
+});
+
+fn secret(peer: usize, choice: usize) -> Secret {
+    assert!(peer < MOST_PEERS, "a simulated fleet has at most {MOST_PEERS} peers");
+    Secret(generator(choice as u64, "secret", peer).random())
+}
+
+fn secret_in(seed: u64, peer: usize) -> Secret {
+    secret(peer, generator(seed, "key", peer).random_range(0..KEYS_PER_PEER))
+}
 
 /// A peer's name, its site's name, and that site's link in kbit/s, up and down.
 pub type Introduction = (String, String, [u32; 2]);
@@ -39,20 +58,16 @@ impl FleetSetup {
         documents: Vec<(String, String)>,
         policy: Policy,
     ) -> FleetSetup {
-        let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| {
-            let mut key = Key(generator(seed, "key", peer).random());
-            key.0[28..].copy_from_slice(&(peer as u32).to_le_bytes());
-            Profile {
-                key,
-                address: Some(format!("{name}:7420")),
-                local_address: None,
-                name,
-                site,
-                up_kbit,
-                down_kbit,
-                found_kbit: None,
-                instance: Default::default(),
-            }
+        let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| Profile {
+            key: secret_in(seed, peer).key(),
+            address: Some(format!("{name}:7420")),
+            local_address: None,
+            name,
+            site,
+            up_kbit,
+            down_kbit,
+            found_kbit: None,
+            instance: Default::default(),
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
         let members =
@@ -62,7 +77,7 @@ impl FleetSetup {
         let first_disk = MemoryDisk::new();
         found(Box::new(first_disk.clone()), founding).expect("a new disk works");
 
-        let config = Config::new(profiles[0].clone());
+        let config = Config { secret: secret_in(seed, 0), ..Config::new(profiles[0].clone()) };
         let mut peer =
             Peer::open(config, Box::new(first_disk.fork()), 0, Time::default(), FOUNDED).expect("just founded");
         let inspector = peer.inspect().expect("a new disk works");
@@ -70,9 +85,8 @@ impl FleetSetup {
         FleetSetup { profiles, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
     }
 
-    /// A simulated key ends with its peer's number.
     pub fn peer_of(key: &Key) -> usize {
-        u32::from_le_bytes([key.0[28], key.0[29], key.0[30], key.0[31]]) as usize
+        OWNERS[key]
     }
 
     pub(super) fn invitation(&self, peer: usize) -> Invitation {
@@ -87,6 +101,7 @@ impl FleetSetup {
             far.dedup_by_key(|other| &other.site);
         }
         Config {
+            secret: secret_in(self.seed, peer),
             contacts: near.into_iter().chain(far.into_iter().take(FAR_CONTACTS)).map(|other| other.key).collect(),
             invitation: (peer >= self.founders).then(|| self.invitation(peer)),
             is_observed: true,

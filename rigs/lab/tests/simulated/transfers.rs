@@ -461,6 +461,8 @@ fn a_cut_that_outlasts_a_contact_crosses_once() {
         }
         let news = format!(" After {starts}.");
         write_ashore(&mut fleet, &news);
+        // The log of cuts is kept for one neighbour, and either peer ashore could become the ship's parent.
+        fleet.stop(laptop);
         let night = |fleet: &mut Fleet| [SHIP, SHORE].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
         assert!(arrives(&mut fleet, SHIP, &news, contacts, night), "{starts} starts: {:?}", fleet.counts());
     }

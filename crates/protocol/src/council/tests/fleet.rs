@@ -109,7 +109,11 @@ impl Fleet {
         self.stop(peer);
         let (seed, Peer { profile, contacts, disk, running, .. }) = (self.rng.random(), &mut self.peers[peer]);
         let mut store = Store::open(Box::new(disk.clone())).unwrap();
-        let config = Config { contacts: contacts.clone(), ..Config::new(profile.clone()) };
+        let config = Config {
+            contacts: contacts.clone(),
+            secret: crate::ledger::tests::secret(peer as u16),
+            ..Config::new(profile.clone())
+        };
         let council = Council::open(&mut store, &config, seed, self.now);
         let next_id = Id { stream: id(peer).stream(seed), counter: 0 };
         *running = Some(Running { council, store, next_id, acknowledged: None });

@@ -4,6 +4,7 @@ use super::fleet::{Fleet, id};
 use super::peer::{Peer, profile};
 use super::{HOUR, MINUTE, SECOND, remove};
 use crate::identity::{Invitation, Profile};
+use crate::ledger::tests::joining;
 use crate::ledger::{Motion, Policy};
 use crate::store::MemoryDisk;
 
@@ -75,7 +76,7 @@ fn a_member_stands_in_for_a_named_voter_until_another_laptop_takes_its_name() {
         ),
         Ok(())
     );
-    assert_eq!(fleet.ask(0, Motion::Join { profile: heir.clone(), proof: invitation.into() }), Ok(()));
+    assert_eq!(fleet.ask(0, joining(heir.clone(), invitation)), Ok(()));
     fleet.peers.push(Peer::new(heir, MemoryDisk::new()));
     fleet.start(4);
     fleet.within(MINUTE * 3, |fleet| fleet.voters() == [0, 2, 4]);

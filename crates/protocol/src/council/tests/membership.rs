@@ -4,6 +4,7 @@ use super::fleet::{Fleet, id};
 use super::peer::{Peer, profile};
 use super::{HOUR, MINUTE, SECOND, remove};
 use crate::identity::Invitation;
+use crate::ledger::tests::joining;
 use crate::ledger::{BadUpdate, Denial, Motion};
 use crate::store::MemoryDisk;
 
@@ -30,7 +31,7 @@ fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
         Ok(())
     );
     for (number, site) in (1..).zip([0, 0, 0, 0, 1, 2, 3, 4]) {
-        assert_eq!(fleet.ask(0, Motion::Join { profile: profile(number, site), proof: TICKET.into() }), Ok(()));
+        assert_eq!(fleet.ask(0, joining(profile(number, site), TICKET)), Ok(()));
         fleet.peers.push(Peer::new(profile(number, site), MemoryDisk::new()));
         fleet.start(number);
         fleet.edit(0);
@@ -57,7 +58,7 @@ fn a_founder_restored_to_when_it_voted_alone_decides_nothing_until_it_has_caught
         Ok(())
     );
     let before_joining = fleet.back_up(0);
-    assert_eq!(fleet.ask(0, Motion::Join { profile: profile(1, 1), proof: TICKET.into() }), Ok(()));
+    assert_eq!(fleet.ask(0, joining(profile(1, 1), TICKET)), Ok(()));
     let before_seating = fleet.back_up(0);
     fleet.peers.push(Peer::new(profile(1, 1), MemoryDisk::new()));
     fleet.start(1);

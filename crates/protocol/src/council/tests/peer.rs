@@ -91,8 +91,7 @@ impl Peer {
 }
 
 pub fn profile(number: usize, site: usize) -> Profile {
-    let mut key = Key([0; 32]);
-    key.0[..8].copy_from_slice(&number.to_le_bytes());
+    let key = crate::ledger::tests::secret(number as u16).key();
     let (name, site) = (format!("peer {number}"), format!("site {site}"));
     Profile {
         key,

@@ -6,8 +6,8 @@
 use super::Survey;
 use super::plan::{Plan, Site, is_far_faster};
 use crate::config::Config;
-use crate::identity::{Invitation, Key, PeerId, PeerSet, Profile};
-use crate::ledger::{Roster, Standing};
+use crate::identity::{Key, PeerId, PeerSet, Profile};
+use crate::ledger::{Roster, Standing, TicketProof};
 use crate::network::offer::Rank;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -34,7 +34,7 @@ pub struct RankedMember {
 pub struct Topology {
     profile: Profile,
     contacts: Vec<Key>,
-    invitation: Option<Invitation>,
+    invitation: Option<TicketProof>,
     epoch: u64,
     /// The epoch that retired or revoked this peer.
     expelled_in: Option<u64>,
@@ -73,7 +73,7 @@ impl Topology {
         Topology {
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
-            invitation: config.invitation,
+            invitation: config.invitation.map(|invitation| TicketProof::new(invitation, &config.profile.key)),
             epoch: 0,
             expelled_in: None,
             me: None,
@@ -214,7 +214,7 @@ impl Topology {
     }
 
     /// What this peer has to show, until it is in the roster.
-    pub fn invitation(&self) -> Option<Invitation> {
+    pub fn invitation(&self) -> Option<TicketProof> {
         self.invitation.filter(|_| !self.lists(&self.profile.key))
     }
 

@@ -1,0 +1,202 @@
+//! What a member with a changed program can make of its own key, and of all the signatures that it has seen.
+
+use super::super::transition::Transition;
+use super::super::warrant::{Ticket, Warrant};
+use super::*;
+
+const LIAR: u16 = 7;
+
+/// Peer 0 is the only operator. It has removed peer 8, retired peer 9, and let peer 10 in with a ticket for one.
+fn home() -> Ledger {
+    let mut ledger = found(10);
+    let retire = Motion::Retire { peers: vec![PeerId(9)], reason: String::new() };
+    for motion in [remove(8), retire, invite(1), joining(profile(10), TICKET), invite_with(OTHER, 1)] {
+        assert_eq!(ledger.ask(0, 0, motion), Some(Ok(())));
+    }
+    ledger
+}
+
+/// The warrant of the first such epoch.
+fn seen(it: &Transition, event: EpochKind) -> Warrant {
+    *it.ledger.history.iter().find(|epoch| epoch.event == event).unwrap().warrant.clone().unwrap()
+}
+
+fn in_the_operators_name(ledger: &Ledger, motion: Motion) -> SignedMotion {
+    ledger.sign(0, 0, motion).signed(&secret(LIAR), ledger)
+}
+
+fn admit(it: &mut Transition, order: SignedMotion, proof: TicketProof, operator: bool) {
+    let peer = it.enrol(profile(77), operator);
+    it.begin_epoch(EpochKind::Joined, vec![peer], Some(Warrant { order, handover: Some(proof.signature) }), "".into());
+}
+
+fn proof(invitation: Invitation, newcomer: u16) -> TicketProof {
+    TicketProof::new(invitation, &profile(newcomer).key)
+}
+
+fn open_invite(it: &Transition) -> SignedMotion {
+    it.ledger.settings.value.tickets[0].invite.clone()
+}
+
+/// The liar takes the only seat too, since a ledger in which a voter is no member is refused for that.
+fn expel(it: &mut Transition, event: EpochKind, peer: u16, order: Option<SignedMotion>) {
+    *it.ledger.voters.change(it.ledger.head.position.index) = vec![PeerId(LIAR)];
+    it.begin_epoch(event, vec![PeerId(peer)], order.map(Warrant::from), String::new());
+}
+
+/// What a peer that has read all of `ledger`, and one that has read nothing, make of it as `forge` continues it.
+fn heard(ledger: &Ledger, forge: impl FnOnce(&mut Transition)) -> [Result<bool, BadUpdate>; 2] {
+    let mut forgery = ledger.clone();
+    forgery.record(0, Record::Tick);
+    forge(&mut Transition { ledger: &mut forgery, follows: ledger.index() });
+    [ledger.clone(), Ledger::default()].map(|mut it| it.hear(&forgery.update_since(it.index()), passage(LIAR, 1)))
+}
+
+#[test]
+fn no_forged_ledger_admits_or_appoints_anyone() {
+    let forgeries: [fn(&mut Transition); 8] = [
+        |it| {
+            let peer = it.enrol(profile(77), false);
+            it.begin_epoch(EpochKind::Joined, vec![peer], None, String::new());
+        },
+        |it| admit(it, it.ledger.sign(LIAR, LIAR, invite_with(OTHER, 1)), proof(OTHER, 77), false),
+        |it| admit(it, in_the_operators_name(it.ledger, invite_with(OTHER, 1)), proof(OTHER, 77), false),
+        // It holds the secret of a ticket that is used up, or of one for an ordinary member.
+        |it| admit(it, seen(it, EpochKind::Joined).order, proof(TICKET, 77), false),
+        |it| admit(it, open_invite(it), proof(OTHER, 77), true),
+        // It has only been a newcomer's host.
+        |it| admit(it, open_invite(it), proof(OTHER, 78), false),
+        |it| admit(it, open_invite(it), proof(TICKET, 77), false),
+        |it| {
+            let peers = [77, 78].map(|number| it.enrol(profile(number), false)).to_vec();
+            let warrant = Warrant { order: open_invite(it), handover: Some(proof(OTHER, 77).signature) };
+            it.begin_epoch(EpochKind::Joined, peers, Some(warrant), String::new());
+        },
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        assert_eq!(heard(&home(), forge), [Err(BadUpdate::Forged); 2], "forgery {number}");
+    }
+    assert_eq!(heard(&home(), |it| admit(it, open_invite(it), proof(OTHER, 77), false)), [Ok(true); 2]);
+}
+
+#[test]
+fn no_forged_ledger_retires_or_revokes_anyone_or_restores_the_council() {
+    let forgeries: [fn(&mut Transition); 9] = [
+        |it| expel(it, EpochKind::Revoked, 6, None),
+        |it| expel(it, EpochKind::Retired, 6, None),
+        |it| expel(it, EpochKind::Restored, 6, None),
+        |it| expel(it, EpochKind::Revoked, 6, Some(it.ledger.sign(LIAR, LIAR, revoke(6)))),
+        |it| expel(it, EpochKind::Revoked, 6, Some(in_the_operators_name(it.ledger, revoke(6)))),
+        // True signatures, for a lesser thing or for another peer.
+        |it| expel(it, EpochKind::Revoked, 8, Some(seen(it, EpochKind::Removed).order)),
+        |it| expel(it, EpochKind::Retired, 6, Some(seen(it, EpochKind::Retired).order)),
+        |it| expel(it, EpochKind::Revoked, 6, Some(SignedMotion { motion: revoke(6), ..open_invite(it) })),
+        // The council had refused this one.
+        |it| expel(it, EpochKind::Revoked, 0, Some(it.ledger.sign(0, 0, revoke(0)))),
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        assert_eq!(heard(&home(), forge), [Err(BadUpdate::Forged); 2], "forgery {number}");
+    }
+    assert_eq!(
+        heard(&home(), |it| expel(it, EpochKind::Revoked, 6, Some(it.ledger.sign(0, 0, revoke(6))))),
+        [Ok(true); 2]
+    );
+}
+
+#[test]
+fn a_revoked_operators_signature_is_void() {
+    let members = (0..10).map(|number| Founder { profile: profile(number), operator: number < 3 }).collect();
+    let mut ledger = Ledger::found(1, members, Policy::default(), Version::default(), Wall::default());
+    ledger.record(0, Record::Voters(Vec::from_iter(ledger.voters().iter().copied().filter(|it| it.0 != 2))));
+    assert_eq!(ledger.ask(0, 0, revoke(2)), Some(Ok(())));
+    let forgeries: [fn(&mut Transition); 2] = [
+        |it| expel(it, EpochKind::Revoked, 8, Some(it.ledger.sign(2, 2, revoke(8)))),
+        |it| admit(it, it.ledger.sign(2, 2, invite(1)), proof(TICKET, 77), false),
+    ];
+    forgeries.into_iter().for_each(|forge| assert_eq!(heard(&ledger, forge), [Err(BadUpdate::Forged); 2]));
+}
+
+#[test]
+fn a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_who_have_heard() {
+    let members = (0..10).map(|number| Founder { profile: profile(number), operator: number < 4 }).collect();
+    let mut ledger = Ledger::found(1, members, Policy::default(), Version::default(), Wall::default());
+    let (expired, late) = (ledger.sign(0, 0, invite(1)), ledger.sign(3, 3, invite(1)));
+    ledger.ask(0, 0, invite(1));
+    ledger.record(101, Record::Tick);
+    ledger.ask(3, 3, invite_with(OTHER, 1));
+    assert_eq!(ledger.ask(0, 0, Motion::Retire { peers: vec![PeerId(3)], reason: String::new() }), Some(Ok(())));
+    for order in [expired, late, ledger.sign(3, 3, invite(1))] {
+        assert_eq!(heard(&ledger, |it| admit(it, order, proof(TICKET, 77), false))[0], Err(BadUpdate::Forged));
+    }
+    assert_eq!(heard(&ledger, |it| admit(it, open_invite(it), proof(OTHER, 77), false)), [Ok(true); 2]);
+}
+
+#[test]
+fn a_signature_counts_in_one_fleet_and_against_the_keys_that_its_maker_meant() {
+    let [mut ours, mut theirs] = [found(10), found(10)];
+    for (ledger, newcomer) in [(&mut ours, 10), (&mut theirs, 11)] {
+        ledger.ask(0, 0, invite(1));
+        ledger.join(newcomer);
+    }
+    for order in [theirs.sign(0, 0, revoke(10)), Ledger { fleet: 2, ..ours.clone() }.sign(0, 0, revoke(10))] {
+        assert_eq!(heard(&ours, |it| expel(it, EpochKind::Revoked, 10, Some(order))), [Err(BadUpdate::Forged); 2]);
+    }
+}
+
+#[test]
+fn a_forged_or_repeated_motion_changes_nothing_not_even_the_senders_last_decision() {
+    let mut ledger = found(10);
+    let old = ledger.sign(0, 0, remove(8));
+    ledger.ask(0, 0, remove(8));
+    assert_eq!(ledger.ask(1, 8, Motion::Return { epoch: ledger.epoch() }), Some(Ok(())));
+    let (from, now) = (PeerId(0), ledger.index());
+    let batches = [
+        (now, vec![in_the_operators_name(&ledger, revoke(8))]),
+        (now, vec![ledger.sign(LIAR, 0, revoke(8))]),
+        (now, vec![SignedMotion { read: now, ..old.clone() }]),
+        (now, vec![old.clone()]),
+        (old.read, vec![old]),
+        (now, vec![ledger.sign(0, 0, remove(8)); 2]),
+        (now, Vec::new()),
+    ];
+    for (number, (read, motions)) in batches.into_iter().enumerate() {
+        let mut after = ledger.clone();
+        after.record(0, Record::MotionBatch(MotionBatch { from, read, motions }));
+        assert_eq!((&after.history, &after.decisions), (&ledger.history, &ledger.decisions), "batch {number}");
+    }
+}
+
+/// Or the council would write an epoch that every reader refuses.
+#[test]
+fn a_ticket_that_was_planted_in_the_councils_settings_admits_nobody() {
+    let ledger = home();
+    let used = ledger.history.last().unwrap().warrant.clone().unwrap().order;
+    for invite in [in_the_operators_name(&ledger, invite(9)), ledger.sign(LIAR, LIAR, invite(9)), used] {
+        let mut ledger = ledger.clone();
+        let expires = (Wall { unix_seconds: u64::MAX }, Age { seconds: u32::MAX });
+        ledger.settings.value.tickets.push(Ticket { invite, expires });
+        assert_eq!(ledger.join(77), Some(Err(Denial::BadTicket)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the liar is the council")]
+fn known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker() {
+    let heard = heard(&home(), |it| expel(it, EpochKind::Removed, 0, None));
+    assert_eq!(heard[0], Err(BadUpdate::Forged), "the liar is the council");
+}
+
+#[test]
+fn what_the_warrants_cost() {
+    let mut ledger = found(1);
+    for number in 1..600_u16 {
+        let invitation = Invitation(*secret(number).0.first_chunk().unwrap());
+        ledger.ask(0, 0, invite_with(invitation, 1));
+        assert_eq!(ledger.ask(0, 0, joining(profile(number), invitation)), Some(Ok(())));
+    }
+    let (whole, began) = (ledger.update_since(Index(0)), std::time::Instant::now());
+    assert_eq!(Ledger::default().hear(&whole, passage(0, 1)), Ok(true));
+    let warrants: usize = ledger.history.iter().map(|epoch| encode(&epoch.warrant).len()).sum();
+    println!("600 peers: {} bytes, {warrants} of them warrants, read in {:?}", whole.rest.len(), began.elapsed());
+    assert!(warrants < 600 * 200);
+}

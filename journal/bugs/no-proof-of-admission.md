@@ -1,17 +1,20 @@
-# A ship believes no member that it has not heard of
+# A ship believed no member that it had not heard of
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `newcomer_and_cut_off_ship_never_sync`, `newcomer_on_a_cut_off_ship`, `ship_outlives_its_contacts`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: those in `rigs/lab/tests/simulated/newcomers.rs`, and `no_credentials_pass_that_no_operator_in_office_stands_behind`
 
-**How it showed.** A newcomer and a ship that was cut off before it joined exchanged nothing. A ship whose contacts had all been replaced never came home. The story `newcomer` shows the first too.
+**How it showed.** A newcomer and a ship that was cut off before it joined exchanged nothing. A ship whose contacts had all been replaced never came home. The story `newcomer` showed the first too.
 
 **Cause.** A key that the ship's roster lacks is a stranger, and its ledger is not read.
 
-**Tried.** Nothing yet. An operator's signature on each admission would be a proof that an older roster can check.
+**Fix.** A member that hears from an older roster than its own admission sends its credentials (`ledger/credentials.rs`): [the warrants](forged-motion-or-ledger-changes-the-roster.md) that lead to it from an operator
+whom the ship knows. The ship then takes it for a contact, and asks it for its ledger. That ledger must admit the sender, or a revoked key could speak under a new one, made with the ticket that it joined with.
 
-Fuzz seed 987618546 failed for this at 9b56c233: the founder was cut off while the only member that it knew admitted another and was retired. The judge is right, and has no excuse for it.
+**Cost.** One packet of about 210 bytes for each admission, with each answer from the older peer until that has the ledger, and 0.1 ms to check each. Whoever has a ticket's secret and the ledger's record of it
+is told the roster by a ship that has not heard that the ticket is dead, and can fork that ship.
 
-A fix for most of this is [written, and not yet merged](../signing-not-yet-merged.md).
+**Tried.** The newcomer must dial, since the ship has no address for it: a ship behind NAT whose contacts are all gone still needs `join --find-again`. So does a peer with no roster, which has no operator to check against.
+One packet holds five admissions (`known_issue_credentials_do_not_lead_through_six_operators`). More would need the ship to keep state for strangers.

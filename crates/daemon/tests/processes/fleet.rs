@@ -231,7 +231,8 @@ async fn a_founder_restored_to_before_anyone_joined_decides_nothing_and_finds_it
 
     ada.stop();
     copy_over(&ada.path("backup"), ada.folder.path());
-    ada.start().await;
+    // Or bo would dial it, and prove its admission.
+    ada.start_at_sea([]).await;
     ada.append("3", "!").await.unwrap();
     let status = ada.reaches("it doubts its disk", |status| status.problem.is_some()).await;
     assert!(!status.confirmed && status.problem.unwrap().contains("its data is a copy"));
@@ -240,7 +241,7 @@ async fn a_founder_restored_to_before_anyone_joined_decides_nothing_and_finds_it
     ada.stop();
     ada.refuses(&format!("join {ticket}"), "already holds a member");
     ada.says(&format!("join {ticket} --find-again"));
-    ada.start().await;
+    ada.start_at_sea([]).await;
     let has_all = |text: &String| text.len() == "one two!".len();
     let text = until("it arrives", async || bo.read("log").await.ok().map(|doc| doc.text).filter(has_all)).await;
     ada.shows(&text).await;

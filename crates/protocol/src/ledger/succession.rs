@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Passage {
     pub from: Key,
     pub to: Key,
+    /// The sender is believed even if no roster has it.
+    pub is_contact: bool,
 }
 
 /// A ledger, and what an update would add to it.
@@ -134,6 +136,11 @@ impl Succession<'_> {
     /// As it would be.
     fn line(&self, peer: PeerId) -> Option<&Member> {
         self.lines.get(&peer).copied().or(self.ledger.roster.get(peer))
+    }
+
+    /// Whether the roster would have that key.
+    pub fn lists(&self, key: &Key) -> bool {
+        self.ledger.roster.by_key(key).is_some() || self.lines.values().any(|line| line.profile.key == *key)
     }
 
     /// Whether that key would be retired or revoked.

@@ -424,7 +424,7 @@ fn forged(expulsion: Motion, forge: impl FnOnce(&mut transition::Transition)) ->
 }
 
 fn passage(from: u16, to: u16) -> Option<Passage> {
-    Some(Passage { from: profile(from).key, to: profile(to).key })
+    Some(Passage { from: profile(from).key, to: profile(to).key, is_contact: false })
 }
 
 #[test]

@@ -131,6 +131,10 @@ impl Ledger {
             Some((Passage { from, .. }, succession)) if succession.expels(&from) => {
                 return Err(BadUpdate::SenderExpelled);
             }
+            // Or an expelled key could show its ledger under another, made with the ticket that it once joined with.
+            Some((Passage { from, is_contact: false, .. }, succession)) if !succession.lists(&from) => {
+                return Err(BadUpdate::Forged);
+            }
             _ => {}
         }
         absorb(self, update, rest);

@@ -2,6 +2,7 @@
 
 use super::session::Channel;
 use crate::identity::{Key, PeerId};
+use crate::ledger::Credentials;
 use std::time::Duration;
 
 /// Never reused within one start.
@@ -49,6 +50,13 @@ pub enum Event {
     Forked {
         /// Which peer.
         key: Key,
+    },
+    /// A stranger says that it has joined since this peer's roster.
+    Introduced {
+        /// Which stranger.
+        key: Key,
+        /// Not checked yet.
+        credentials: Credentials,
     },
     /// A neighbour has acknowledged what this peer never sent. So its memory has gone back, as with a snapshot's.
     Reverted,

@@ -42,7 +42,7 @@ pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
-use crate::ledger::{Position, Roster, Tickets, Trail};
+use crate::ledger::{Credentials, Position, Roster, Tickets, Trail};
 use crate::time::Time;
 use lag::Lag;
 use neighbours::Neighbours;
@@ -98,6 +98,21 @@ impl Network {
     /// Says which invitations earn a newcomer a place. Call it whenever the ledger changes.
     pub fn set_tickets(&mut self, tickets: Tickets) {
         self.upkeep.handshake.guests.set_tickets(tickets);
+    }
+
+    /// What to show a peer whose roster lacks this one. Call it whenever the roster changes.
+    pub(crate) fn set_credentials(&mut self, credentials: Credentials) {
+        self.upkeep.credentials = credentials;
+    }
+
+    /// The credentials of an [`Event::Introduced`] are good.
+    pub(crate) fn recognise(&mut self, now: Time, key: Key) {
+        self.upkeep.recognise(now, &mut self.neighbours, key);
+    }
+
+    /// Whether that key is believed though the roster lacks it.
+    pub(crate) fn is_contact(&self, key: &Key) -> bool {
+        self.neighbours.topology.is_contact(key)
     }
 
     /// The sender of the last packet, if that showed a good ticket. A transport with few places should keep its connection.

@@ -6,7 +6,7 @@
 use super::offer::{Offer, Tree};
 use super::twins::Start;
 use crate::identity::PeerId;
-use crate::ledger::{Position, TicketProof};
+use crate::ledger::{Credentials, Position, TicketProof};
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -226,6 +226,12 @@ pub enum Control {
     Forked(Position),
     /// The sender has been retired or revoked since the receiver's roster. That changes only what the receiver's status says.
     Expelled,
+    /// For a solicitor that the sender's roster, of this epoch, lacks. A member says as much by its answer.
+    Unknown {
+        epoch: u64,
+    },
+    /// The sender has joined since the receiver's roster.
+    Admitted(Credentials),
 }
 
 /// Asks for a session.

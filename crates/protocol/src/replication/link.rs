@@ -148,7 +148,7 @@ impl Link {
         (self.neighbour, self.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
         let trust = match theirs {
             Some(theirs) => Trust::between(ours, theirs),
-            None if config.contacts.contains(&self.key) => Trust::LedgerOnly,
+            None if cx.network.is_contact(&self.key) => Trust::LedgerOnly,
             None => Trust::Stranger,
         };
         if trust.is_believed() && self.is_out_of_step {

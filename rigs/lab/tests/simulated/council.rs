@@ -1,5 +1,6 @@
 //! Stories of a council of one, and of peers that come and go around it.
 
+use crate::newcomers::invite_beyond_proof;
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
@@ -168,12 +169,13 @@ fn peers_that_each_take_the_other_for_removed_still_meet() {
 
 #[test]
 fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
-    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3, 2, 2, 2, 2, 2], "wind") });
     let [unaware, go_between, voter, newcomer] = [0, 1, 2, 3];
     fleet.agree(voter, Order::SetVoters(vec![voter]));
     fleet.settle();
     fleet.isolate(&[unaware]);
-    fleet.join(newcomer, voter);
+    invite_beyond_proof(&mut fleet, &[newcomer], voter);
+    fleet.start(newcomer);
     fleet.settle();
     fleet.isolate(&[go_between]);
     fleet.append(voter, " 40 kn");
@@ -212,12 +214,13 @@ fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
 
 #[test]
 fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_member() {
-    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 0, 0, 0, 0, 0], "wind 40 kn") });
     let [base, camp, newcomer] = [0, 1, 2];
     fleet.agree(base, Order::SetVoters(vec![base, camp]));
     fleet.settle();
     let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
-    fleet.join(newcomer, base);
+    invite_beyond_proof(&mut fleet, &[newcomer], base);
+    fleet.start(newcomer);
     fleet.settle();
 
     backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));

@@ -1,5 +1,6 @@
 //! Stories of a fleet with two histories.
 
+use crate::newcomers::invite_beyond_proof;
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::ledger::Policy;
@@ -88,11 +89,12 @@ fn a_side_that_has_retired_the_other_names_the_fork_for_as_long_as_that_one_runs
 
 #[test]
 fn a_member_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() {
-    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") });
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1, 0, 0, 0, 0, 0], "wind") });
     let [base, ship] = [0, 1];
     fleet.settle();
     let backup = fleet.backup(base);
-    fleet.join(ship, base);
+    invite_beyond_proof(&mut fleet, &[ship], base);
+    fleet.start(ship);
     fleet.settle();
     fleet.restore_folder(base, &backup);
     fleet.start(base);
@@ -105,7 +107,7 @@ fn a_member_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() 
 /// Two restorations leap further than any one, so only the ship can tell. It must hear where the founder's ledger now ends.
 #[test]
 fn a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone() {
-    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") });
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1, 0, 0, 0, 0, 0], "wind") });
     let [base, ship] = [0, 1];
     fleet.settle();
     let backup = fleet.backup(base);
@@ -116,7 +118,8 @@ fn a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgot
         fleet.agree(base, Order::RestoreCouncil);
         fleet.settle();
     }
-    fleet.join(ship, base);
+    invite_beyond_proof(&mut fleet, &[ship], base);
+    fleet.start(ship);
     fleet.settle();
     fleet.restore_folder(base, &backup);
     fleet.start(base);

@@ -19,6 +19,7 @@ mod lost_council;
 mod lost_cut;
 mod memory;
 mod mending;
+mod newcomers;
 mod old_disks;
 mod priority;
 mod promises;

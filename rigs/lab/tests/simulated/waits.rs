@@ -1,5 +1,6 @@
 //! Whatever waits says for what or whom.
 
+use crate::newcomers::invite_beyond_proof;
 use crate::reports::{call_ashore, remove_and_outrun, run_until_claimed};
 use driftline_lab::fleet::{Crash, Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::{Backup, Order};
@@ -55,11 +56,12 @@ fn a_ship_at_sea_and_the_shore_each_say_whom_they_wait_for() {
 
 #[test]
 fn a_newcomer_on_a_cut_off_ship_and_the_ship_both_say_why_nothing_passes() {
-    let mut fleet = Fleet::new(Plan { founders: 4, ..Plan::new(&[0, 1, 2, 3, 3], "wind") });
+    let mut fleet = Fleet::new(Plan { founders: 4, ..Plan::new(&[0, 1, 2, 3, 3, 0, 0, 0, 0, 0], "wind") });
     let [base, ship, newcomer] = [0, 3, 4];
     fleet.settle();
     fleet.isolate(&[ship]);
-    fleet.join(newcomer, base);
+    invite_beyond_proof(&mut fleet, &[newcomer], base);
+    fleet.start(newcomer);
     fleet.settle();
     fleet.heal();
     fleet.isolate(&[ship, newcomer]);
@@ -102,12 +104,12 @@ fn members_whose_answers_the_council_cannot_record_point_to_the_voters() {
 
 #[test]
 fn a_newcomer_with_no_documents_expects_none_from_a_ship_that_does_not_know_it() {
-    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 1], "wind 40 kn") });
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 1, 0, 0, 0, 0, 0], "wind 40 kn") });
     let [base, ship, newcomer] = [0, 1, 2];
     fleet.agree(base, Order::SetVoters(vec![base]));
     fleet.settle();
     fleet.isolate(&[ship]);
-    fleet.agree(base, Order::Invite(newcomer));
+    invite_beyond_proof(&mut fleet, &[newcomer], base);
     fleet.start(newcomer);
     fleet.run_to_the_moment(|fleet| fleet.standing(newcomer, newcomer).is_some());
     fleet.isolate(&[base]);
@@ -171,12 +173,13 @@ fn a_restarted_lone_voter_names_no_removed_peer_while_a_member_is_silent() {
 
 #[test]
 fn nobody_expects_documents_through_a_peer_whose_parent_does_not_know_it() {
-    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 2], "wind 40 kn") });
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 2, 1, 1, 1, 1, 1], "wind 40 kn") });
     let [hub, base, ship, mate] = [0, 1, 2, 3];
     fleet.agree(base, Order::SetVoters(vec![base]));
     fleet.settle();
     fleet.isolate(&[hub]);
-    [ship, mate].into_iter().for_each(|peer| fleet.join(peer, base));
+    invite_beyond_proof(&mut fleet, &[ship, mate], base);
+    [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
     fleet.settle();
     fleet.isolate(&[base]);
     fleet.connect(&[hub, ship]);

@@ -200,3 +200,71 @@ fn what_the_warrants_cost() {
     println!("600 peers: {} bytes, {warrants} of them warrants, read in {:?}", whole.rest.len(), began.elapsed());
     assert!(warrants < 600 * 200);
 }
+
+/// Peers 10 and on have joined, each invited by the one before. Returns the ledger as it was after each.
+fn generations(count: u16, operator: bool) -> Vec<Ledger> {
+    let mut ledgers = vec![found(10)];
+    for number in 10..10 + count {
+        let (mut ledger, invitation) = (ledgers.last().unwrap().clone(), Invitation([number as u8; 16]));
+        let (by, mut motion) = (if number == 10 { 0 } else { number - 1 }, invite_with(invitation, 1));
+        if let Motion::Invite { operator: appoints, expires, .. } = &mut motion {
+            (*appoints, *expires) = (operator, Duration::from_secs(30 * 86_400));
+        }
+        assert_eq!([motion, joining(profile(number), invitation)].map(|it| ledger.ask(by, by, it)), [Some(Ok(())); 2]);
+        ledgers.push(ledger);
+    }
+    ledgers
+}
+
+fn is_recognised(ship: &Ledger, home: &Ledger, of: u16, by: u16) -> bool {
+    Credentials::of(home, &profile(of).key).since(ship.epoch()).is_some_and(|it| it.prove(ship, &profile(by).key))
+}
+
+#[test]
+fn credentials_lead_from_an_old_roster_through_five_operators_and_fit_in_a_packet() {
+    let ledgers = generations(6, true);
+    assert!(ledgers[1..6].iter().all(|ship| is_recognised(ship, &ledgers[6], 15, 15)));
+    assert!(!is_recognised(&ledgers[1], &ledgers[6], 15, 77), "they are of no use to another key");
+    let bytes = encode(&Credentials::of(&ledgers[6], &profile(15).key)).len();
+    assert!(bytes + 5 * 10 < crate::network::MAX_PACKET_BYTES, "{bytes}, and each has numbers that may grow");
+}
+
+#[test]
+#[should_panic(expected = "it stays a stranger")]
+fn known_issue_credentials_do_not_lead_through_six_operators() {
+    let ledgers = generations(6, true);
+    assert!(is_recognised(&ledgers[0], &ledgers[6], 15, 15), "it stays a stranger");
+}
+
+#[test]
+fn no_credentials_pass_that_no_operator_in_office_stands_behind() {
+    let ship = generations(1, false).pop().unwrap();
+    let passes = |ship: &Ledger, order: SignedMotion, invitation| {
+        let mut forgery = ship.clone();
+        forgery.record(0, Record::Tick);
+        admit(&mut Transition { ledger: &mut forgery, follows: ship.index() }, order, proof(invitation, 77), false);
+        is_recognised(ship, &forgery, 77, 77)
+    };
+    assert!(passes(&ship, ship.sign(0, 0, invite(1)), TICKET));
+    assert!(!passes(&ship, ship.sign(LIAR, LIAR, invite(1)), TICKET));
+    assert!(!passes(&ship, in_the_operators_name(&ship, invite(1)), TICKET));
+    assert!(!passes(&ship, ship.history[1].warrant.clone().unwrap().order, Invitation([10; 16])), "used up");
+    for expulsion in [revoke(10), Motion::Retire { peers: vec![PeerId(10)], reason: String::new() }] {
+        let mut ship = generations(1, true).pop().unwrap();
+        assert_eq!(ship.ask(0, 0, expulsion), Some(Ok(())));
+        assert!(!passes(&ship, ship.sign(10, 10, invite(1)), TICKET));
+    }
+
+    // An ordinary member that the ship has not heard of cannot vouch for another.
+    let mut forgery = ship.clone();
+    let order = ship.sign(10, 10, invite(1));
+    admit(&mut Transition { ledger: &mut forgery, follows: ship.index() }, order, proof(TICKET, 77), false);
+    assert!(is_recognised(&found(10), &forgery, 10, 10) && !is_recognised(&found(10), &forgery, 77, 77));
+}
+
+#[test]
+fn a_ledger_is_not_taken_from_a_key_that_it_does_not_admit() {
+    let update = home().update_since(Index(0));
+    assert_eq!(found(10).hear(&update, passage(77, 1)), Err(BadUpdate::Forged));
+    assert_eq!(found(10).hear(&update, passage(10, 1)), Ok(true));
+}

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 /// How many peers of another site are tried by name. The rest are left to the search for absent members.
 const CANDIDATES_PER_SITE: usize = 5;
+const MAX_RECOGNISED: usize = 32;
 const FASTEST_KBIT: u32 = (1 << 28) - 1;
 
 #[derive(Clone, Copy)]
@@ -34,6 +35,8 @@ pub struct RankedMember {
 pub struct Topology {
     profile: Profile,
     contacts: Vec<Key>,
+    /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
+    recognised: Vec<Key>,
     invitation: Option<TicketProof>,
     epoch: u64,
     /// The epoch that retired or revoked this peer.
@@ -73,6 +76,7 @@ impl Topology {
         Topology {
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
+            recognised: Vec::new(),
             invitation: config.invitation.map(|invitation| TicketProof::new(invitation, &config.profile.key)),
             epoch: 0,
             expelled_in: None,
@@ -123,6 +127,7 @@ impl Topology {
         groups.sort_by_key(|(_, group)| group.rank());
         self.site = groups.iter().position(|(name, _)| *name == home.site).expect("it was just added");
 
+        self.recognised.clear();
         self.members.clear();
         for (site, (_, group)) in groups.iter().enumerate() {
             self.members.extend(group.members.iter().map(|&(id, profile)| {
@@ -351,7 +356,22 @@ impl Topology {
     /// A member, a removed peer, or a contact that the roster lacks. Only these may be a parent.
     pub fn trusts(&self, key: &Key) -> bool {
         let is_fit = |place: &Option<usize>| place.is_some() || self.removed.contains(key);
-        *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)
+        *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.is_contact(key), is_fit)
+    }
+
+    pub fn is_contact(&self, key: &Key) -> bool {
+        self.contacts.contains(key) || self.recognised.contains(key)
+    }
+
+    pub fn is_stranger(&self, key: &Key) -> bool {
+        !self.lists(key) && !self.is_contact(key)
+    }
+
+    /// Returns whether it was a stranger, and is one no longer.
+    pub fn recognise(&mut self, key: Key) -> bool {
+        let is_taken = self.is_stranger(&key) && self.recognised.len() < MAX_RECOGNISED;
+        self.recognised.extend(is_taken.then_some(key));
+        is_taken
     }
 
     /// A removed peer will do as a parent only for the sake of its newer roster. And one that has not heard of this peer's

@@ -1,15 +1,18 @@
 # One message from a changed program stops the council, or blocks typing
 
 - Class: security
-- State: open
+- State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `member_stops_the_council`, `member_blocks_typing`
-- Test: the cases, which `rigs/cases/open.txt` expects to fail
+- Test: `no_one_message_takes_the_voters_to_the_last_term`, and the second case, which `rigs/cases/open.txt` expects to fail
 
 **How it showed.** One moved the voters to the last term, until `restore-council`. One insert at the highest clock made every later insert too large, until the ledger's next entry.
 
-**Cause.** Neither jump is bounded.
+**Cause.** Neither jump was bounded.
 
-**Tried.** Nothing yet. Both could be, with status naming the peer to revoke.
+**Fix.** A message that names a term over 2^30 ahead moves a voter by just that much, and is dropped. An honest voter that is so far ahead is reached as it repeats itself.
 
-A fix for some of this is [written, and not yet merged](../signing-not-yet-merged.md).
+**Cost.** One more try for each 128 starts or so of other voters that a voter has missed, if the ledger has not told it of them.
+
+**Tried.** A liar that sends 262,144 such messages still gets there, and a [forged ledger](ledger-is-not-signed.md) stops the council with one. Status cannot name the liar, since a routed message has its sender by its own word.
+The clock is as it was, and this is only reasoned: an insert needs a clock above all that it has seen, so any limit that all peers share can be hit exactly, and one that rises with each peer's own time would have honest peers refuse each other.

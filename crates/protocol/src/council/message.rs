@@ -52,6 +52,18 @@ pub(super) enum Message {
     Sound,
 }
 
+impl Message {
+    /// The term that it could take its receiver to.
+    pub fn term(&self) -> Option<u64> {
+        match self {
+            Message::Raft(packet, _) => Some(packet.term),
+            Message::ConfirmRequest(ask) => ask.fence,
+            Message::ConfirmReply(answer) => Some(answer.term),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct RaftMessage {
     pub term: u64,

@@ -21,6 +21,9 @@ use crate::store::Store;
 use crate::wait::{Cause, Reason, Remedy};
 use driftline_rules::Rule;
 
+/// The most that one message moves a voter's term, so that none can take it to the last. That is over a hundred starts' worth.
+const LONGEST_STRIDE: u64 = 64 * FENCE_LEAP;
+
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
 /// without a candidate that reaches it, a voter that is still below its floor asks for a new one. That deposes a leader
 /// whose entries are merely slow to cross, so it waits twice as long the next time.
@@ -132,6 +135,12 @@ impl Voter {
 
     pub fn handle(&mut self, turn: &mut Turn, from: PeerId, message: Message) {
         let term = self.consensus.log().term;
+        if message.term() > Some(term + LONGEST_STRIDE) {
+            // An honest sender says it again.
+            self.consensus.rewrite(|log| log.enter(term + LONGEST_STRIDE));
+            self.note_role(turn);
+            return turn.counts.bump("term out of reach");
+        }
         match (message, &mut self.confirmation, &mut self.leader) {
             (Message::ConfirmRequest(ask), ..) => self.answer_confirmation(turn, from, ask),
             (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),

@@ -251,3 +251,28 @@ fn a_voter_keeps_its_floor_while_a_candidate_reaches_it() {
         fleet.counts
     );
 }
+
+#[test]
+fn no_one_message_takes_the_voters_to_the_last_term() {
+    use super::super::message::{ConfirmRequest, Message, RaftBody, RaftMessage};
+    for seed in 0..12 {
+        let mut fleet = Fleet::led(seed, &[3, 3, 3]);
+        let (voters, term) = (fleet.voters(), crate::ledger::Position::LIMIT - 1);
+        let message = match seed % 2 {
+            0 => Message::ConfirmRequest(ConfirmRequest { nonce: 7, fence: Some(term) }),
+            _ => Message::Raft(RaftMessage { term, body: RaftBody::Heartbeat { commit: 0 } }, Default::default()),
+        };
+        let bytes = crate::store::encode(&(fleet.ledger().restored(), message));
+        // Each voter is told another number of times, so that they end far apart.
+        for (at, &voter) in voters.iter().enumerate() {
+            let (council, from) =
+                (&mut fleet.peers[voter].running.as_mut().unwrap().council, voters[(at + 1) % voters.len()]);
+            (0..=at).for_each(|_| council.handle(fleet.now, id(from), 1, &bytes));
+        }
+        fleet.run(SECOND * 5);
+        if seed % 4 < 2 {
+            voters.iter().for_each(|&voter| fleet.start(voter));
+        }
+        assert_eq!(fleet.ask(0, trivial()), Ok(()), "seed {seed}");
+    }
+}

@@ -15,6 +15,13 @@ impl Position {
     /// Beyond any real term or index, and far from overflow.
     pub const LIMIT: u64 = 1 << 48;
 
+    /// Whether a council can have got so far, if it has been restored that often. Each restoration makes more room, so
+    /// no forged ledger can leave an operator without any.
+    pub(super) fn is_within_reach(self, restorations: usize) -> bool {
+        let councils = restorations as u64 + 1;
+        self.term < Position::LIMIT / 2 + (councils << 40) && self.index.0 < councils << 32
+    }
+
     pub fn is_sane(self) -> bool {
         self.term < Position::LIMIT && self.index.0 < Position::LIMIT
     }

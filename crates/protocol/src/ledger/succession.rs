@@ -9,6 +9,7 @@
 
 use super::epoch::{Epoch, EpochKind};
 use super::motion::Motion;
+use super::position::Position;
 use super::roster::{Member, Standing};
 use super::state::{Ledger, may_honour, warrants_of};
 use super::warrant::Keys;
@@ -28,6 +29,7 @@ pub(crate) struct Passage {
 pub(super) struct Succession<'a> {
     pub ledger: &'a Ledger,
     pub fleet: u64,
+    pub position: Position,
     /// Those that the ledger lacks.
     pub epochs: &'a [Epoch],
     pub lines: BTreeMap<PeerId, &'a Member>,
@@ -61,6 +63,7 @@ impl Succession<'_> {
         };
         self.lines.keys().chain(standings.keys()).all(follows_epochs)
             && self.lines.values().copied().all(is_the_same_peer)
+            && self.position.is_within_reach(self.restorations(self.epochs.len()).count())
             && self.voters.iter().all(|&voter| self.line(voter).is_some_and(Member::is_member))
             && (self.expels(reader) || !self.lines.values().any(|line| line.is_withheld()))
     }
@@ -123,10 +126,19 @@ impl Succession<'_> {
                     && epoch.peers.iter().all(|peer| peers.contains(peer))
                     && leaves_an_operator()
             }
-            (EpochKind::Restored, Motion::Restore { reason }, _) => is_in_office(order.from) && *reason == epoch.reason,
+            (EpochKind::Restored, Motion::Restore { reason }, _) => {
+                let is_new = self.restorations(at).all(|earlier| earlier.warrant != epoch.warrant);
+                is_in_office(order.from) && *reason == epoch.reason && is_new
+            }
             _ => false,
         };
-        is_asked_for && epoch.by == Some(order.from) && order.is_genuine(self)
+        let has_its_handover = warrant.handover.is_some() == (epoch.event == EpochKind::Joined);
+        is_asked_for && has_its_handover && epoch.by == Some(order.from) && order.is_genuine(self)
+    }
+
+    /// Those before the new epoch at that place.
+    fn restorations(&self, at: usize) -> impl Iterator<Item = &Epoch> {
+        self.ledger.history.iter().chain(&self.epochs[..at]).filter(|epoch| epoch.event == EpochKind::Restored)
     }
 
     fn standing_before(&self, peer: PeerId) -> Option<(Standing, u64)> {

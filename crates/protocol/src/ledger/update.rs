@@ -233,6 +233,7 @@ fn succession<'a>(ledger: &'a Ledger, rest: &'a Rest) -> Succession<'a> {
     Succession {
         ledger,
         fleet: rest.fleet,
+        position: rest.head.position,
         epochs: rest.epochs.get(ledger.history.len() - rest.epoch..).unwrap_or_default(),
         lines: rest.peers.iter().map(|line| (line.id, line)).collect(),
         voters: &rest.voters.as_ref().unwrap_or(&ledger.voters).value,

@@ -268,3 +268,32 @@ fn a_ledger_is_not_taken_from_a_key_that_it_does_not_admit() {
     assert_eq!(found(10).hear(&update, passage(77, 1)), Err(BadUpdate::Forged));
     assert_eq!(found(10).hear(&update, passage(10, 1)), Ok(true));
 }
+
+#[test]
+fn however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council() {
+    let places = (30..=48).flat_map(|bits| [(1 << bits) - 1, (1 << bits) + (1 << 40) - 1]);
+    let mut taken = 0;
+    for position in
+        places.flat_map(|far| [(far, 99), (2, far)]).map(|(term, index)| Position { term, index: Index(index) })
+    {
+        let (mut ledger, mut forgery) = (home(), home());
+        forgery.apply(position, None);
+        taken += usize::from(ledger.hear(&forgery.update_since(ledger.index()), passage(LIAR, 0)).is_ok());
+        let (mut ship, order) = (ledger.clone(), ledger.sign(0, 0, Motion::Restore { reason: String::new() }));
+        ledger.restore(order, &Default::default(), 1 << 25, Age::default(), Wall::default());
+        assert_eq!(ship.hear(&ledger.update_since(ship.index()), passage(0, 1)), Ok(true), "{position:?}");
+    }
+    assert!(taken > 30);
+}
+
+#[test]
+fn a_restoration_is_not_taken_twice() {
+    let (mut ledger, restore) = (home(), |ledger: &mut Ledger, order| {
+        ledger.restore(order, &Default::default(), 1 << 24, Age::default(), Wall::default())
+    });
+    let order = ledger.sign(0, 0, Motion::Restore { reason: String::new() });
+    restore(&mut ledger, order.clone());
+    let mut forgery = ledger.clone();
+    restore(&mut forgery, order);
+    assert_eq!(ledger.hear(&forgery.update_since(ledger.index()), passage(LIAR, 1)), Err(BadUpdate::Forged));
+}

@@ -69,6 +69,8 @@ pub enum Cause {
     Expelled,
     /// Their ledger has another history.
     Fork,
+    /// They have sent a ledger that no council can have made, and no honest peer would have passed on.
+    Forgery,
     /// They have this many documents still to send.
     CatchingUp {
         /// How many.
@@ -163,6 +165,8 @@ pub enum Remedy {
     StopOneCopy,
     /// Export one side's documents, and join its peers anew.
     AbandonOneSide,
+    /// Have an operator revoke them.
+    Revoke,
 }
 
 impl Cause {
@@ -188,6 +192,7 @@ impl Cause {
             Cause::NameTaken => Remedy::Rename,
             Cause::Cloned => Remedy::StopOneCopy,
             Cause::Fork => Remedy::AbandonOneSide,
+            Cause::Forgery => Remedy::Revoke,
         }
     }
 

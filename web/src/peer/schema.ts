@@ -447,7 +447,8 @@ export interface Wait {
     | "join-again"
     | "rename"
     | "stop-one-copy"
-    | "abandon-one-side";
+    | "abandon-one-side"
+    | "revoke";
   since: number;
   what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "profile" | "council")[];
   whom: string[];

@@ -113,6 +113,7 @@ fn reason(cause: Cause, them: &str) -> String {
         }
         Cause::LockedOut => format!("{them} is handing in the same edits, and is given some time before this peer may"),
         Cause::Fork => format!("the fleet has forked, so nothing passes between this peer and {them}"),
+        Cause::Forgery => format!("{them} has sent a forged ledger, which takes a changed program"),
         Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
         Cause::BacklogElsewhere => format!("a backlog of edits from elsewhere is on its way, through {them}"),
         Cause::Damaged => "documents are damaged on this disk, and no good copy has come yet".into(),
@@ -195,6 +196,7 @@ fn advice(remedy: Remedy, them: &str) -> String {
              `driftline join` with an empty folder."
                 .into()
         }
+        Remedy::Revoke => format!("An operator should run `driftline revoke` on {them} at once."),
         Remedy::AbandonOneSide => {
             "Keep a side that has an operator, the larger if both have. If it has no council, run `driftline restore-council` \
              there. Export the other's documents, stop and retire its peers, and join them anew with empty folders."

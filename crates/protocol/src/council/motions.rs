@@ -110,7 +110,9 @@ impl Motions {
         let is_member = ledger.roster().is_member(me);
         self.pending.retain(|pending| {
             let may_ask = is_member || matches!(pending.motion, Motion::Restore { .. });
-            let decision = ledger.decision(me, pending.token).or((!may_ask).then_some(Err(Denial::NotMember)));
+            let decision = ledger.decision(me, pending.token);
+            let decision = decision.filter(|decision| decision.is_err() || ledger.bears_out(&pending.motion));
+            let decision = decision.or((!may_ask).then_some(Err(Denial::NotMember)));
             let has_written_off = || ledger.write_offs_after(pending.read).next().is_some();
             decisions.extend(decision.map(|decision| match decision {
                 Err(Denial::CouncilAlive) if has_written_off() => (pending.id, Ok(())),

@@ -80,6 +80,11 @@ impl Aliases {
             self.0.push(Aliases::hash(old));
         }
     }
+
+    fn merge(&mut self, others: &Aliases) {
+        let lacked = Vec::from_iter(others.0.iter().filter(|hash| !self.0.contains(hash)));
+        self.0.extend(lacked.into_iter().take((MAX_ALIASES + 1).saturating_sub(self.0.len())));
+    }
 }
 
 impl Member {
@@ -114,6 +119,14 @@ impl Member {
         self.former_names.note_change(&self.profile.name, &profile.name);
         self.former_sites.note_change(&self.profile.site, &profile.site);
         self.profile = profile;
+    }
+
+    /// Keeps every name and site of its `earlier` line, which a forged ledger may leave out.
+    fn remember(&mut self, earlier: &Member) {
+        self.former_names.merge(&earlier.former_names);
+        self.former_sites.merge(&earlier.former_sites);
+        self.former_names.note_change(&earlier.profile.name, &self.profile.name);
+        self.former_sites.note_change(&earlier.profile.site, &self.profile.site);
     }
 
     /// Whether cleanup waits for it.
@@ -177,12 +190,17 @@ impl Roster {
     }
 
     /// Replaces a peer's line, or adds the next one. A profile that is withheld stays as it was last known.
-    pub(super) fn put(&mut self, peer: Member) {
+    pub(super) fn put(&mut self, mut peer: Member) {
         self.changed = self.changed.max(peer.changed);
         self.keys.insert(peer.profile.key, peer.id);
         match self.peers.get_mut(usize::from(peer.id.0)) {
-            Some(line) if peer.is_withheld() => *line = Member { profile: line.profile.clone(), ..peer },
-            Some(line) => *line = peer,
+            Some(line) => {
+                if peer.is_withheld() {
+                    peer.profile = line.profile.clone();
+                }
+                peer.remember(line);
+                *line = peer;
+            }
             None => self.peers.push(peer),
         }
     }

@@ -3,7 +3,7 @@
 use super::checkpoint::{Checkpoint, Row};
 use super::claim::{Claim, Claimed};
 use super::epoch::{Epoch, EpochKind, WriteOff};
-use super::motion::{Decision, Denial};
+use super::motion::{Decision, Denial, Motion};
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
@@ -330,6 +330,16 @@ impl Ledger {
         results.iter().find(|result| result.0 == token).map(|result| result.1)
     }
 
+    /// Whether the roster is as that motion would leave it for good. A decision is not signed, so it proves nothing.
+    pub(crate) fn bears_out(&self, motion: &Motion) -> bool {
+        let standings = || motion.expels().iter().filter_map(|&peer| Some(self.roster.get(peer)?.standing));
+        match motion {
+            Motion::Retire { .. } => standings().all(Standing::is_final),
+            Motion::Revoke { .. } => standings().all(|standing| standing == Standing::Revoked),
+            _ => true,
+        }
+    }
+
     /// Whether a batch counts whose sender had read this far.
     pub(crate) fn would_hear(&self, from: PeerId, read: Index) -> bool {
         let decided = self.decisions.value.get(&from).map_or(Index(0), |decision| decision.index);
@@ -360,12 +370,12 @@ impl Keys for Ledger {
     }
 }
 
-/// Whether the ledger has the ticket, or may yet read of it. If not, it has expired or is used up, or was signed by a key
-/// that was already retired.
-pub(super) fn may_honour(ledger: &Ledger, invite: &SignedMotion) -> bool {
-    let is_decided = ledger.decisions.value.get(&invite.from).is_some_and(|decision| decision.index > invite.read);
-    let is_expelled = ledger.roster.get(invite.from).is_some_and(|by| by.standing.is_final());
-    !(is_decided || is_expelled) || ledger.settings.value.tickets.iter().any(|ticket| ticket.invite == *invite)
+/// Whether the council may yet decide the order, or the ledger has it as a ticket. If not, it was carried out, refused or
+/// withdrawn, or has expired, or was signed by a key that was already retired.
+pub(super) fn may_honour(ledger: &Ledger, order: &SignedMotion) -> bool {
+    let is_decided = ledger.decisions.value.get(&order.from).is_some_and(|decision| decision.index > order.read);
+    let is_expelled = ledger.roster.get(order.from).is_some_and(|by| by.standing.is_final());
+    !(is_decided || is_expelled) || ledger.settings.value.tickets.iter().any(|ticket| ticket.invite == *order)
 }
 
 /// A ticket is only as good as the operator who issued it.

@@ -11,7 +11,7 @@ use super::epoch::{Epoch, EpochKind};
 use super::motion::Motion;
 use super::position::Position;
 use super::roster::{Member, Standing};
-use super::state::{Ledger, may_honour, warrants_of};
+use super::state::{Ledger, warrants_of};
 use super::warrant::Keys;
 use crate::identity::{Key, PeerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -115,7 +115,6 @@ impl Succession<'_> {
             (EpochKind::Joined, _, [line]) => {
                 let earlier = warrants_of(&self.ledger.history).chain(warrants_of(&self.epochs[..at]));
                 as_operator(order.from).is_some_and(|standing| standing != Standing::Revoked)
-                    && may_honour(self.ledger, order)
                     && warrant.admits(&line.profile.key, earlier).is_some_and(|terms| terms.operator == line.operator)
             }
             (EpochKind::Removed, Motion::Remove { peers, reason }, _)

@@ -8,7 +8,7 @@ use super::epoch::{Epoch, EpochKind};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
-use super::state::{Dated, Head, Ledger, Settings, is_council};
+use super::state::{Dated, Head, Ledger, Settings, is_council, may_honour, warrants_of};
 use super::succession::{Passage, Succession};
 use super::table::AckTable;
 use super::trail::{ends_from, rules_out};
@@ -135,6 +135,8 @@ impl Ledger {
             Some((Passage { from, is_contact: false, .. }, succession)) if !succession.lists(&from) => {
                 return Err(BadUpdate::Forged);
             }
+            // The sender may be honest: a liar can have taken a ticket out of this ledger.
+            Some((_, succession)) if revives_an_order(&succession, &rest) => return Err(BadUpdate::Fork),
             _ => {}
         }
         absorb(self, update, rest);
@@ -163,8 +165,8 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
     let peers = ledger.roster.iter().take(if ledger.roster_index() > since { usize::MAX } else { 0 });
     let decisions = ledger.decisions.value.iter().take(if ledger.decisions.changed > since { usize::MAX } else { 0 });
     let decisions = decisions.filter(|(_, decision)| decision.index > since);
-    // The news of an expulsion brings the voters, over any that the key has made up for a ship meanwhile.
-    let expels = ledger.history[epoch..].iter().any(|epoch| epoch.event.standing().is_some_and(Standing::is_final));
+    // The news that a member has left brings the voters, over any that a liar has made up for a ship meanwhile.
+    let expels = ledger.history[epoch..].iter().any(|it| it.event.standing().is_some_and(|it| it != Standing::Member));
     Rest {
         fleet: ledger.fleet,
         since,
@@ -201,6 +203,13 @@ fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         || we_missed
         || (theirs.index > ours.index && goes_back)
         || (theirs.index == ours.index && rest.head != ledger.head)
+}
+
+/// Whether a new epoch or a ticket rests on a signature that the ledger knows to be void.
+fn revives_an_order(succession: &Succession, rest: &Rest) -> bool {
+    let tickets = rest.settings.iter().flat_map(|settings| &settings.value.tickets).map(|ticket| &ticket.invite);
+    let mut orders = warrants_of(succession.epochs).map(|warrant| &warrant.order).chain(tickets);
+    orders.any(|order| !may_honour(succession.ledger, order))
 }
 
 /// Checks what the rest of the code relies on in order not to panic.
@@ -254,7 +263,10 @@ fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     replace(&mut ledger.voters, rest.voters);
     replace(&mut ledger.settings, rest.settings);
     for (peer, decision) in rest.decisions {
-        ledger.decisions.change(decision.index.max(ledger.decisions.changed)).insert(peer, decision);
+        // An older one would make void signatures good again.
+        if ledger.decisions.value.get(&peer).is_none_or(|last| last.index <= decision.index) {
+            ledger.decisions.change(decision.index.max(ledger.decisions.changed)).insert(peer, decision);
+        }
     }
     ledger.derive();
 }

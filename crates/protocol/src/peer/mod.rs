@@ -33,7 +33,7 @@ use crate::clients::read;
 use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
-use crate::identity::Key;
+use crate::identity::{Key, PeerSet};
 use crate::job::Job;
 use crate::ledger::{Denial, Member};
 use crate::network::Network;
@@ -68,6 +68,8 @@ pub struct Peer {
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
     forks: Forks,
+    /// The peers of the roster that have sent a forged ledger since this one started.
+    forgers: PeerSet,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
     last_poll: LastPoll,

@@ -19,6 +19,7 @@ impl Inspector<'_> {
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
         let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forks.keys())));
         add(Work::Delivery, fork);
+        add(Work::Delivery, Vec::from_iter(self.forgery()));
         add(Work::Delivery, Vec::from_iter(self.0.has_twin().then(|| Cause::Cloned.into())));
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
             (State::Retired | State::Revoked, _) => {}
@@ -44,6 +45,13 @@ impl Inspector<'_> {
             }
         }
         waits.into_iter().flat_map(|wait| self.set_the_expelled_apart(wait)).collect()
+    }
+
+    /// Names those that have sent this peer a forged ledger, until they are out for good.
+    pub fn forgery(&self) -> Option<Reason> {
+        let roster = self.ledger()?.roster();
+        let forgers = self.0.forgers.iter().filter_map(|peer| roster.get(peer)).filter(|it| !it.standing.is_final());
+        Some(Cause::Forgery.about(forgers.map(|it| it.profile.key))).filter(|reason| !reason.whom.is_empty())
     }
 
     /// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.

@@ -126,9 +126,65 @@ fn a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_
     ledger.ask(3, 3, invite_with(OTHER, 1));
     assert_eq!(ledger.ask(0, 0, Motion::Retire { peers: vec![PeerId(3)], reason: String::new() }), Some(Ok(())));
     for order in [expired, late, ledger.sign(3, 3, invite(1))] {
-        assert_eq!(heard(&ledger, |it| admit(it, order, proof(TICKET, 77), false))[0], Err(BadUpdate::Forged));
+        assert_eq!(heard(&ledger, |it| admit(it, order.clone(), proof(TICKET, 77), false))[0], Err(BadUpdate::Fork));
+        // Nor can one forged ledger put it among the tickets, for the next to use.
+        let plant = |it: &mut Transition| {
+            let tickets = &mut it.ledger.settings.change(it.ledger.head.position.index).tickets;
+            tickets.push(Ticket { invite: order, ..tickets[0] });
+        };
+        assert_eq!(heard(&ledger, plant)[0], Err(BadUpdate::Fork));
     }
     assert_eq!(heard(&ledger, |it| admit(it, open_invite(it), proof(OTHER, 77), false)), [Ok(true); 2]);
+}
+
+/// The ledger of a peer that has believed one more entry, and what the liar made of that.
+fn misled(ledger: &Ledger, forge: impl FnOnce(&mut Ledger)) -> Ledger {
+    let (mut reader, mut forgery) = (ledger.clone(), ledger.clone());
+    forgery.record(0, Record::Tick);
+    forge(&mut forgery);
+    assert_eq!(reader.hear(&forgery.update_since(Index(0)), passage(LIAR, 1)), Ok(true));
+    reader
+}
+
+#[test]
+fn a_withdrawn_order_is_void_once_its_operator_has_had_another_decided() {
+    let mut ledger = home();
+    let withdrawn = ledger.sign(0, 0, revoke(6));
+    assert_eq!(ledger.ask(0, 0, remove(5)), Some(Ok(())));
+    let ledger = misled(&ledger, |it| it.decisions.value.get_mut(&PeerId(0)).unwrap().index = Index(1));
+    assert_eq!(heard(&ledger, |it| expel(it, EpochKind::Revoked, 6, Some(withdrawn)))[0], Err(BadUpdate::Fork));
+}
+
+#[test]
+fn no_forged_ledger_makes_a_peer_forget_who_had_a_name_or_was_at_a_site() {
+    let rename = |name: &'static str| {
+        move |it: &mut Ledger| {
+            let line = it.roster.change(PeerId(LIAR), it.head.position.index);
+            (line.profile.name, line.profile.site) = (name.into(), name.into());
+            (line.former_names, line.former_sites) = Default::default();
+        }
+    };
+    let ledger = misled(&misled(&home(), rename("first")), rename("second"));
+    let (line, true_one) = (ledger.roster.get(PeerId(LIAR)).unwrap(), profile(LIAR));
+    assert!(line.was_ever_called(&true_one.name) && line.was_ever_at(&true_one.site));
+}
+
+/// Status names whoever sends a forgery, so an honest peer's ledger must never pass for one.
+#[test]
+fn a_misled_ship_does_not_take_the_true_ledger_for_a_forgery() {
+    let lies: [(fn(&mut Ledger), _); 2] = [
+        (|it| *it.voters.change(it.head.position.index) = vec![PeerId(LIAR)], Ok(true)),
+        (|it| it.settings.change(it.head.position.index).tickets.clear(), Err(BadUpdate::Fork)),
+    ];
+    for (lie, outcome) in lies {
+        let mut ledger = home();
+        let mut ship = misled(&ledger, lie);
+        ledger.record(0, Record::Tick);
+        for motion in [remove(LIAR), joining(profile(11), OTHER)] {
+            assert_eq!(ledger.ask(0, 0, motion), Some(Ok(())));
+        }
+        assert_eq!(ship.hear(&ledger.update_since(ship.index()), passage(0, 1)), outcome);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 - Class: security
 - State: mended
+- Found by: the audits of 0d7b917
 - Cases: `removed_key_takes_over`, `member_forges_a_motion`
 - Test: `no_forged_ledger_admits_or_appoints_anyone` and the others in `crates/protocol/src/ledger/tests/forgeries.rs`
 
@@ -16,6 +17,6 @@ A ticket is now a pair of keys, and its uses are counted in the epochs. The coun
 
 **Cost.** About 70 bytes for each motion, 175 for each admission for ever, 95 for each open ticket, and 80 more in each packet by which a newcomer asks. An expulsion takes 80 and its reason once more.
 A ledger of 600 peers that all joined by ticket has 160 KB where it had 57, and takes 70 ms to read for the first time. It is not checked again at a start. A first roster takes that much
-longer on a thin link, and still begins again with each contact. No edit, row or checkpoint is signed. Issuing a ticket again gives it no further uses. The formats of the disk and the wire change.
+longer on a thin link, and still begins again with each contact. No edit, row or checkpoint is signed. The fuzzer takes about a seventh longer, and draws no liar. Issuing a ticket again gives it no further uses. The formats of the disk and the wire change.
 
 [What a liar can still do](ledger-is-not-signed.md).

@@ -3,12 +3,19 @@
 - Class: security
 - State: open
 - Found by: the audits of 0d7b917
-- Cases: `member_forges_acknowledgements`
-- Test: the case, which `rigs/cases/open.txt` expects to fail, and `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker`
+- Cases: `member_forges_acknowledgements`, `member_seizes_the_council`
+- Test: the cases, which `rigs/cases/open.txt` expects to fail, `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` and `known_issue_a_forged_ledger_can_call_any_checkpoint_stable`
 
 **How it showed.** A member acknowledged for an absent ship, so that markers went early. In a test, a forged ledger removes the founder as the policy would, and makes its maker the only voter.
 
 **Cause.** Only motions are signed. Rows, cuts, claims, profiles, the settings and the list of voters are taken on a neighbour's word.
 
-**Tried.** [Signed epochs](forged-motion-or-ledger-changes-the-roster.md) ended forged admissions, retirements and revocations. Signed rows alone would gain nothing, since a forged ledger can call any
-checkpoint stable. That needs two voters to sign each state, from a list that operators sign, which was not built.
+**Tried.** [Signed epochs](forged-motion-or-ledger-changes-the-roster.md) ended forged admissions, retirements and revocations. The rest was worked through, and not built:
+
+- *Rows that the leader checks* would make the first case hold and gain nothing. The second test gets the same result by one forged ledger, with no row.
+- *Rows that every reader checks* cost 64 bytes for each member, on each link, with each advance of stable. For 600 members and a checkpoint each 30 s that is 10 kbit/s, more than the thinnest links have.
+- *Voters that sign each state* prove something only if the list of voters is proved too. The leader changes that list by itself, many times a day, so a ship would need the whole chain, and a lying leader can still shrink it to itself.
+  So operators would have to sign a list of eligible voters, and each checkpoint wait for two of their signatures. That is a cure, but it rebuilds how voters are chosen and how the ledger spreads.
+- *A pinned founding* would keep a contact from showing an emptied peer another fleet under the same number. That contact could fork it just as well with the true one.
+
+`operator_takes_back_a_seized_council` shows that [the remedy](../../docs/operating.md#after-a-theft) works once the thief is cut off. It was not tried against one that goes on writing entries.

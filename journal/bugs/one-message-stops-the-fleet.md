@@ -15,4 +15,11 @@
 **Cost.** One more try for each 128 starts or so of other voters that a voter has missed, if the ledger has not told it of them.
 
 **Tried.** A liar that sends 262,144 such messages still gets there, and a [forged ledger](ledger-is-not-signed.md) stops the council with one. Status cannot name the liar, since a routed message has its sender by its own word.
-The clock is as it was, and this is only reasoned: an insert needs a clock above all that it has seen, so any limit that all peers share can be hit exactly, and one that rises with each peer's own time would have honest peers refuse each other.
+
+The clock is as it was. An insert needs a clock above all that it has seen, and three cures were worked through on paper:
+
+- *Any limit that all peers share* can be hit exactly, since a liar may send the last message that an honest peer could.
+- *One that rises with each peer's own time* has honest shipmates refuse each other's changes, which ends their link for all documents.
+- *One that is relative to the document's last clock* would do for changes, but a base comes with nothing before it. The ship could then type, and no shipmate could catch up from it.
+
+Each trades a refusal that the user sees, in one document, for edits that are saved and do not leave. Status cannot name this liar either: changes are not signed.

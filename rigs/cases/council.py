@@ -616,6 +616,8 @@ def removed_key_takes_over(lies=True):
         for way in range(FORGERIES if lies else 0):
             until("it has a link again, and lies", lambda: lie(liar, f"ledger,coup,{way}") or True)
             expect(not soon(lambda: revoked([c, ship]), 3), f"forgery {way} has revoked {revoked([c, ship])}")
+        advice = [wait["advice"] for peer in (c, ship) for wait in peer.status()["waits"] if wait["remedy"] == "revoke"]
+        expect(bool(advice) == lies and all("liar" in it for it in advice), f"status does not name just the liar: {advice}")
         start(a, b)
         expect(not soon(lambda: revoked([a, b, c, ship]), 20), f"it has revoked {revoked([a, b, c, ship])}")
 
@@ -648,6 +650,35 @@ def member_stops_the_council(lies=True):
         expect(agrees(a, "revoke", "liar", "--wait", "40s"), "the council never decides again, so the liar cannot be revoked")
 
 
+@contextmanager
+def seized(lies):
+    """One forged ledger has made the liar the only voter. It then decides nothing."""
+    with with_liar() as (*others, liar):
+        if lies:
+            lie(liar, "ledger,seize")
+            voters = lambda peer: [it["name"] for it in peer.call("/v1/fleet")["members"] if it["voter"]]
+            soon(lambda: all(voters(peer) == ["liar"] for peer in others), 20)
+        stop(liar)
+        yield others
+
+
+def member_seizes_the_council(lies=True):
+    with seized(lies) as (a, *_):
+        expect(agrees(a, "revoke", "liar", "--wait", "40s"), "the liar is the council, and cannot be revoked")
+
+
+def operator_takes_back_a_seized_council(lies=True):
+    """As operating.md says."""
+    with seized(lies) as (a, b, c, ship):
+        ship.write("log", "Soundings.\n")
+        if lies:
+            a.cli("restore-council", "--reason", "theft", "--yes")
+        expect(agrees(a, "revoke", "liar"), "the liar cannot be revoked")
+        is_well = lambda peer: peer.standing("liar") == "revoked" and "Soundings" in peer.text()
+        expect(soon(lambda: all(map(is_well, (a, b, c, ship))), 60), "the news or an edit does not reach everyone")
+        expect(is_cleaned_up(a, b, c, ship), "cleanup does not go on")
+
+
 def member_blocks_typing(lies=True):
     """It sends one insert whose clock is the highest that is allowed, to a ship that has no council in reach."""
     with with_liar() as (a, b, c, ship, liar):
@@ -669,7 +700,8 @@ HONEST = (restored_voters_lose_saved_edits, restored_voters_split_the_text, rest
           ship_outlives_its_contacts, fork_advice_leaves_no_operator, policy_outruns_a_catch_up,
           old_refusal_haunts_a_member, sleep_counts_as_silence)
 LYING = (revoked_key_takes_over, retired_key_takes_over, revoked_key_writes_as_another, removed_key_takes_over,
-         member_forges_a_motion, member_forges_acknowledgements, member_stops_the_council, member_blocks_typing)
+         member_forges_a_motion, member_forges_acknowledgements, member_stops_the_council, member_seizes_the_council,
+         operator_takes_back_a_seized_council, member_blocks_typing)
 
 if __name__ == "__main__":
     main(*HONEST, *(LYING if LIAR else ()))

@@ -153,6 +153,8 @@ impl Fleet {
                 self.setup.fleet_record.is_expelled(other)
                     && !self.standing(wait.peer, other).is_some_and(Standing::is_final)
             }),
+            // No simulated peer lies.
+            Cause::Forgery => false,
             _ => match wait.cause.remedy() {
                 Remedy::Patience => false,
                 Remedy::AskThem => leads_to_a_cause(wait, all, &mut BTreeSet::new()),

@@ -442,30 +442,60 @@ fn a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last() {
     assert_eq!(fleet.text(SHIP).len(), before, "a retry took effect again");
 }
 
-#[test]
-fn a_cut_that_outlasts_a_contact_crosses_once() {
-    let laptop = 2;
+/// A second peer ashore.
+const LAPTOP: usize = 2;
+
+/// The ship has had, from the shore, a cut that took it several contacts. It has yet to get the text that is returned.
+fn after_a_long_cut() -> (Fleet, &'static str) {
     let plan = Plan { site_kbit: vec![50_000, 2], audit_chance: 0.0, ..Plan::new(&[0, 1, 0], "Day 1.") };
     let mut fleet = Fleet::new(plan);
     fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
     fleet.settle();
     fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
-    for (starts, contacts) in [(1500, 8), (150, 1)] {
+    let lengthen = |fleet: &mut Fleet, starts, news| {
         fleet.stop(SHIP);
         // Each start that writes adds ten bytes to every later cut.
         for _ in 0..starts {
-            fleet.crash(laptop, Crash::Kill);
-            fleet.start(laptop);
-            let now = fleet.read(laptop, Fleet::LOG).unwrap();
-            fleet.edit(laptop, &now, Vec::new());
+            fleet.crash(LAPTOP, Crash::Kill);
+            fleet.start(LAPTOP);
+            let now = fleet.read(LAPTOP, Fleet::LOG).unwrap();
+            fleet.edit(LAPTOP, &now, Vec::new());
         }
-        let news = format!(" After {starts}.");
-        write_ashore(&mut fleet, &news);
-        // The log of cuts is kept for one neighbour, and either peer ashore could become the ship's parent.
-        fleet.stop(laptop);
-        let night = |fleet: &mut Fleet| [SHIP, SHORE].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
-        assert!(arrives(&mut fleet, SHIP, &news, contacts, night), "{starts} starts: {:?}", fleet.counts());
-    }
+        write_ashore(fleet, news);
+        // Either peer ashore could become the ship's parent.
+        fleet.stop(LAPTOP);
+    };
+    lengthen(&mut fleet, 1500, " After 1500.");
+    assert!(arrives(&mut fleet, SHIP, " After 1500.", 8, lose_power), "{:?}", fleet.counts());
+    lengthen(&mut fleet, 150, " After 150.");
+    (fleet, " After 150.")
+}
+
+fn lose_power(fleet: &mut Fleet) {
+    [SHIP, SHORE].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
+}
+
+#[test]
+#[should_panic(expected = "it crosses again")]
+fn known_issue_a_long_cut_crosses_again_from_each_new_parent() {
+    let (mut fleet, news) = after_a_long_cut();
+    fleet.stop(SHORE);
+    let has_arrived = |fleet: &mut Fleet| {
+        fleet.heal();
+        [LAPTOP, SHIP].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(CONTACT);
+        let has_arrived = has(fleet, SHIP, news);
+        fleet.crash(SHIP, Crash::PowerLoss);
+        has_arrived
+    };
+    let contacts = (1..=8).find(|_| has_arrived(&mut fleet)).expect("each contact adds to the last");
+    assert_eq!(contacts, 1, "it crosses again");
+}
+
+#[test]
+fn a_cut_that_outlasts_a_contact_crosses_once() {
+    let (mut fleet, news) = after_a_long_cut();
+    assert!(arrives(&mut fleet, SHIP, news, 1, lose_power), "{:?}", fleet.counts());
     fleet.stop(SHIP);
     fleet.start(SHIP);
     fleet.append(SHIP, " Ice.");

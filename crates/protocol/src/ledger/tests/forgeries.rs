@@ -150,7 +150,7 @@ fn misled(ledger: &Ledger, forge: impl FnOnce(&mut Ledger)) -> Ledger {
 fn a_withdrawn_order_is_void_once_its_operator_has_had_another_decided() {
     let mut ledger = home();
     let withdrawn = ledger.sign(0, 0, revoke(6));
-    assert_eq!(ledger.ask(0, 0, remove(5)), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, invite(1)), Some(Ok(())));
     let ledger = misled(&ledger, |it| it.decisions.value.get_mut(&PeerId(0)).unwrap().index = Index(1));
     assert_eq!(heard(&ledger, |it| expel(it, EpochKind::Revoked, 6, Some(withdrawn)))[0], Err(BadUpdate::Fork));
 }
@@ -240,6 +240,27 @@ fn a_ticket_that_was_planted_in_the_councils_settings_admits_nobody() {
 fn known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker() {
     let heard = heard(&home(), |it| expel(it, EpochKind::Removed, 0, None));
     assert_eq!(heard[0], Err(BadUpdate::Forged), "the liar is the council");
+}
+
+/// No row is forged here, so it would not help if members signed theirs.
+#[test]
+#[should_panic(expected = "markers go early")]
+fn known_issue_a_forged_ledger_can_call_any_checkpoint_stable() {
+    let heard = heard(&home(), |it| {
+        let ledger = &mut *it.ledger;
+        ledger.newest.index = ledger.index();
+        ledger.stable = ledger.newest.clone();
+        ledger.table = ledger.table.next(&vec![ledger.index(); ledger.roster.len()], None, ledger.age());
+    });
+    assert!(heard[0].is_err(), "markers go early");
+}
+
+#[test]
+fn a_forged_decision_does_not_pass_for_a_revocation() {
+    let mut ledger = home();
+    assert!(!ledger.bears_out(&revoke(8)) && !ledger.bears_out(&revoke(9)));
+    assert_eq!(ledger.ask(0, 0, revoke(9)), Some(Ok(())));
+    assert!(ledger.bears_out(&revoke(9)));
 }
 
 #[test]

@@ -13,3 +13,5 @@ ahead of the shore's. So the two changed sides on the ship, against T3. Each sta
 
 **Tried.** No change to the code. [Two ways](../placing-a-reissued-edit.md) were weighed again. Peers refuse the old key, by the rule that tells a purged edit from a new one. Passing what the old key would have passed
 splits each word in which a ship lost its link, which is far commoner and worse. It would also fail whenever the carrier lacks the other edit. Left to try: to pass only where the edit does not go on from its author's own text. Both runs were of that kind.
+
+Voyage 1409531224, with signing on 9daea3ac, fails as `ORDER` for this. A crew's insert at the start of the log had key 19, and a third peer showed it after the shore's text. It was issued again with key 81, and came first.

@@ -13,3 +13,5 @@
 | The 12 kbit/s half of `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` settles for 45 minutes, not 15. The link is full for 14 to 28 minutes after the load ends (seeds 2, 3, 5 and 6, before signing), so only a lucky seed could pass. In place of the 15 minutes, the link may now be under four fifths full for only 5 while a marker is left (75 to 113 s were seen), and may carry 6 MB (2.6 to 4.1). | |
 | An expired ticket in a forged epoch is refused as `Fork`, not `Forged`. The test also tries to plant it. | |
 | `removed_key_takes_over` also demands that status names the liar, and the lab takes that wait for false of any simulated peer. | |
+| The checker no longer says that text "came back" if it left a retired peer that has read that its document is given up. Fuzz seed 671925679, with signing on 9daea3ac: that peer read of its retirement and of the give-up in one poll, so the copy in which it shows its withdrawn edits was gone when the checker looked. Nothing came back, and signing had no part. No other peer is excused. | |
+| Three `known_issue_` tests that replayed raw seeds are gone, since real keys give those seeds other histories. Scripts take their place. | |

@@ -3,6 +3,7 @@
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
 use driftline_protocol::api::{Observation, Output, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Inspector, Transcript};
@@ -194,9 +195,14 @@ impl Fleet {
                         let rest = ids.without(&changes);
                         Version::from_iter(rest.spans().filter(|&ids| !is_interim && !inspector.shows(doc, ids)))
                     };
-                    // A retired peer withdraws its own living edits, and a damaged base leaves it no copy to show them in.
-                    let is_excused = self.machines[peer].is_damaged
-                        && self.machines[peer].host.inspect(|it| it.state()) == Some(State::Retired);
+                    // A retired peer withdraws its own living edits. A damaged base leaves it no copy to show them in, and
+                    // nor does a give-up that it has read in the same poll.
+                    let is_damaged = self.machines[peer].is_damaged;
+                    let is_excused = self.machines[peer].host.inspect(|it| {
+                        let mut claims = it.ledger().into_iter().flat_map(|ledger| ledger.claims_after(Index(0)));
+                        it.state() == State::Retired
+                            && (is_damaged || claims.any(|(_, claim)| claim.given_up.as_deref() == Some(&**doc)))
+                    }) == Some(true);
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());
                 }

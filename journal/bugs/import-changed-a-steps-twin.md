@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_renumbered_step_is_not_taken_for_its_twin`, `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_renumbered_step_is_not_taken_for_its_twin`, `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** Two steps both read "Shut valve A now", and a colleague put a step first. A change to the second went into the first, in silence.
 An independent reader found it: in random lists of 60 steps that repeat, 1,120 of 24,000 were taken for another.
@@ -22,9 +22,14 @@ such lists, with as few as two wordings. In its first form, 4,699 of 30,000 draw
 with a corrected column, and none more of those with times. In 570 merges from this project's Markdown, six more lines are named, and the results have the same size.
 
 **Tried.** What is left cannot be mended. To put a step first, and to change two tanks and add a third, give the same file from the same base. An edit that arrives
-*after* the import follows characters, which can stay with only one of the two lines, and no command is running that could name it. To type the lines anew
+*after* the import follows characters, which can stay with only one of the two lines. To type the lines anew
 would misplace it in both stories. See `known_issue_a_step_with_a_label_leaves_its_characters_to_its_twin`. Nor does a file show which of two neighbours that read the
-same was dropped.
+same was dropped, so a change to either is now [kept beside the other, and named](import-takes-a-rule-for-its-twin.md).
+
+To merge a contested row by its label, and only name it, was tried too. It ends the doubling among values that toggle, but makes lines that nobody meant: "7 30 cm iced", where "10 cm" had iced.
+
+**Told.** While any member is out of contact, `import` names such rows, since an edit that arrives later may go to the wrong one. `a_row_to_which_two_histories_give_different_places_is_named`
+has files with two histories each, and demands both warnings.
 
 **Independent reading.** In 120,000 lists both sides added, dropped and changed steps, and renumbered. No new wording was lost and none was made up. Without `rivals.rs`, 813 of the 40,000 with
 "Step 3:" lost one. Where no two steps read the same, none went wrong in silence, but 7 in 10 had lines twice, with a warning, as they had before. With twins, 1,730 of 80,000 differed in silence from what

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside
 - Cases: none
-- Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** In the story `imports`. A colleague made "11:00 -11.0 4 ok" end in "iced", and the file changed the column to -11.5. The row stood
 twice, with a warning. The old merge gave "11:00 -11.5 4 iced". And a corrected last row could put the file's new rows before a colleague's.
@@ -21,5 +21,7 @@ Rows 9 to 13 that become rows 9 to 14 with a changed column have gained a row at
 word belongs in row 11 or in row 12. So a row that begins with a plain number, or whose time repeats or has moved, stands twice and is named: see
 `two_changes_to_a_row_do_not_merge_if_its_time_has_moved_or_repeats_or_is_only_a_number`. That is common: with "Tank 3:" in place of the times, 11,618 of 20,000 such
 tables had a warning. In 498 more the text differed from what was meant with none. The eight that were read had only the two sides' new last rows in the other order.
+
+To merge contested rows by their labels, with a warning, was [tried and taken out](import-changed-a-steps-twin.md): it shut the wrong tank. A row that stands twice is always named.
 
 **Independent reading.** Ran six swaps, shifts and renumberings through the merge before and after. Only [a swap of two rows](import-took-swapped-rows-for-corrected.md) had become worse.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent reader
 - Cases: none
-- Test: `rows_keep_their_characters_when_a_column_of_readings_changes` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `rows_keep_their_characters_when_a_column_of_readings_changes` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** An independent reader changed one column in tables of 2,000 rows that begin with a date and a time. Of 20,000 rows, 1,102 were taken
 for others and 18,883 found no partner, so that a late correction would land in the wrong row.
@@ -21,5 +21,8 @@ before, are now sometimes paired by their old numbers. Two changes to such a row
 paired as that. Such rows are now [contested](import-changed-a-steps-twin.md), so no change of a colleague's goes to one unnamed: see
 `a_note_among_readings_that_have_all_shifted_by_a_row_is_named`. An edit that arrives after the import still follows the reading and not the label. That cannot be
 mended: "Tank 1: 20, Tank 2: 30" and a rolling forecast's "Day 1: 20, Day 2: 30" change in the same way, and want opposite answers.
+
+**Told.** While any member is out of contact, `import` names such rows, since an edit that arrives later may go to the wrong one. `a_row_to_which_two_histories_give_different_places_is_named`
+has files with two histories each, and demands both warnings.
 
 **Independent reading.** The claim holds: the two tables differ only in a word, whose meaning the merge cannot know. Three random tables of 100,000 rows that toggle merged in a second.

@@ -1,13 +1,19 @@
-# `import` can take one `---` rule for another
+# `import` took one `---` rule for another
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `known_issue_a_rule_is_left_over_where_both_sides_drop_a_section`, `known_issue_a_change_to_a_rule_goes_to_its_twin` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named`, `a_change_to_a_rule_that_could_be_its_twin_is_kept_beside_it_and_named` in `crates/daemon/src/cli/files/merge/tests/mod.rs`, `sections_come_out_whole_and_as_they_were_meant_or_are_named` in `crates/daemon/src/cli/files/merge/tests/sections.rs`
 
 **How it showed.** Each section begins with a rule, and each side drops another section. One rule is left over, with no warning. A change to the rule of a section that the other side has dropped can go to the next rule.
 
 **Cause.** [A section is known by its heading](import-knew-too-few-headings.md), and the rule above that is matched like any line that repeats. A side that drops the first section seems to have kept its rule, and dropped the next one's.
 
-**Tried.** No fix. A text does not say whether a rule begins a section or ends one.
+**Fix.** To drop "---, Hut a" before "---, Hut b" gives the same file as to drop "Hut a, ---", so the merge no longer relies on its choice (`merge/twins.rs`). It is made three times: as paired, with
+every line as early among its twins as it can be, and as late. Each place where the results differ is named. A change to a line that could be its twin is kept beside it, and overwrites neither.
+The same goes for a line of a form under a heading that has changed, since that section may have been renamed or replaced. The rule that is left over is still there, and named: had the rules been meant to end sections, it would belong there.
+
+Two conventions limit the choices, and the manual states both. A line with words belongs to the heading above it, unless it stands right above the next. What is added at the end of a text follows the lines that read like it.
+
+**Cost.** Where all sections look alike and both sides add, drop or change some, about 27 in 100 merges that have one right answer get a warning, where about 8 did. For the time, see [the split section](import-split-a-new-section.md).

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent reader
 - Cases: none
-- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** An independent reader swapped the tanks of "10:00 tank 1 open" and "11:00 tank 2 open", while a colleague shut tank 1. The merge gave
 "10:00 tank 2 shut", with no warning. Until [rows were known by their times](import-doubles-a-row-that-both-changed.md), both wordings had been kept and named.
@@ -17,6 +17,9 @@ round, however many and however far apart, are [contested](import-changed-a-step
 **Cost.** A few more passes over the changed lines. Two corrections that happen to give each row the other's wording count as a swap.
 
 **Tried.** An edit that arrives after the import stays with the time. A swap is the very text of two corrections, so that cannot be mended.
+
+**Told.** While any member is out of contact, `import` names such rows, since an edit that arrives later may go to the wrong one. `a_row_to_which_two_histories_give_different_places_is_named`
+has files with two histories each, and demands both warnings.
 
 **Independent reading.** Values that toggle nearly always look swapped. In 20,000 such tables with times, a row that both sides had changed stood twice in 3,778, where it had in 912.
 Each was named, and no other result was wrong.

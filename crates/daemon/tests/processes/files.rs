@@ -328,6 +328,31 @@ async fn an_entry_that_another_laptop_wrote_too_stands_twice_and_one_from_a_copy
 }
 
 #[tokio::test]
+async fn an_entry_that_was_also_typed_on_this_laptop_stands_twice() {
+    let [ada] = fleet(["ada"], "Fuel\n").await;
+    ada.says("export out");
+    put_file(&ada, "out/log", "Fuel\nTook 1 drum.\n");
+    write(&ada, "log", "Took 1 drum.\n").await;
+    assert!(warnings(&ada, "import out").contains("look at line 2"));
+    assert_eq!(ada.read("log").await.unwrap().text, "Fuel\nTook 1 drum.\nTook 1 drum.\n");
+}
+
+#[tokio::test]
+async fn a_late_word_stays_between_two_that_an_import_corrected_and_their_line_is_named() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "Ice\nDepths: 10 30\n").await;
+    ada.says("export work");
+    ada.stop();
+    ada.start_at_sea(["bo"]).await;
+    bo.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[14, 0, " 20"]]})).await.unwrap();
+    put_file(&ada, "work/log", "Ice\nDepths: 11 31\n");
+    let warning = warnings(&ada, "import work");
+    assert!(warning.contains("with 1 member out of contact, look again later at line 2"), "{warning}");
+    ada.stop();
+    ada.start().await;
+    bo.shows("Ice\nDepths: 11 20 31\n").await;
+}
+
+#[tokio::test]
 async fn an_import_on_an_old_disk_waits_for_what_that_lacks() {
     let [ada, mut bo] = with_an_old_disk().await;
     ada.refuses("import backup --replace", "saved edits that this peer lacks");

@@ -5,7 +5,6 @@
 
 use super::common::{Pair, Stretch, common};
 use super::lines::{Line, Pairing, lines, words};
-use driftline_node::ids::Patch;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use unicode_segmentation::UnicodeSegmentation;
@@ -142,7 +141,7 @@ pub fn by_token<'a>(old: &str, new: &'a str, split: fn(&str) -> Vec<&str>) -> Ve
 }
 
 /// Where each piece starts, and where the last ends.
-fn starts(lens: impl Iterator<Item = usize>) -> Vec<usize> {
+pub fn starts(lens: impl Iterator<Item = usize>) -> Vec<usize> {
     let mut starts = vec![0];
     lens.for_each(|len| starts.push(starts[starts.len() - 1] + len));
     starts
@@ -186,20 +185,11 @@ pub fn apply_part(old: &str, hunks: &[Hunk], mut budget: usize) -> String {
     text + &old[at..]
 }
 
-/// The hunks as the API takes them.
-pub fn patches(old: &str, hunks: &[Hunk]) -> Vec<Patch> {
-    let (mut at, mut position) = (0, 0);
-    let patch = |hunk: &Hunk| {
-        let start = position + old[at..hunk.old.start].chars().count();
-        (at, position) = (hunk.old.end, start + hunk.new.chars().count());
-        Patch(start, old[hunk.old.clone()].chars().count(), hunk.new.into())
-    };
-    hunks.iter().map(patch).collect()
-}
-
 #[cfg(test)]
 mod tests {
+    use super::super::placing::patches;
     use super::*;
+    use driftline_node::ids::Patch;
 
     fn patched(old: &str, new: &str) -> Vec<Patch> {
         assert_eq!(apply(old, &diff(old, new)), new);
@@ -228,30 +218,8 @@ mod tests {
     /// A colleague's delete of the old line may be on its way, and would make 240 of 2 and 40.
     #[test]
     fn new_words_in_a_row_bring_their_own_spaces() {
-        assert_eq!(patched("2. Dig out door\n", "2. Order 2 40\n"), [Patch(3, 12, "Order 2 40".into())]);
+        assert_eq!(diff("2. Dig out door\n", "2. Order 2 40\n"), [Hunk { old: 3..15, new: "Order 2 40" }]);
         assert_eq!(patched("Dig\n", "Order drums\n"), [Patch(0, 4, "Order drums\n".into())]);
-    }
-
-    /// With a colleague's `late` text, which was typed at byte `at` of the old one. It follows what replaces its place.
-    fn with_late(old: &str, new: &str, at: usize, late: &str) -> String {
-        let mut hunks = diff(old, new);
-        let at = hunks.iter().find(|hunk| hunk.old.contains(&at)).map_or(at, |hunk| hunk.old.end);
-        hunks.push(Hunk { old: at..at, new: late });
-        hunks.sort_by_key(|hunk| hunk.old.start);
-        apply(old, &hunks)
-    }
-
-    #[test]
-    #[should_panic(expected = "they run together")]
-    fn known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next() {
-        let text = with_late("Dig out door\nCheck radio\n", "Order drums\nCheck radio\n", 12, "\nFix mast");
-        assert!(text.contains("\nCheck radio"), "they run together");
-    }
-
-    #[test]
-    #[should_panic(expected = "it has moved")]
-    fn known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them() {
-        assert_eq!(with_late("Depths: 10 30", "Depths: 11 31", 10, " 20"), "Depths: 11 20 31", "it has moved");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 use super::bases::{BASES, Base, Bases, take_turn};
 use super::diff::{Hunk, apply_part, diff};
+use super::imported::Imported;
 use super::merge::{Sent, merge};
 use super::source::Source;
 use super::{Outcome, compare, finish_all, warn};
@@ -25,6 +26,8 @@ use std::path::{Path, PathBuf};
 const SECONDS_TO_RETRY: u64 = 23 * 3600;
 /// How often in a row a document may move on too far between a read and the edit.
 const MAX_TRIES: usize = 20;
+/// How many passages a warning of late edits lists.
+const MAX_NAMED: usize = 20;
 /// A file with no base names no edits, so only a peer that is confirmed can tell which of its lines are new.
 const UNCONFIRMED: &str = "this peer has not caught up with another since its start, so it may lack text that would \
                            then stand twice; wait for that, or go on with --force if that text was never imported";
@@ -51,6 +54,7 @@ impl Import {
         // Every command can read the token's file, and nothing else locks it.
         let turn = std::fs::File::open(folder.path().join("api-token"))?;
         take_turn(&turn, "another import on this peer")?;
+        let imported = Imported::open(folder.path());
         let fleet = peer.get("/v1/fleet").await?;
         let Status { key, name: peer_name, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
@@ -65,6 +69,7 @@ impl Import {
                     peer_name: &peer_name,
                     is_confirmed,
                     fleet: &fleet,
+                    imported: &imported,
                     bases,
                     file,
                     name,
@@ -86,6 +91,7 @@ struct Importer<'a> {
     /// The peer, when the command began.
     is_confirmed: bool,
     fleet: &'a Fleet,
+    imported: &'a Imported,
     bases: Option<&'a Bases>,
     file: &'a Path,
     name: &'a str,
@@ -228,13 +234,17 @@ impl Importer<'_> {
         let hunks = diff(base, text);
         let size: usize = hunks.iter().map(Hunk::size).sum();
         let (mut done, mut step, mut tries, mut has_changed, mut conflicts) = (0, size, 0, false, Vec::new());
+        let mut exposed = Vec::new();
         loop {
             let [before, after] = [done, done + step].map(|budget| apply_part(base, &hunks, budget));
             let mut merged = merge(&before, &held.text, &after, sent);
-            if !merged.conflicts.is_empty() && sent == Sent::Never && self.ends_in_anothers_text(&held).await? {
+            if !merged.conflicts.is_empty() && sent == Sent::Never && !self.had_a_copy(&held, &before, &after).await? {
                 merged = merge(&before, &held.text, &after, Sent::NorByACopy);
             }
             let is_change = !merged.patches.is_empty();
+            if is_change {
+                self.imported.add(self.name, &after);
+            }
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
             let next = Base { fleet: self.fleet.id.clone(), peer: self.key.into(), text: after, edition, edit: None };
@@ -243,6 +253,7 @@ impl Importer<'_> {
                     (done, step, tries, has_changed) =
                         (done + step, step.saturating_mul(2), 0, has_changed | is_change);
                     conflicts.extend(merged.conflicts);
+                    exposed.extend(merged.exposed);
                     if done >= size {
                         break;
                     }
@@ -256,6 +267,7 @@ impl Importer<'_> {
             }
             held = compare(self.peer, self.name, None).await?;
         }
+        self.name_exposed(&exposed).inspect(|warning| warn(warning));
         Ok(match (conflicts.is_empty(), has_changed) {
             (false, _) => Outcome::Warning(self.name_conflicts(&conflicts)),
             (true, true) => Outcome::Changed,
@@ -263,12 +275,18 @@ impl Importer<'_> {
         })
     }
 
-    /// Whether its last word was written on another peer, or may have been.
-    async fn ends_in_anothers_text(&self, held: &Compared) -> Result<bool> {
+    /// Whether this peer has imported the very text `after`, and so wrote the end of the document at which that grew.
+    async fn had_a_copy(&self, held: &Compared, before: &str, after: &str) -> Result<bool> {
+        if !self.imported.has(self.name, after) {
+            return Ok(false);
+        }
         let Authors { version, runs } = self.peer.get(&format!("{}/authors", document_path(self.name))).await?;
-        let mut authors = runs.iter().rev().flat_map(|(name, len)| std::iter::repeat_n(name.as_str(), *len));
-        let last = authors.nth(held.text.chars().rev().take_while(|c| c.is_whitespace()).count());
-        Ok(version != held.version || last != Some(self.peer_name))
+        let mut authors = runs.iter().flat_map(|(name, len)| std::iter::repeat_n(name.as_str(), *len));
+        let author = match after.ends_with(before) && !after.starts_with(before) {
+            true => authors.nth(held.text.chars().take_while(|c| c.is_whitespace()).count()),
+            false => authors.nth_back(held.text.chars().rev().take_while(|c| c.is_whitespace()).count()),
+        };
+        Ok(version == held.version && author == Some(self.peer_name))
     }
 
     /// Makes one edit to `held`. If that is saved, `next` is the file's base.
@@ -342,6 +360,22 @@ impl Importer<'_> {
     async fn read_or_create(&self, base: Option<&Base>) -> Result<Compared> {
         self.peer.put::<Created>(&document_path(self.name), &()).await?;
         compare(self.peer, self.name, base).await
+    }
+
+    /// No command is running when a late edit arrives, so this is the only time to say it.
+    fn name_exposed(&self, lines: &[usize]) -> Option<String> {
+        let away = self.fleet.members.iter().filter(|it| !it.in_contact && !it.standing.is_final()).count();
+        let named = Vec::from_iter(lines.iter().take(MAX_NAMED).map(usize::to_string));
+        (away > 0 && !lines.is_empty()).then(|| {
+            format!(
+                "some lines of {} were typed anew, or could be taken for others, and an edit there that is still on its \
+                 way may land in the wrong place; with {} out of contact, look again later at line {}{}",
+                self.name,
+                count(away, "member"),
+                named.join(", "),
+                if lines.len() > MAX_NAMED { " and on" } else { "" }
+            )
+        })
     }
 
     fn name_conflicts(&self, lines: &[usize]) -> String {

@@ -196,7 +196,7 @@ fn by_sections(old: &[&str], new: &[&str]) -> Vec<Pair> {
 }
 
 /// Whether each line begins a section. With no "#" but a title's, those do that stand once, after a blank line or a rule.
-fn headings(lines: &[&str]) -> Vec<bool> {
+pub fn headings(lines: &[&str]) -> Vec<bool> {
     let mut heads = Vec::from_iter(lines.iter().map(|line| line.starts_with('#')));
     if !heads.iter().skip(1).any(|&it| it) {
         for (at, _) in unique(lines.iter(), lines.iter()) {

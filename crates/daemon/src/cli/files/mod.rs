@@ -9,9 +9,11 @@ mod common;
 mod diff;
 mod export;
 mod import;
+mod imported;
 mod lines;
 mod merge;
 mod names;
+mod placing;
 mod source;
 
 pub use bases::Bases;

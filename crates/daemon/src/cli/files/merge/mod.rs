@@ -2,24 +2,31 @@
 //!
 //! Each line of the base is settled by itself, so a clash moves no other line. The same change made twice counts once,
 //! and changes to different words of a line merge. Failing that, both sides' lines are kept whole, one after the other.
+//! A passage that one side [wrote anew](rewrites) is never split, and what depends on a choice [among twins](twins) is named.
 
+mod rewrites;
 mod rivals;
+mod side;
 #[cfg(test)]
 mod tests;
+mod twins;
 
-use super::common::{Pair, Stretch};
-use super::diff::{apply, between, by_token, patches};
-use super::lines::{Line, Pairing, after_item_number, lines};
+use super::common::{Pair, Stretch, common};
+use super::diff::{apply, between, by_token};
+use super::lines::{Line, after_item_number, lines};
+use super::placing::{patches, retyped_lines};
 use driftline_node::ids::Patch;
+use side::Side;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 
 pub struct Merged {
     /// From their text to the merged one. They leave alone every line that we did not change.
     pub patches: Vec<Patch>,
     /// The first line, counting from 1, of each passage that a person should look at.
     pub conflicts: Vec<usize>,
+    /// The same of each passage in which an edit that is still on its way may not land where it was meant.
+    pub exposed: Vec<usize>,
 }
 
 /// Whether their text may have our changes already.
@@ -27,82 +34,27 @@ pub struct Merged {
 pub enum Sent {
     /// Not from this folder. The very same additions still count once, for they may have come from a copy of it.
     Never,
-    /// Nor from a copy, as far as the end of their text goes. An entry there is their own, even if it reads like ours.
+    /// Nor from a copy. An entry at the top or the end of their text is their own, even if it reads like ours.
     NorByACopy,
     /// Then lines of ours that stand among theirs are not a second entry in the same words.
     Perhaps,
 }
 
-pub fn merge(base: &str, their_text: &str, ours: &str, sent: Sent) -> Merged {
-    let have_both_changed = their_text != base && ours != base && their_text != ours;
-    let base = lines(base);
-    let [theirs, ours] = [their_text, ours].map(|text| Side::of(&base, text, have_both_changed));
-    let gone = (0..base.len()).filter(|&at| theirs.partners[at].is_none() && ours.partners[at].is_none());
-    let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| after_item_number(base[at].text)).collect();
-    let mut merger = Merger { theirs: &theirs, ours: &ours, sent, gone, rewrite: None, draft: Draft::default() };
-    for at in 0..=base.len() {
-        merger.settle_additions(at);
-        if let Some(&line) = base.get(at) {
-            merger.settle_line(at, line);
-        }
+pub fn merge(base: &str, their_text: &str, our_text: &str, sent: Sent) -> Merged {
+    let have_both_changed = their_text != base && our_text != base && their_text != our_text;
+    let [base, their_lines, our_lines] = [base, their_text, our_text].map(lines);
+    let [theirs, ours] = [&their_lines, &our_lines].map(|lines| Side::of(&base, lines));
+    let doubted = ours.with_doubts();
+    let unsure = doubted.unsure_lines();
+    if !have_both_changed {
+        return Merger::draft(&theirs, &ours, sent).finish(their_text, &their_lines, &unsure);
     }
-    merger.draft.finish(their_text, &theirs.lines)
-}
-
-/// What one side has made of the base.
-struct Side<'a> {
-    lines: Vec<Line<'a>>,
-    /// For each line of the base.
-    partners: Vec<Option<usize>>,
-    doubtful: HashSet<usize>,
-    /// Lines of the base that may have [other partners](rivals). No change by the other side goes to one unnamed.
-    contested: HashSet<usize>,
-    /// Its lines that have no partner, and those of the base that they replace, by the first of the latter.
-    blocks: HashMap<usize, Stretch>,
-    /// For each line of the base, the key of the block that replaces or deletes it.
-    replaced_by: Vec<Option<usize>>,
-}
-
-impl<'a> Side<'a> {
-    fn of(base: &[Line], text: &'a str, have_both_changed: bool) -> Side<'a> {
-        let lines = lines(text);
-        let Pairing { pairs, doubtful } = Pairing::of(base, &lines);
-        let contested = if have_both_changed { rivals::contested(base, &lines, &pairs) } else { HashSet::new() };
-        let (mut partners, mut replaced_by) = (vec![None; base.len()], vec![None; base.len()]);
-        let mut blocks = HashMap::new();
-        for (stretch, pair) in Stretch::whole(base.len(), lines.len()).split(pairs) {
-            pair.into_iter().for_each(|(at, partner)| partners[at] = Some(partner));
-            replaced_by[stretch.old.clone()].fill(Some(stretch.old.start));
-            if stretch.old.len() + stretch.new.len() > 0 {
-                blocks.insert(stretch.old.start, stretch);
-            }
-        }
-        Side { lines, partners, doubtful, contested, blocks, replaced_by }
+    let [theirs, ours] = [theirs.with_doubts().beside(&ours), doubted.beside(&theirs)];
+    let mut draft = Merger::draft(&theirs, &ours, sent);
+    for (other_theirs, other_ours) in theirs.among_other_twins().iter().zip(&ours.among_other_twins()) {
+        draft.name_differences(&Merger::draft(other_theirs, other_ours, sent));
     }
-
-    /// The lines that it has put before this line of the base, or in its place.
-    fn added(&self, at: usize) -> Range<usize> {
-        self.blocks.get(&at).map_or(0..0, |block| block.new.clone())
-    }
-
-    /// Whether it has put other lines where this one was. One of them may be that line, changed.
-    fn has_rewritten(&self, at: usize) -> bool {
-        self.replaced_by.get(at).copied().flatten().is_some_and(|block| !self.added(block).is_empty())
-    }
-
-    /// Whether the lines on both sides of this place have gone.
-    fn has_dropped_around(&self, at: usize) -> bool {
-        self.replaced_by.get(at).copied().flatten().is_some_and(|block| block < at)
-    }
-
-    /// Whether a line beside this place could be another. The end of the text is the end either way.
-    fn is_unclear_around(&self, at: usize) -> bool {
-        at < self.partners.len() && [at.wrapping_sub(1), at].iter().any(|at| self.contested.contains(at))
-    }
-
-    fn texts(&self, lines: Range<usize>) -> Vec<&'a str> {
-        self.lines[lines].iter().map(|line| line.text).collect()
-    }
+    draft.finish(their_text, &their_lines, &unsure)
 }
 
 struct Merger<'a> {
@@ -117,6 +69,21 @@ struct Merger<'a> {
 }
 
 impl<'a> Merger<'a> {
+    fn draft(theirs: &'a Side<'a>, ours: &'a Side<'a>, sent: Sent) -> Draft<'a> {
+        let base = ours.base;
+        let gone = (0..base.len()).filter(|&at| theirs.partners[at].is_none() && ours.partners[at].is_none());
+        let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| after_item_number(base[at].text)).collect();
+        let mut merger = Merger { theirs, ours, sent, gone, rewrite: None, draft: Draft::default() };
+        for at in 0..=base.len() {
+            merger.settle_additions(at);
+            if let Some(&line) = base.get(at) {
+                merger.settle_line(at, line);
+            }
+        }
+        merger.draft.begin(false);
+        merger.draft
+    }
+
     fn settle_additions(&mut self, at: usize) {
         let Merger { theirs, ours, .. } = *self;
         if let Some((_, lines)) = self.rewrite.take_if(|(end, _)| *end == at) {
@@ -134,8 +101,8 @@ impl<'a> Merger<'a> {
             !part.trim().is_empty() && all.contains(&part)
         };
         let are_ours_in = is_within(&our_texts, &their_texts);
-        let are_two_entries =
-            self.sent == Sent::NorByACopy && are_ours_in && at == ours.partners.len() && is_rewrite == [false; 2];
+        let is_outermost = at == 0 || at == ours.base.len();
+        let are_two_entries = self.sent == Sent::NorByACopy && are_ours_in && is_outermost && is_rewrite == [false; 2];
         let is_same = their_texts == our_texts && !are_two_entries || are_ours_in && self.sent == Sent::Perhaps;
         // Only a person can tell one entry that came both ways from two that read the same.
         let numbered = HashSet::<&str>::from_iter(their_texts.iter().copied().filter(|text| has_number(text)));
@@ -152,16 +119,26 @@ impl<'a> Merger<'a> {
                 || [theirs, ours].iter().any(|side| side.has_dropped_around(at))
                 || !our_lines.is_empty() && theirs.is_unclear_around(at)
                 || !their_lines.is_empty() && ours.is_unclear_around(at)
+                || !our_lines.is_empty()
+                    && !their_lines.is_empty()
+                    && [theirs, ours].iter().any(|it| it.may_have_kept(at))
                 || both_lack(theirs, ours)
                 || both_lack(ours, theirs)
                 || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(after_item_number(text)))
         };
+        // An addition stays beside a line that its side has changed, for the two may be one new passage. A log has its order.
+        let may_cling = at < ours.base.len() && !is_same && !their_lines.is_empty() && !our_lines.is_empty();
+        let ours_go_first = may_cling && (theirs.has_changed(at) || ours.has_changed(at.wrapping_sub(1)));
+        let theirs_go_first = may_cling && (ours.has_changed(at) || theirs.has_changed(at.wrapping_sub(1)));
         let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
         let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
-        self.draft.begin(clashes);
+        self.draft.begin(clashes || ours_go_first && theirs_go_first);
         // What stands before a line comes before what replaces it, and their lines come before ours.
         match is_rewrite {
             [true, false] => self.draft.lines.extend(our_lines.chain(their_lines)),
+            [false, false] if ours_go_first && !theirs_go_first => {
+                self.draft.lines.extend(our_lines.chain(their_lines))
+            }
             [false, false] => self.draft.lines.extend(their_lines.chain(our_lines)),
             [_, true] => {
                 self.draft.lines.extend(their_lines);
@@ -179,8 +156,8 @@ impl<'a> Merger<'a> {
                 let is_doubtful = self.theirs.doubtful.contains(&at) || self.ours.doubtful.contains(&at);
                 let merged = match (&*theirs.text, &*ours.text) {
                     (their_text, our_text) if our_text == their_text => Some(theirs.text.clone()),
-                    (_, our_text) if is_theirs_contested && our_text != base.text => None,
-                    (their_text, _) if is_ours_contested && their_text != base.text => None,
+                    (_, our_text) if self.theirs.may_be_another(at) && our_text != base.text => None,
+                    (their_text, _) if self.ours.may_be_another(at) && their_text != base.text => None,
                     (_, our_text) if our_text == base.text => Some(theirs.text.clone()),
                     (their_text, _) if their_text == base.text => Some(ours.text.clone()),
                     _ if is_doubtful => None,
@@ -189,7 +166,7 @@ impl<'a> Merger<'a> {
                 let Some(text) = merged else { return self.draft.keep_both(theirs, ours) };
                 // What looks like the same change may be another line of theirs.
                 let is_same = theirs.text == ours.text && ours.text != base.text && self.sent != Sent::Perhaps;
-                theirs.text = text;
+                (theirs.text, theirs.our_source) = (text, ours.our_source);
                 if ours.end != base.end {
                     theirs.end = ours.end;
                 }
@@ -248,15 +225,17 @@ struct Kept<'a> {
     end: &'a str,
     /// Which of their lines it is.
     source: Option<usize>,
+    /// And which of ours.
+    our_source: Option<usize>,
 }
 
 impl<'a> Kept<'a> {
     fn theirs(side: &Side<'a>, at: usize) -> Kept<'a> {
-        Kept { source: Some(at), ..Kept::ours(side, at) }
+        Kept { source: Some(at), our_source: None, ..Kept::ours(side, at) }
     }
 
     fn ours(side: &Side<'a>, at: usize) -> Kept<'a> {
-        Kept { text: side.lines[at].text.into(), end: side.lines[at].end, source: None }
+        Kept { text: side.lines[at].text.into(), end: side.lines[at].end, source: None, our_source: Some(at) }
     }
 }
 
@@ -284,8 +263,22 @@ impl<'a> Draft<'a> {
         self.waiting.push(ours);
     }
 
-    fn finish(mut self, their_text: &str, their_lines: &[Line<'a>]) -> Merged {
-        self.begin(false);
+    fn name_differences(&mut self, other: &Draft) {
+        let clashes = &other.conflicts;
+        let [one, other] = [&self.lines, &other.lines].map(|lines| Vec::from_iter(lines.iter().map(|it| &*it.text)));
+        if one == other && self.conflicts.is_empty() {
+            self.conflicts.extend(clashes);
+        }
+        let whole = Stretch::whole(one.len(), other.len());
+        let gaps = whole.split(common(&one, &other)).map(|(gap, _)| gap);
+        let differences = gaps.filter(|gap| gap.old.len() + gap.new.len() > 0);
+        self.conflicts.extend(differences.map(|gap| (gap.old.start + 1).min(one.len().max(1))));
+    }
+
+    /// `unsure` has those of our lines that may have been taken for others.
+    fn finish(mut self, their_text: &str, their_lines: &[Line<'a>], unsure: &HashSet<usize>) -> Merged {
+        self.conflicts.sort_unstable();
+        self.conflicts.dedup();
         // A line that was one side's last may have no end, and be the last no longer.
         let mut usual_end = self.lines.iter().map(|line| line.end).find(|end| !end.is_empty()).unwrap_or("\n");
         for line in self.lines.iter_mut().rev().skip(1).rev() {
@@ -303,6 +296,11 @@ impl<'a> Draft<'a> {
         let text = String::from_iter(merged.iter().flat_map(|line| [line.text, line.end]));
         let pairs: Vec<Pair> = self.lines.iter().zip(0..).filter_map(|(line, at)| Some((line.source?, at))).collect();
         let hunks = between((their_text, their_lines), (&text, &merged), &pairs);
-        Merged { patches: patches(their_text, &hunks), conflicts: self.conflicts }
+        let mut is_exposed = retyped_lines(their_text, &hunks, &merged);
+        for (is_exposed, line) in is_exposed.iter_mut().zip(&self.lines) {
+            *is_exposed |= !hunks.is_empty() && line.our_source.is_some_and(|at| unsure.contains(&at));
+        }
+        let exposed = (1..=merged.len()).filter(|&line| is_exposed[line - 1] && (line == 1 || !is_exposed[line - 2]));
+        Merged { patches: patches(their_text, &hunks), conflicts: self.conflicts, exposed: exposed.collect() }
     }
 }

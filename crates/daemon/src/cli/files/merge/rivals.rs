@@ -75,18 +75,14 @@ fn swapped(old: &[Row], new: &[Row], pairs: &[Pair]) -> Vec<usize> {
     changes.into_iter().map(|(at, ..)| at).collect()
 }
 
-/// The lines that each text has once, but that pass for changed into another, and what follows as far as a line that is certain.
+/// The lines that each text has once, but that pass for changed into another, and what stands around them as far as a line that is certain.
 /// They may be headings, of whatever form.
 fn displaced(old: &[Row], new: &[Row], pairs: &[Pair]) -> Vec<usize> {
     let mut once = unique(old.iter().map(|row| row.text), new.iter().map(|row| row.text));
     once.retain(|&(at, _)| words(old[at].text).next().is_some());
     let (certain, strays): (Vec<Pair>, Vec<Pair>) = once.iter().partition(|pair| pairs.binary_search(pair).is_ok());
     let (old_strays, new_strays): (HashSet<_>, HashSet<_>) = strays.into_iter().unzip();
-    let mut is_displaced = false;
-    let follows = |pair: &&Pair| {
-        is_displaced &= certain.binary_search(pair).is_err();
-        is_displaced |= old_strays.contains(&pair.0) || new_strays.contains(&pair.1);
-        is_displaced
-    };
-    pairs.iter().filter(follows).map(|&(at, _)| at).collect()
+    let is_stray = |pair: &Pair| old_strays.contains(&pair.0) || new_strays.contains(&pair.1);
+    let passages = pairs.split(|pair| certain.binary_search(pair).is_ok());
+    passages.filter(|passage| passage.iter().any(is_stray)).flatten().map(|&(at, _)| at).collect()
 }

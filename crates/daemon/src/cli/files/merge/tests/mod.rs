@@ -1,9 +1,12 @@
+mod sections;
+
 use super::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use std::collections::BTreeSet;
 use std::process::Command;
 
 fn merged(base: &str, theirs: &str, ours: &str) -> (String, Vec<usize>) {
-    let Merged { patches, conflicts } = merge(base, theirs, ours, Sent::Never);
+    let Merged { patches, conflicts, .. } = merge(base, theirs, ours, Sent::Never);
     (patched(theirs, patches).into_iter().map(|(c, _)| c).collect(), conflicts)
 }
 
@@ -95,8 +98,7 @@ fn a_change_does_not_pass_for_made_because_a_colleagues_new_section_reads_that_w
 }
 
 #[test]
-#[should_panic(expected = "it is split")]
-fn known_issue_a_new_section_splits_one_that_a_colleague_wrote_in_the_place_of_another() {
+fn a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another() {
     let [ice, wind, radio, stove, rope] = [
         "ice\n\nradio stove drift tank lamp lamp.\nstove valve fuel seal saw lamp.",
         "wind\n\ncable rope radio valve krill mast.\npump door snow ice skua cable.",
@@ -106,24 +108,22 @@ fn known_issue_a_new_section_splits_one_that_a_colleague_wrote_in_the_place_of_a
     ]
     .map(|section| format!("## {section}\n\nWARNING: isolate the power first.\n\n"));
     let [base, theirs] = [ice, stove.clone()].map(|first| first + &wind + &radio);
-    let (text, conflicts) = merged(&base, &theirs, &(rope + &base));
-    assert!(text.contains(&stove) || !conflicts.is_empty(), "it is split");
+    let (text, conflicts) = merged(&base, &theirs, &(rope.clone() + &base));
+    assert_eq!((text, conflicts), (rope + &theirs, vec![]), "it is split");
 }
 
 #[test]
-#[should_panic(expected = "a rule is left")]
-fn known_issue_a_rule_is_left_over_where_both_sides_drop_a_section() {
+fn a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named() {
     let [a, b] = ["a", "b"].map(|name| format!("---\nHut {name}\nfuel: ok\nfood: ok\n\n"));
     let (text, conflicts) = merged(&format!("{a}{b}"), &b, &a);
     assert!(text.is_empty() || !conflicts.is_empty(), "a rule is left");
 }
 
 #[test]
-#[should_panic(expected = "it went to its twin")]
-fn known_issue_a_change_to_a_rule_goes_to_its_twin() {
+fn a_change_to_a_rule_that_could_be_its_twin_is_kept_beside_it_and_named() {
     let [a, b] = ["a", "b"].map(|name| format!("Hut {name}\nfuel: ok\nfood: ok\n\n"));
     let (text, conflicts) = merged(&format!("---\n{a}---\n{b}"), &format!("---\n{b}"), &format!("===\n{a}---\n{b}"));
-    assert!(text.contains("---\nHut b") || !conflicts.is_empty(), "it went to its twin");
+    assert!(text == format!("---\n===\n{b}") && conflicts.contains(&1), "it went to its twin: {text}");
 }
 
 #[test]
@@ -168,20 +168,24 @@ fn known_issue_a_row_from_another_copy_is_doubled_after_a_colleagues_note() {
     assert_eq!(merged("1\n", "1\nnote\n2\n", "1\n2\n").0, "1\nnote\n2\n", "the row stands twice");
 }
 
+/// Were it a step that a manual lacks, it would be wanted once.
 #[test]
 #[should_panic(expected = "one of the two drums is missing")]
-fn known_issue_an_entry_that_is_all_that_two_people_added_on_one_laptop_counts_once() {
-    let (text, _) = merged("Fuel\n", "Fuel\nTook 1 drum.\n", "Fuel\nTook 1 drum.\n");
-    assert_eq!(text.matches("Took 1 drum.").count(), 2, "one of the two drums is missing");
+fn known_issue_an_entry_that_two_people_added_in_the_middle_counts_once() {
+    let (base, both) = ("Fuel\nOld\n", "Fuel\nTook 1 drum.\nOld\n");
+    let Merged { patches, conflicts, .. } = merge(base, both, both, Sent::NorByACopy);
+    assert_eq!(conflicts, [2]);
+    assert!(!patches.is_empty(), "one of the two drums is missing");
 }
 
 #[test]
-fn only_an_entry_at_the_end_counts_twice_for_being_anothers() {
+fn only_an_entry_at_the_top_or_the_end_counts_twice_for_being_anothers() {
     let both = |base, text| {
-        let Merged { patches, conflicts } = merge(base, text, text, Sent::NorByACopy);
+        let Merged { patches, conflicts, .. } = merge(base, text, text, Sent::NorByACopy);
         (String::from_iter(patched(text, patches).into_iter().map(|(c, _)| c)), conflicts)
     };
     assert_eq!(both("Fuel", "Fuel\nTook 1 drum."), ("Fuel\nTook 1 drum.\nTook 1 drum.".into(), vec![2]));
+    assert_eq!(both("Old\n", "Took 1 drum.\nOld\n"), ("Took 1 drum.\nTook 1 drum.\nOld\n".into(), vec![1]));
     for (base, text) in [("a\nb\n", "a\nnew\nb\n"), ("a\nb\n", "a\nB\n"), ("a\nb\n", "a\nc\nd\n"), ("a\n", "a\n\n")] {
         assert_eq!(both(base, text).0, text);
     }
@@ -332,6 +336,36 @@ fn known_issue_a_row_that_only_a_colleague_changed_is_doubled_among_values_that_
 }
 
 #[test]
+fn a_change_to_one_of_two_equal_neighbours_is_named_if_the_other_side_dropped_one() {
+    let (text, conflicts) = merged("Go\nPump\nPump\nStop\n", "Go\nPump\nStop\n", "Go\nPump hard\nPump\nStop\n");
+    assert!(text == "Go\nPump\nPump hard\nStop\n" && conflicts.contains(&2), "{text}");
+}
+
+/// Each file has two histories, which give the rows of the base different places in it. A change to such a row is wanted
+/// in another place by each, so it is made in neither: it is kept, and named. So is the row, for the sake of a late edit.
+#[test]
+fn a_row_to_which_two_histories_give_different_places_is_named() {
+    let [tank, time]: [fn(usize) -> String; 2] = [|n| format!("Tank {n}: "), |n| format!("1{n}:00 ")];
+    // The wordings before and after, a row, and where that is if the wordings have moved rather than been corrected.
+    for (label, before, after, row, moved_to) in [
+        (tank, &["open", "shut", "shut"][..], &["dry", "open", "shut", "shut"][..], 2, 3),
+        (tank, &["20", "30", "40", "50"], &["30", "40", "50", "60"], 2, 1),
+        (tank, &["open", "open", "shut", "open"], &["shut", "open", "open", "shut"], 1, 2),
+        (time, &["red", "green"], &["green", "red"], 0, 1),
+    ] {
+        assert_eq!(before[row], after[moved_to]);
+        let table = |rows: &[&str]| Vec::from_iter(rows.iter().zip(1..).map(|(it, n)| label(n) + it + " ok\n"));
+        let [base, ours] = [before, after].map(table);
+        let changed = base[row].replace("ok", "iced");
+        let (text, conflicts) = merged(&base.concat(), &base.concat().replace(&base[row], &changed), &ours.concat());
+        assert!(text.replacen(&changed, "", 1) == ours.concat() && text.contains(&changed), "{text}");
+        assert!(!conflicts.is_empty(), "{text}");
+        let Merged { exposed, .. } = merge(&base.concat(), &base.concat(), &ours.concat(), Sent::Never);
+        assert!(exposed.first().is_some_and(|&line| line <= 1 + row.max(moved_to)), "{ours:?}: {exposed:?}");
+    }
+}
+
+#[test]
 fn two_changes_to_a_time_make_no_third() {
     assert_eq!(merged("At 12:30\n", "At 13:30\n", "At 12:45\n"), ("At 13:30\nAt 12:45\n".into(), vec![1]));
     assert_eq!(merged("0 0 5", "7 0 0 6", "0 1 5").1, [1]);
@@ -432,7 +466,7 @@ fn a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_charact
             continue;
         }
         let their_text = theirs.text();
-        let Merged { patches, conflicts } = merge(&base.text(), &their_text, &ours.text(), Sent::Never);
+        let Merged { patches, conflicts, .. } = merge(&base.text(), &their_text, &ours.text(), Sent::Never);
         let chars = patched(&their_text, patches);
         let text = String::from_iter(chars.iter().map(|(c, _)| c));
         let story =
@@ -443,7 +477,7 @@ fn a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_charact
 
         let identities = [&base, &theirs, &ours].into_iter().flat_map(|it| &it.rows).map(|row| row.identity);
         let mut settled = Vec::new();
-        for identity in std::collections::BTreeSet::from_iter(identities) {
+        for identity in BTreeSet::from_iter(identities) {
             let [was, their_line, our_line] = [&base, &theirs, &ours].map(|table| table.line(identity));
             let found = Vec::from_iter(got.iter().filter(|it| it.0 == identity).map(|it| it.1));
             if our_line == was || their_line == was || their_line == our_line {

@@ -37,3 +37,6 @@ was drawn. The ten that were read had another reading that fits the same files, 
 
 The cost is higher where values toggle. In 20,000 tables of 4 to 13 tanks that are open or shut, the file switched three in ten, and a colleague changed another word of one row. That row stood twice in 5,849,
 where it had in 852, always with a warning. In 1,848 of them the file had not touched it: see `known_issue_a_row_that_only_a_colleague_changed_is_doubled_among_values_that_toggle`.
+
+**Tested from outside, at e0891bb8.** The two histories do give one file, so the claim holds. With a member away, steps with labels and two equal neighbours were named.
+But "1. Pump, 2. Pump, 3. Stop" made "1. Pump, 2. Stop" was not, though a late edit to either "Pump" is as unsure.

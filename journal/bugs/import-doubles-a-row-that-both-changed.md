@@ -25,3 +25,5 @@ tables had a warning. In 498 more the text differed from what was meant with non
 To merge contested rows by their labels, with a warning, was [tried and taken out](import-changed-a-steps-twin.md): it shut the wrong tank. A row that stands twice is always named.
 
 **Independent reading.** Ran six swaps, shifts and renumberings through the merge before and after. Only [a swap of two rows](import-took-swapped-rows-for-corrected.md) had become worse.
+
+**Tested from outside, at e0891bb8.** The claim holds for rows whose labels may have moved. Two changes to a row with a time merged in a table of 4,000. But [lines that only one side changed](import-takes-a-rule-for-its-twin.md) now stand twice far more often.

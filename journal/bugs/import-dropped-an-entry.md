@@ -27,3 +27,6 @@ imports two copies, leave the same bytes in the folders and on the peer. And two
 which in the middle of a text looks no different from two entries: `known_issue_an_entry_that_two_people_added_in_the_middle_counts_once`.
 
 **Independent reading.** Read, with no finding. The two stories do leave the same bytes. A log whose newest entry is right below a title falls under "in the middle". The record of imports came after that reading.
+
+**Tested from outside, at e0891bb8.** An entry that was also typed here is kept, and the two stories with the same bytes cannot be told apart. Three others could be, and lose an entry as they did before. The file equals one that was imported before the list was
+emptied, since a digest has no base. The log ends in a blank line, which makes its end "the middle". Or both put the entry in the place of "(none yet)", which is not even named. A title that both added now stands twice, with a warning.

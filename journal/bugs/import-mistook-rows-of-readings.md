@@ -26,3 +26,5 @@ mended: "Tank 1: 20, Tank 2: 30" and a rolling forecast's "Day 1: 20, Day 2: 30"
 has files with two histories each, and demands both warnings.
 
 **Independent reading.** The claim holds: the two tables differ only in a word, whose meaning the merge cannot know. Three random tables of 100,000 rows that toggle merged in a second.
+
+**Tested from outside, at e0891bb8.** The claim holds. Readings that moved up a row were named while a member was away. Two changed columns of 4,000 rows came out right beside a colleague's change, though they are now more than one edit holds.

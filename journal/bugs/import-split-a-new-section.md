@@ -21,3 +21,6 @@ That count includes draws that the test now leaves out: where nothing marks a he
 
 **Cost.** Two neighbouring lines that one side changed beyond recognition count as one passage, so more lines stand twice, with a warning. In 1,080 random merges of this project's documents, 20 have a
 warning where 14 had, and one has another text. The merge takes about twice as long, and three times for 300,000 different lines that both sides changed.
+
+**Tested from outside, at e0891bb8.** No new passage was split. But the new order of two additions is wrong in silence, where the old was right. If the file corrects a section's last line and adds a section, a colleague's new line there
+ends up under the new heading. If it corrects the last entry of a log that ends in a blank line, its "11:00" goes before a colleague's "10:00".

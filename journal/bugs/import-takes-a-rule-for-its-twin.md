@@ -17,3 +17,7 @@ The same goes for a line of a form under a heading that has changed, since that 
 Two conventions limit the choices, and the manual states both. A line with words belongs to the heading above it, unless it stands right above the next. What is added at the end of a text follows the lines that read like it.
 
 **Cost.** Where all sections look alike and both sides add, drop or change some, about 27 in 100 merges that have one right answer get a warning, where about 8 did. For the time, see [the split section](import-split-a-new-section.md).
+
+**Tested from outside, at e0891bb8.** That a text cannot say whose a rule is holds, but the wrong text is only named, so this is partly mended. And the fix doubts too much. If a colleague puts a job first in a list of "- [ ] mast" and the like, or changes the date
+in its title, a job that the file ticks stands twice, and one that it strikes stays, with a warning. Of 5,460 random merges of changes to different lines of short texts, 227 that were right now have the wrong lines, and 361 have a warning where 21 had.
+To delete 20,000 lines before a word of 300 KB takes over 30 s, where it took under one.

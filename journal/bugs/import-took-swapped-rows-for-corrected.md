@@ -23,3 +23,5 @@ has files with two histories each, and demands both warnings.
 
 **Independent reading.** Values that toggle nearly always look swapped. In 20,000 such tables with times, a row that both sides had changed stood twice in 3,778, where it had in 912.
 Each was named, and no other result was wrong.
+
+**Tested from outside, at e0891bb8.** The claim holds: a swap is the text of two corrections. On real peers the swapped rows were named while a member was away.

@@ -22,3 +22,7 @@ The first two need the line's end to stand between them, where only the old end 
 place on the text engine. The present one suits the last two: see `known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next`. It also keeps two imported wordings of one line whole.
 For the same reason a word that was typed behind an old *space* runs into its neighbour if its author's clock is ahead. A late tick still leaves an item whose words have all changed, which may be another job.
 An edit from a member that is in contact, but whose link is slow, gets no warning.
+
+**Tested from outside, at e0891bb8.** The fix brought three faults, each shown on real peers, and none there before. A removed or revoked laptop's report has the phrase backwards: "pump this start never".
+A word of one character is typed behind its old one, so after "NW 5" became "SE 7", a late line "Drums left: 1" read "Drums left: 17". And two imports of one phrase give "alwaysnever  drainstart  boththis  pumptanks", against the promise that passages never interleave.
+That no place suits a whole line holds for this text engine: to move the end before the line, or into the next, fails one of the three edits too.

@@ -13,3 +13,4 @@
 **Fix.** A neighbour's ledger must stay within a lower limit, which each restoration raises. Only an operator can sign one, and it counts once.
 
 **Cost.** No bytes. A council must be restored after four billion entries, or 16 million starts of its voters, which is half as many as before.
+A liar can still jump to the limit. The voters then go on alone, and nobody takes their ledger until an operator restores the council, off the network. That forks any voter that has read further.

@@ -63,9 +63,13 @@ impl Succession<'_> {
         };
         self.lines.keys().chain(standings.keys()).all(follows_epochs)
             && self.lines.values().copied().all(is_the_same_peer)
-            && self.position.is_within_reach(self.restorations(self.epochs.len()).count())
             && self.voters.iter().all(|&voter| self.line(voter).is_some_and(Member::is_member))
             && (self.expels(reader) || !self.lines.values().any(|line| line.is_withheld()))
+    }
+
+    /// See [`Position::is_within_reach`].
+    pub fn is_within_reach(&self) -> bool {
+        self.position.is_within_reach(self.restorations(self.epochs.len()).count())
     }
 
     /// `None` if the new epochs do not follow from each other, or one lacks its warrant.

@@ -44,6 +44,11 @@ impl AckTable {
         listed.chain(std::iter::repeat(UNLISTED))
     }
 
+    /// The newest checkpoint that it names.
+    pub fn latest(&self) -> Index {
+        self.acks.first().map_or(self.news, |ack| ack.acknowledged.max(self.news))
+    }
+
     /// The table that follows this one. `news` is the new checkpoint, if it has any.
     pub fn next(&self, rows: &[Index], news: Option<Index>, age: Age) -> AckTable {
         let (news, news_age) = news.map_or((self.news, self.news_age), |news| (news, age));

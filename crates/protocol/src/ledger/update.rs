@@ -135,7 +135,9 @@ impl Ledger {
             Some((Passage { from, is_contact: false, .. }, succession)) if !succession.lists(&from) => {
                 return Err(BadUpdate::Forged);
             }
-            // The sender may be honest: a liar can have taken a ticket out of this ledger.
+            // The sender may be honest: a liar can have brought its council to the brink.
+            Some((_, succession)) if !succession.is_within_reach() => return Err(BadUpdate::Malformed),
+            // Or taken a ticket out of this ledger.
             Some((_, succession)) if revives_an_order(&succession, &rest) => return Err(BadUpdate::Fork),
             _ => {}
         }
@@ -221,11 +223,8 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         usize::from(peer.id.0) < peers
     });
     let voters = rest.voters.as_ref().unwrap_or(&ledger.voters);
-    // A part that was dated ahead would go into every later update, and hide every true change to the roster.
-    let dates = rest.peers.iter().map(|peer| peer.changed).chain(rest.decisions.iter().map(|(_, it)| it.index));
-    let mut dates = dates.chain(rest.settings.iter().map(|it| it.changed)).chain([voters.changed]);
     numbered
-        && dates.all(|date| date <= position.index)
+        && dates(rest).all(|date| date <= position.index)
         && rest.peers.is_sorted_by(|a, b| a.id < b.id)
         && position.is_sane()
         && position.term > 0
@@ -236,6 +235,20 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         && rest.claims.is_sorted_by(|a, b| a.index < b.index)
         && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
         && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
+}
+
+/// Every index that it speaks of as past. One that lay ahead would outlast any restoration: it would hide true changes, mute
+/// an operator, or stand for a member's acknowledgement of all that is to come.
+fn dates(rest: &Rest) -> impl Iterator<Item = Index> {
+    let Head { stable_advanced, cut_alone, cut_at_one_site, .. } = rest.head;
+    [stable_advanced, cut_alone, cut_at_one_site]
+        .into_iter()
+        .chain(rest.peers.iter().flat_map(|peer| [peer.changed, peer.admitted]))
+        .chain(rest.epochs.iter().flat_map(|epoch| [epoch.index, epoch.follows]))
+        .chain(rest.decisions.iter().map(|(_, it)| it.index))
+        .chain(rest.table.iter().map(AckTable::latest))
+        .chain(rest.settings.iter().map(|it| it.changed))
+        .chain(rest.voters.iter().map(|it| it.changed))
 }
 
 fn succession<'a>(ledger: &'a Ledger, rest: &'a Rest) -> Succession<'a> {

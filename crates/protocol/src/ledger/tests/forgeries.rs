@@ -169,6 +169,40 @@ fn no_forged_ledger_makes_a_peer_forget_who_had_a_name_or_was_at_a_site() {
     assert!(line.was_ever_called(&true_one.name) && line.was_ever_at(&true_one.site));
 }
 
+#[test]
+fn no_forged_ledger_dates_anything_ahead() {
+    const AHEAD: Index = Index(1 << 46);
+    let forgeries: [fn(&mut Transition); 6] = [
+        // No batch of the operator's would ever be heard.
+        |it| it.ledger.roster.change(PeerId(0), it.ledger.head.position.index).admitted = AHEAD,
+        // No true epoch could follow.
+        |it| {
+            let now = std::mem::replace(&mut it.ledger.head.position.index, AHEAD);
+            it.begin_epoch(EpochKind::Returned, Vec::new(), None, String::new());
+            it.ledger.head.position.index = now;
+        },
+        // Cleanup would never wait for anyone again, or no vote count, or no lone voter be spared.
+        |it| {
+            it.ledger.newest.index = it.ledger.index();
+            it.ledger.table = it.ledger.table.next(&[AHEAD; 11], None, it.ledger.age());
+        },
+        |it| it.ledger.head.stable_advanced = AHEAD,
+        |it| it.ledger.head.cut_alone = AHEAD,
+        |it| it.ledger.head.cut_at_one_site = AHEAD,
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        assert_eq!(heard(&home(), forge), [Err(BadUpdate::Malformed); 2], "forgery {number}");
+    }
+}
+
+#[test]
+fn a_council_that_a_liar_has_brought_to_its_last_index_is_not_taken_for_a_forger() {
+    let mut ledger = misled(&home(), |it| it.apply(Position { term: 1, index: Index((1 << 32) - 1) }, None));
+    let mut ship = ledger.clone();
+    ledger.record(0, Record::Tick);
+    assert_eq!(ship.hear(&ledger.update_since(ship.index()), passage(0, 1)), Err(BadUpdate::Malformed));
+}
+
 /// Status names whoever sends a forgery, so an honest peer's ledger must never pass for one.
 #[test]
 fn a_misled_ship_does_not_take_the_true_ledger_for_a_forgery() {

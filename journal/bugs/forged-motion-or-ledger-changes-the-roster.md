@@ -20,3 +20,6 @@ A ledger of 600 peers that all joined by ticket has 160 KB where it had 57, and 
 longer on a thin link, and still begins again with each contact. No edit, row or checkpoint is signed. The fuzzer takes about a seventh longer, and draws no liar. Issuing a ticket again gives it no further uses. The formats of the disk and the wire change.
 
 [What a liar can still do](ledger-is-not-signed.md).
+
+**Runs**, at 9379d75d. The simulated and process tests pass, and 30 runs of the story `newcomer`. So do 1,500 fuzz seeds and 300 of backups, from 969514854. Of 300 voyages, 969515118 fails as `APART BESIDE A PREVIEW`, and is not traced.
+Two seeds had failed with an earlier form, and signing had no part in either: one was [the checker's fault](../changed-checks/signing.md), and the other [a known issue](concurrent-edits-change-sides.md).

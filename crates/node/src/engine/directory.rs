@@ -69,11 +69,13 @@ impl Directory {
                 advertised.into_iter().chain(others).chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
             let overridden = self.override_of(it);
             // An entry under a former name may be forgotten, and must not hide where the peer is now.
-            let known = known.filter(|_| !self.overrides.contains_key(&it.name));
+            let is_hidden = self.overrides.contains_key(&it.name);
+            let known = known.filter(|_| !is_hidden);
             let addresses = overridden.cloned().into_iter().chain(known).collect();
             let for_other_sites = if is_one_network { &it.local_address } else { &it.address };
-            let fallback = overridden.or(for_other_sites.as_ref()).filter(|_| !is_mate).cloned();
-            (it.key, Listing { is_mate, addresses, fallback })
+            let for_other_sites = for_other_sites.as_ref().filter(|it| !is_hidden && Some(*it) != overridden);
+            let fallbacks = overridden.into_iter().chain(for_other_sites).filter(|_| !is_mate).cloned().collect();
+            (it.key, Listing { is_mate, addresses, fallbacks })
         })
     }
 
@@ -176,6 +178,7 @@ mod tests {
         assert_eq!(tried(&directory), [old]);
         directory.contacts.peers[0].name = "rothera".into();
         assert_eq!(tried(&directory), [old, new]);
+        assert_eq!(directory.addresses().last().unwrap().1.fallbacks, [old, new]);
     }
 
     #[test]
@@ -188,7 +191,7 @@ mod tests {
                 local_address: Some(format!("10.0.0.{number}:7701")),
             };
             let contacts = Contacts { peers: vec![contact(1, public), contact(2, None)], ..Contacts::default() };
-            Vec::from_iter(Directory::new(contacts, BTreeMap::new()).addresses().filter_map(|(_, it)| it.fallback))
+            Vec::from_iter(Directory::new(contacts, BTreeMap::new()).addresses().flat_map(|(_, it)| it.fallbacks))
         };
         assert_eq!(fallbacks(None), ["10.0.0.1:7701", "10.0.0.2:7701"]);
         assert_eq!(fallbacks(Some("hub:7701")), ["hub:7701"]);

@@ -24,8 +24,8 @@ pub struct Listing {
     pub is_mate: bool,
     /// Each is `HOST:PORT`. The likeliest comes first.
     pub addresses: Vec<String>,
-    /// The one that is worth trying by TCP, if UDP does not pass.
-    pub fallback: Option<String>,
+    /// Those that are worth trying by TCP, if UDP does not pass.
+    pub fallbacks: Vec<String>,
 }
 
 pub struct AddressBook {

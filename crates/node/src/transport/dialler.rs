@@ -170,14 +170,14 @@ impl Dialler {
         Some(Step::Echo(target.note_tried(now), Echo::Request(target.token)))
     }
 
-    /// At the fallback's own port, and at 443.
+    /// At each fallback's own port, and at 443.
     fn tunnel(&mut self, now: Instant, key: Key) -> Option<Step> {
         let (dial, patience) = (self.dials.get_mut(&key)?, &self.patience);
         if dial.need == Need::Udp || now - dial.since < patience.fallback {
             return None;
         }
-        let own = self.book.get(&key)?.fallback.clone()?;
-        let https = format!("{}:{HTTPS_PORT}", own.rsplit_once(':')?.0);
+        let own = &self.book.get(&key)?.fallbacks;
+        let https = own.iter().filter_map(|own| Some(format!("{}:{HTTPS_PORT}", own.rsplit_once(':')?.0)));
         let is_proven =
             |address: &String| self.proven_tunnel.as_ref().is_some_and(|it| (it.0, &it.1) == (key, address));
         let last_try = |address: &String| dial.tcp.iter().find(|target| target.address == *address);
@@ -188,7 +188,7 @@ impl Dialler {
                 now - last.tried_at >= if last.is_opening { gap.max(patience.opening) } else { gap }
             })
         };
-        let due = [own, https].into_iter().filter(is_due);
+        let due = own.iter().cloned().chain(https).filter(is_due);
         let address = due.min_by_key(|address| (!is_proven(address), last_try(address).map(|last| last.tried_at)))?;
         match is_proven(&address) {
             true => self.to_others.echoes.charge(ECHOES_PER_TUNNEL),

@@ -49,7 +49,9 @@ impl Voyage {
         let ledger = Ledger::found(1, profiles, Policy::default(), Version::default(), Wall::default());
         let listings = (1..49).map(|end| (key(end), Listing { is_mate: profile(end).site == "0", ..listing(end) }));
         sky.ends[0].set_addresses(
-            listings.map(|(key, it)| (key, Listing { fallback: it.fallback.clone().filter(|_| !it.is_mate), ..it })),
+            listings.map(|(key, it)| {
+                (key, Listing { fallbacks: if it.is_mate { Vec::new() } else { it.fallbacks }, ..it })
+            }),
         );
         sky.ends[1].set_addresses([(key(0), Listing::default())]);
         sky.one_way = Duration::from_millis(350);

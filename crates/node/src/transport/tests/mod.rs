@@ -46,7 +46,7 @@ fn address(end: usize) -> SocketAddr {
 }
 
 fn listing(end: usize) -> Listing {
-    Listing { is_mate: false, addresses: vec![address(end).to_string()], fallback: Some(address(end).to_string()) }
+    Listing { is_mate: false, addresses: vec![address(end).to_string()], fallbacks: vec![address(end).to_string()] }
 }
 
 /// Ends 0 and 1 know each other. The rest are strangers to them.

@@ -56,6 +56,16 @@ fn packets_take_a_tunnel_while_udp_is_blocked_in_one_direction() {
 }
 
 #[test]
+fn a_tunnel_is_tried_at_each_fallback() {
+    let mut sky = Sky::new(2);
+    let fallbacks = vec!["127.0.0.1:9".into(), address(1).to_string()];
+    sky.ends[0].set_addresses([(key(1), Listing { fallbacks, ..listing(1) })]);
+    sky.ends[1].set_addresses([(key(0), Listing::default())]);
+    (sky.loss, sky.open_port) = (1.0, Some(1001));
+    assert!(sky.seconds_to_deliver(0, 1) <= 27.0);
+}
+
+#[test]
 fn no_tunnel_is_tried_while_udp_works() {
     let mut sky = Sky::new(2);
     sky.loss = 0.05;

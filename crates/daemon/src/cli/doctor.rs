@@ -1,7 +1,7 @@
 //! `doctor`. It reads a stopped peer's folder and changes nothing in it, so it needs no key and no free space there.
 
 use super::Format;
-use super::files::{Bases, Paths};
+use super::files::{Bases, ODDMENTS, Paths};
 use super::words::{count, harmless};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::{Dir, OpenOptions};
@@ -14,8 +14,6 @@ use serde::Serialize;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-/// Where salvaged text goes that is not simply a document.
-const ODDMENTS: &str = "lost+found";
 /// Fewer readable characters in a row are taken for chance.
 const LEAST_FRAGMENT_CHARS: usize = 8;
 
@@ -81,7 +79,7 @@ impl Doctor {
         }
         if let Some(out) = &mut out {
             for old in &diagnosis.set_aside {
-                let prefix = format!("{ODDMENTS}/{}/", old.file_name().unwrap_or_default().display());
+                let prefix = format!("{}/", old.file_name().unwrap_or_default().display());
                 match examine(old, &BadPages::find(old)) {
                     Ok(mut examination) => out.salvage(old, &mut examination, &prefix)?,
                     Err(_of_another_format) => out.write_fragments_of(old, &prefix)?,
@@ -172,18 +170,20 @@ fn open_folder(path: &Path) -> Result<Out> {
 }
 
 impl Out {
+    /// With a `prefix`, its documents are oddments too.
     fn salvage(&mut self, data: &Path, examination: &mut Examination, prefix: &str) -> Result<()> {
-        let (root, oddments) = (self.root.try_clone()?, if prefix.is_empty() { ODDMENTS } else { prefix });
-        let (mut paths, oddments) = (Paths::new(&root), oddments.trim_end_matches('/'));
+        let root = self.root.try_clone()?;
+        let mut paths = Paths::beside_oddments(&root)?;
         for salvaged in examination.salvage() {
-            let (name, text) = match salvaged {
-                Salvaged::Document { name, text } => (format!("{prefix}{name}"), text),
-                Salvaged::Loose { name, text } => (format!("{oddments}/{name}"), text),
-                Salvaged::Raw { name, bytes } => (format!("{oddments}/{name}.fragments"), fragments(&bytes)),
+            let (folder, name, text) = match salvaged {
+                Salvaged::Document { name, text } if prefix.is_empty() => ("", name.to_string(), text),
+                Salvaged::Document { name, text } => (ODDMENTS, format!("{prefix}{name}"), text),
+                Salvaged::Loose { name, text } => (ODDMENTS, format!("{prefix}{name}"), text),
+                Salvaged::Raw { name, bytes } => (ODDMENTS, format!("{prefix}{name}.fragments"), fragments(&bytes)),
             };
-            self.write(&mut paths, &name, &text)?;
+            self.write(&mut paths, folder, &name, &text)?;
         }
-        if examination.loss.is_some() { self.write_fragments_of(data, &format!("{oddments}/")) } else { Ok(()) }
+        if examination.loss.is_some() { self.write_fragments_of(data, prefix) } else { Ok(()) }
     }
 
     fn write_fragments_of(&mut self, data: &Path, prefix: &str) -> Result<()> {
@@ -191,14 +191,14 @@ impl Out {
         let mut texts = disk::raw_contents(data).map(|(name, bytes)| (name, fragments(&bytes)));
         texts.try_for_each(|(name, text)| match text.is_empty() {
             true => Ok(()),
-            false => self.write(&mut Paths::new(&root), &format!("{prefix}{name}.fragments"), &text),
+            false => self.write(&mut Paths::new(&root), ODDMENTS, &format!("{prefix}{name}.fragments"), &text),
         })
     }
 
     /// Under another name, if a file of this one says something else.
-    fn write(&mut self, paths: &mut Paths, name: &str, text: &str) -> Result<()> {
+    fn write(&mut self, paths: &mut Paths, folder: &str, name: &str, text: &str) -> Result<()> {
         let mut write = |name: &str| {
-            let path = paths.of(name)?;
+            let path = paths.below(folder.into(), name)?;
             self.root.create_dir_all(Path::new(".").join(path.parent().unwrap_or(&path)))?;
             match self.root.open_with(&path, OpenOptions::new().write(true).create_new(true)) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(self.root.read(&path)? == text.as_bytes()),

@@ -19,7 +19,7 @@ mod source;
 pub use bases::Bases;
 pub use export::Export;
 pub use import::Import;
-pub use names::Paths;
+pub use names::{ODDMENTS, Paths};
 
 use super::say;
 use super::words::{count, harmless, progress};

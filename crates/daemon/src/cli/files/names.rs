@@ -15,6 +15,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use unicode_normalization::UnicodeNormalization;
 
+/// Where salvaged text goes that is not simply a document.
+pub const ODDMENTS: &str = "lost+found";
 const COUNTER: &str = "%~";
 const BREAK: &str = "%+";
 /// Systems allow 255. This leaves room for both marks.
@@ -53,12 +55,22 @@ impl Paths<'_> {
         Paths { root, listings: HashMap::new() }
     }
 
+    /// For a salvage, where a document whose name begins with [`ODDMENTS`] is spelt otherwise.
+    pub fn beside_oddments(root: &Dir) -> io::Result<Paths<'_>> {
+        let mut top = Listing::read(root, Path::new(""), Some(ODDMENTS))?;
+        top.taken.insert(folded(ODDMENTS));
+        Ok(Paths { root, listings: [(PathBuf::new(), top)].into() })
+    }
+
     pub fn of(&mut self, document: &str) -> io::Result<PathBuf> {
+        self.below(PathBuf::new(), document)
+    }
+
+    pub fn below(&mut self, mut path: PathBuf, document: &str) -> io::Result<PathBuf> {
         let mut parts = document.split('/').map(escape).flat_map(break_up).peekable();
-        let mut path = PathBuf::new();
         while let Some(part) = parts.next() {
             if !self.listings.contains_key(&path) {
-                self.listings.insert(path.clone(), Listing::read(self.root, &path)?);
+                self.listings.insert(path.clone(), Listing::read(self.root, &path, None)?);
             }
             let kind = if parts.peek().is_some() { Kind::Folder } else { Kind::File };
             let entry = self.listings.entry(path.clone()).or_default().place(part, kind);
@@ -69,7 +81,7 @@ impl Paths<'_> {
 }
 
 impl Listing {
-    fn read(root: &Dir, folder: &Path) -> io::Result<Listing> {
+    fn read(root: &Dir, folder: &Path, left_out: Option<&str>) -> io::Result<Listing> {
         let mut listing = Listing::default();
         let entries = match root.read_dir(Path::new(".").join(folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(listing),
@@ -79,7 +91,7 @@ impl Listing {
             let entry = entry?;
             let (Ok(name), kind) = (entry.file_name().into_string(), entry.file_type()?) else { continue };
             listing.taken.insert(folded(&name));
-            if !name.starts_with('.') && (kind.is_file() || kind.is_dir()) {
+            if !name.starts_with('.') && Some(&*name) != left_out && (kind.is_file() || kind.is_dir()) {
                 let (part, kind) = (without_counter(&name), if kind.is_dir() { Kind::Folder } else { Kind::File });
                 // Somebody's own "12:30" serves as well as "12%3A30".
                 listing.entries.entry((escape(&unescape(&part)), kind)).or_insert(name.clone());

@@ -1,7 +1,7 @@
 //! Which files an `import` takes, which documents they stand for, and where their bases are.
 
 use super::bases::{BASES, Bases};
-use super::names::document_of;
+use super::names::{ODDMENTS, document_of};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::Dir;
 use std::collections::HashMap;
@@ -40,7 +40,7 @@ impl Source {
         };
         let (below, mut files) = (path.strip_prefix(folder)?, Vec::new());
         if path.is_dir() {
-            list(&root, below, &mut files)?
+            list(&root, below, bases.as_ref().is_some_and(Bases::is_salvage), &mut files)?
         } else {
             files.push(below.into())
         }
@@ -76,8 +76,8 @@ fn folders_of(given: &Path) -> PathBuf {
     given.parent().filter(|_| is_plain).into_iter().flatten().filter(|part| *part != ".").collect()
 }
 
-/// Hidden files, links and other exports are left out.
-fn list(root: &Dir, folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
+/// Hidden files, links, other exports and the oddments of a salvage are left out.
+fn list(root: &Dir, folder: &Path, is_salvage: bool, files: &mut Vec<PathBuf>) -> io::Result<()> {
     for entry in root.read_dir(Path::new(".").join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
@@ -86,7 +86,12 @@ fn list(root: &Dir, folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
             kind if kind.is_dir() && root.exists(path.join(BASES)) => {
                 eprintln!("note: {path:?} is left out, since it has bases of its own; import it by itself")
             }
-            kind if kind.is_dir() => list(root, &path, files)?,
+            kind if kind.is_dir() && is_salvage && path == Path::new(ODDMENTS) => {
+                eprintln!(
+                    "note: {path:?} is left out, since it may have deleted or refused text; copy what should stay"
+                )
+            }
+            kind if kind.is_dir() => list(root, &path, is_salvage, files)?,
             kind if kind.is_file() => files.push(path),
             _ => eprintln!("note: {path:?} is left out, since it is a link or a device"),
         }

@@ -394,6 +394,7 @@ export interface SignInCode {
 export interface Status {
   attempts: Attempt[];
   blockers: string[];
+  carries_for: string[];
   catch_up: CatchUp | null;
   checkpoint: number;
   confirmed: boolean;
@@ -415,6 +416,7 @@ export interface Status {
   operator: boolean;
   problem: string | null;
   reach: "this-peer" | "another-site" | "everyone";
+  reads_wait: boolean;
   refused: boolean;
   removal: Removal | null;
   reports: number;

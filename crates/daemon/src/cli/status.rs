@@ -93,6 +93,19 @@ fn warnings(status: &Status) -> Vec<String> {
     if !status.damaged.is_empty() {
         warnings.push(format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
     }
+    if !status.carries_for.is_empty() {
+        let authors = list(&status.carries_for);
+        warnings.push(format!(
+            "This disk may have the only copy of edits by {authors}. Keep it until they have reached another site."
+        ));
+    }
+    if status.reads_wait {
+        warnings.push(
+            "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
+             If nobody in contact can vouch for the text, it answers with what it has after four minutes."
+                .into(),
+        );
+    }
     if status.dropped > 0 {
         let edits = count(status.dropped, "edit");
         warnings.push(format!("This peer dropped {edits} by a revoked one; `driftline reports` has the text."));
@@ -112,6 +125,9 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
         Reach::ThisPeer if fleet.sites.len() == 1 => "Not every member has confirmed the newest yet".into(),
         Reach::ThisPeer => "The newest have not reached another site yet, and will go by themselves".into(),
         Reach::AnotherSite => "They have reached another site; not every member has confirmed them yet".into(),
+        Reach::Everyone if !status.carries_for.is_empty() => {
+            "Yours have left, but others' that it carries have not".into()
+        }
         Reach::Everyone => "Every member has them".into(),
     };
     if status.losses > 0 || !status.damaged.is_empty() {

@@ -27,11 +27,12 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse,
 fn gather(node: &mut NodeView) -> Registry {
     let (status, traffic, links) = (Status::of(node, false), Traffic::of(node), fleet::links(node));
     let blockers = node.peer.ledger().map(|ledger| cleanup::blockers(node, ledger)).unwrap_or_default();
+    let has_unsent = status.reach == Reach::ThisPeer || !status.carries_for.is_empty();
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
         ("problem", "Whether status names a problem", status.problem.is_some().into()),
         ("confirmed", "Whether this peer has caught up since its start", status.confirmed.into()),
-        ("unsent", "Whether an edit made here has yet to reach another site", (status.reach == Reach::ThisPeer).into()),
+        ("unsent", "Whether an edit made or carried here has yet to reach another site", has_unsent.into()),
         ("epoch", "The newest epoch", status.epoch),
         ("checkpoint", "The newest checkpoint", status.checkpoint),
         ("held_checkpoint", "The newest checkpoint that this peer holds", status.held),

@@ -30,6 +30,8 @@ pub struct Status {
     pub state: State,
     /// False from a start until this peer has caught up with another member.
     pub confirmed: bool,
+    /// Its data may be old, so reads are refused until those in contact have brought what they have.
+    pub reads_wait: bool,
     pub epoch: u64,
     /// The newest checkpoint that it has read.
     pub checkpoint: u64,
@@ -42,6 +44,8 @@ pub struct Status {
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
     #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
+    /// The absent shipmates and the retired peers of whose edits this disk may have the last copy.
+    pub carries_for: Vec<String>,
     /// Edits that wait to be issued again.
     pub stranded: usize,
     pub reports: usize,
@@ -142,6 +146,7 @@ impl Status {
             now: node.clock.wall().unix_seconds,
             state: health.state,
             confirmed: health.confirmed,
+            reads_wait: health.state != State::Joining && node.peer.may_list().is_err(),
             epoch: ledger.epoch(),
             checkpoint: ledger.newest().index.0,
             held: health.held.0,
@@ -149,6 +154,7 @@ impl Status {
             documents: health.documents,
             markers: health.markers,
             reach: health.reach,
+            carries_for: node.names_of(&node.peer.carries_for()),
             stranded: health.stranded,
             reports,
             reports_digest,

@@ -11,6 +11,7 @@ use crate::ledger::{Ledger, Standing};
 use crate::network::Network;
 use crate::store::DiskError;
 use driftline_text::{Document, Id, Span, Version};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
@@ -243,6 +244,29 @@ impl Inspector<'_> {
         } else {
             Reach::ThisPeer
         }
+    }
+
+    /// The absent shipmates and the retired peers of whose edits this disk may have the last copy.
+    pub fn carries_for(&self) -> Vec<PeerId> {
+        let (peer, documents) = (&*self.0, &self.0.replica.documents);
+        let Some(ledger) = self.ledger().filter(|_| peer.me().is_some_and(|me| !me.standing.is_final())) else {
+            return Vec::new();
+        };
+        let may_be_last = |ids: &Span| {
+            let Some(author) = ledger.roster().get(PeerId::author_of(ids.start.stream)) else { return false };
+            let is_mate = author.profile.site == peer.config.profile.site;
+            let is_gone = match author.standing {
+                Standing::Revoked => false,
+                Standing::Retired => true,
+                _ => is_mate && Some(author.id) != self.me() && !peer.network.contact().contains(author.id),
+            };
+            // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
+            let cut = if is_mate { &ledger.stable().cut } else { &ledger.newest().cut };
+            is_gone && !cut.covers(*ids) && self.reach(*ids) == Reach::ThisPeer
+        };
+        let held = documents.have().spans().chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
+        let authors = held.filter(may_be_last).map(|ids| PeerId::author_of(ids.start.stream));
+        BTreeSet::from_iter(authors).into_iter().collect()
     }
 
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.

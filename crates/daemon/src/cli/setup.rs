@@ -104,7 +104,7 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
     let through = ticket.contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
     if folder.holds_a_peer() {
-        let (_lock, mut known) = (folder.lock()?, folder.contacts()?);
+        let (_lock, mut known) = (folder.lock()?, folder.contacts_or_none()?);
         if known.invitation.is_none() {
             let shown = folder.path().display();
             ensure!(

@@ -45,13 +45,15 @@ impl Whom {
             let either = roster.iter().filter(|peer| peers.contains(&peer.id) || earlier.contains(&peer.id));
             return Err(doubt("this peer's roster was old, and those words now mean other laptops", either));
         }
-        let is_revoked = |peer: &&Member| peer.standing == Standing::Revoked && peers.contains(&peer.id);
-        match roster.iter().find(is_revoked).filter(|_| !is_revoking) {
-            Some(peer) => {
-                Err(Code::Denied.because(format!("{} is revoked, which cannot be undone", peer.profile.name)))
-            }
-            None => Ok(peers),
+        for peer in roster.iter().filter(|peer| peers.contains(&peer.id)) {
+            let standing = match peer.standing {
+                Standing::Revoked if !is_revoking => "revoked",
+                Standing::Retired if self.event == EpochKind::Removed => "retired",
+                _ => continue,
+            };
+            return Err(Code::Denied.because(format!("{} is {standing}, which cannot be undone", peer.profile.name)));
         }
+        Ok(peers)
     }
 }
 

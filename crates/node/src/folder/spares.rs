@@ -3,7 +3,7 @@
 //! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is empty, is no longer
 //! text, or has changed although nobody has written to it.
 
-use super::{CONTACTS, Folder, KEY, SETTINGS, TOKEN};
+use super::{CONTACTS, Contacts, Folder, KEY, SETTINGS, TOKEN};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -49,6 +49,17 @@ impl Folder {
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         Ok(())
+    }
+
+    /// The contacts, for a command that adds to them. Of deleted ones, all that stays is which fleet they were of.
+    pub fn contacts_or_none(&self) -> Result<Contacts> {
+        self.contacts().or_else(|error| {
+            let spare = self.spare(CONTACTS).and_then(|spare| serde_json::from_str::<Contacts>(&spare.text).ok());
+            match self.path.join(CONTACTS).try_exists() {
+                Ok(false) => Ok(Contacts { fleet: spare.and_then(|it| it.fleet), ..Contacts::default() }),
+                _ => spare.ok_or(error),
+            }
+        })
     }
 
     /// An older spare would make any later damage look like an edit.
@@ -141,7 +152,7 @@ pub(super) fn checksum(json: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::folder::{Contacts, Settings};
+    use crate::folder::Settings;
 
     fn started() -> (tempfile::TempDir, Folder) {
         let home = tempfile::tempdir().unwrap();

@@ -11,7 +11,7 @@
 **Cause.** The storage id went by the birth of the table's file and the last change to `format`. Neither is touched by such a restore.
 
 **Fix.** A second birthmark lies inside `data`, and both are made anew at each start and clean stop. It names its own file's birth, so an older one that is written over it shows.
-This works after a crash too. It misses only a snapshot of a running peer that is put back in place after that same run has crashed.
+This works after a crash too. A snapshot of a running peer that is put back after that same run has crashed [takes more](snapshot-put-back-after-a-crash.md).
 
 **Cost.** Each start and clean stop writes two small files, where it wrote at most one. The disk's format.
 

@@ -38,6 +38,7 @@ use std::path::{Path, PathBuf};
 
 const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
+const DRAFT: &str = "new";
 
 /// A peer's data folder, open for writing.
 pub struct FileDisk {
@@ -58,7 +59,7 @@ impl FileDisk {
 
     /// The same, and gives these pages up. Any other that is needed and cannot be read is an error.
     pub fn open_without(data: &Path, lost: &BadPages) -> Result<FileDisk, DiskError> {
-        if fs::read_dir(data).map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut all| all.next().is_none()) {
+        if is_empty(data) {
             create(data)?;
         }
         let is_format_sound = format::is_sound(data)?;
@@ -90,16 +91,46 @@ impl FileDisk {
     }
 }
 
+/// Both logs and their copies.
+pub(crate) fn log_files(data: &Path) -> Vec<PathBuf> {
+    LOGS.iter().flat_map(|name| [data.join(name), log::copy_of(&data.join(name))]).collect()
+}
+
+fn is_empty(data: &Path) -> bool {
+    match fs::read_dir(data) {
+        Ok(mut all) => all.all(|file| file.is_ok_and(|file| file.file_name() == DRAFT)),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    }
+}
+
 /// The folder appears whole or not at all, so a file that is missing from it later was lost.
+///
+/// But a link or a mount point cannot be replaced, so there the files are moved in one by one. A crash between two of
+/// them passes for damage to a disk that held nothing.
 fn create(data: &Path) -> Result<(), DiskError> {
-    let draft = data.with_extension("new");
-    let _ = fs::remove_dir_all(&draft);
-    DirBuilder::new().mode(0o700).create(&draft).map_err(failure)?;
+    let draft = data.with_extension(DRAFT);
+    let replaced = write_empty_files(&draft).and_then(|()| rename(&draft, data).map_err(failure));
+    if replaced.is_ok() || !data.is_dir() || !is_empty(data) {
+        return replaced;
+    }
+    let _ = fs::remove_dir_all(draft);
+    let draft = data.join(DRAFT);
+    write_empty_files(&draft)?;
+    let move_in = || {
+        for file in fs::read_dir(&draft)?.collect::<io::Result<Vec<_>>>()? {
+            fs::rename(file.path(), data.join(file.file_name()))?;
+        }
+        fs::remove_dir(&draft).and_then(|()| sync_folder(data))
+    };
+    move_in().map_err(failure)
+}
+
+fn write_empty_files(draft: &Path) -> Result<(), DiskError> {
+    let _ = fs::remove_dir_all(draft);
+    DirBuilder::new().mode(0o700).create(draft).map_err(failure)?;
     table::create(&draft.join(BLOBS))?;
-    let mut logs = LOGS.iter().flat_map(|name| [draft.join(name), log::copy_of(&draft.join(name))]);
-    logs.try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
-    format::write(&draft)?;
-    rename(&draft, data).map_err(failure)
+    log_files(draft).iter().try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
+    format::write(draft)
 }
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.

@@ -3,7 +3,7 @@
 //! To purge markers a peer must sync and write. One that had filled its volume with them could do neither, and would stay
 //! full for good. So it stops taking its own edits a little before that, and those of others a little later.
 
-use super::FileDisk;
+use super::{FileDisk, failure};
 use driftline_protocol::store::{DiskError, Room};
 use std::fs::{self, File};
 use std::io::Write;
@@ -16,12 +16,12 @@ const MOST_KEPT_BYTES: u64 = 16 << 20;
 /// Enough for the bases that replace the journals.
 pub const LAST_KEPT_BYTES: u64 = 8 << 20;
 
-/// Whether a peer whose disk was full is worth starting again.
+/// Whether a peer whose disk was full is worth starting again. It is if the disk now fails otherwise, to learn how.
 pub fn has_room(data: &Path) -> bool {
     let path = data.with_extension("probe");
     let written = File::create(&path).and_then(|mut file| file.write_all(&vec![1; 1 << 20]).and(file.sync_data()));
     let _ = fs::remove_file(path);
-    written.is_ok()
+    written.map_err(failure) != Err(DiskError::Full)
 }
 
 /// Gives the volume back the pages that the table no longer uses, since only the table itself could use them again.

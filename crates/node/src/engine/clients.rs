@@ -55,7 +55,7 @@ impl Clients {
 
     pub fn submit(&mut self, supervisor: &mut Supervisor, now: Time, motion: Motion, answer: Answer<()>) {
         let id = self.next_id();
-        match supervisor.working() {
+        match supervisor.ready_for(&motion) {
             Ok(peer) => {
                 peer.submit(now, id, motion);
                 self.motions.insert(id, answer);

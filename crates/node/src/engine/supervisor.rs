@@ -13,6 +13,7 @@ use crate::random;
 use anyhow::{Result, bail};
 use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
+use driftline_protocol::ledger::Motion;
 use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
@@ -22,6 +23,8 @@ use std::time::{Duration, Instant};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(30);
+/// In real time, as snapshots are taken.
+const NOTE_LIFETIME: Duration = Duration::from_secs(60);
 
 pub struct Supervisor {
     folder: Folder,
@@ -30,6 +33,8 @@ pub struct Supervisor {
     mode: Mode,
     backoff: Duration,
     opened: Instant,
+    /// When the note of the storage id was last renewed.
+    noted: Instant,
     pub failures: u64,
     /// The disk has been synced since this process began. From then on, a write that fails is taken back.
     has_synced: bool,
@@ -61,6 +66,7 @@ impl Supervisor {
             mode,
             backoff,
             opened,
+            noted: opened,
             failures: 0,
             has_synced: false,
             is_short_of_room: false,
@@ -95,9 +101,21 @@ impl Supervisor {
         Ok(())
     }
 
+    /// The peer, if it can take this motion. A document that is given up must be written anew, which takes room.
+    pub fn ready_for(&mut self, motion: &Motion) -> Result<&mut Peer, Problem> {
+        if matches!(motion, Motion::GiveUp { .. }) {
+            self.require_room()?;
+        }
+        self.working()
+    }
+
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
             Mode::Working(peer) => {
+                if self.noted.elapsed() > NOTE_LIFETIME {
+                    let _or_the_old_one_stays = self.folder.renew_note();
+                    self.noted = Instant::now();
+                }
                 self.rationing.review(peer.space(), &self.folder.data(), clock.now())?;
                 peer.poll_by(|| clock.now(), clock.wall(), out)
             }

@@ -48,6 +48,7 @@ pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
     let disk = FileDisk::open(&first.data())?;
     found(Box::new(disk), Founding { storage_id: first.storage_id()?, ..founding })?;
     FileDisk::open(&first.data())?.compact()?;
+    first.note_clean_stop()?;
     thread::scope(|scope| {
         let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));
         let shares = others.chunks(others.len() / COPIERS + 1);

@@ -5,8 +5,10 @@
 //! data is swapped, when it is swapped back, and when the whole folder is copied. Only a snapshot that is rolled back
 //! beneath the file system leaves it as it was.
 //!
-//! That note is kept twice, and made anew at each start and clean stop. The one inside the data so differs from that in
-//! any backup, and shows a restore that writes over the files in place. If one is damaged, the other stands in.
+//! That note is kept twice, and made anew at each start and clean stop, and every minute in between. The one inside the
+//! data so differs from that in a backup, and shows a restore that writes over the files in place. If one is damaged, the
+//! other stands in. A snapshot from the last minute before a crash has the same note, but its logs give it away: a tool
+//! that puts them back with their old times changes their inodes long after they seem to have been written.
 //!
 //! `chmod` and `chown` change an inode too. So a clean stop also notes when each file was made and last written, and
 //! data that is found like that is the same, whatever has happened to its inodes.
@@ -20,9 +22,11 @@ use std::fs::{self, File, Metadata};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 const NOTE: &str = "birthmark";
+/// A write sets both of a file's times, but some file systems keep one of them only to within this.
+const TIME_GRAIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Note {
@@ -34,6 +38,9 @@ struct Note {
     blobs_born: u128,
     /// None while `format` is damaged, since the peer itself then writes it again.
     format_changed: Option<(i64, i64)>,
+    /// When the inodes of any logs changed, other than by a write. The peer never does that to a sound log.
+    #[serde(default)]
+    logs_touched: Vec<(i64, i64)>,
     /// Only between a clean stop and the next start.
     at_rest: Option<Vec<Stamp>>,
 }
@@ -45,7 +52,7 @@ impl Folder {
     /// The data must exist.
     pub fn storage_id(&self) -> Result<u64> {
         let now = self.observe(u64::from_le_bytes(random()))?;
-        match self.note() {
+        match self.note().filter(|it| now.logs_touched.iter().all(|time| it.logs_touched.contains(time))) {
             Some(it) if (it.blobs_born, it.format_changed) == (now.blobs_born, now.format_changed) => Ok(it.storage_id),
             Some(Note { storage_id, blobs_born, format_changed: None, .. }) if blobs_born == now.blobs_born => {
                 self.write_note(Note { storage_id, ..now })
@@ -78,6 +85,11 @@ impl Folder {
         })
     }
 
+    /// Call it now and then while the data is open, so that no older snapshot has the same note.
+    pub(crate) fn renew_note(&self) -> Result<()> {
+        self.note().map_or(Ok(()), |note| self.write_note(note).map(drop))
+    }
+
     /// Call it once the data is closed.
     pub fn note_clean_stop(&self) -> Result<()> {
         let Some(note) = self.note() else { return Ok(()) };
@@ -101,7 +113,9 @@ impl Folder {
     fn observe(&self, storage_id: u64) -> Result<Note> {
         let [format, blobs] = [disk::FORMAT_FILE, disk::BLOBS].map(|file| self.data().join(file).metadata());
         let format_changed = format.map(|format| Some((format.ctime(), format.ctime_nsec())))?;
-        Ok(Note { storage_id, born: 0, blobs_born: born(&blobs?), format_changed, at_rest: None })
+        let logs = disk::log_files(&self.data()).into_iter().flat_map(|log| log.metadata());
+        let logs_touched = logs.filter(is_touched).map(|log| (log.ctime(), log.ctime_nsec())).collect();
+        Ok(Note { storage_id, born: 0, blobs_born: born(&blobs?), format_changed, logs_touched, at_rest: None })
     }
 
     /// None where the file system keeps no time of birth.
@@ -156,6 +170,12 @@ fn write(path: &Path, note: Note) -> Result<()> {
     Ok(disk::rename(&draft, path)?)
 }
 
+/// Whether the last change to its inode was no write. The clock may have been set back in between.
+fn is_touched(file: &Metadata) -> bool {
+    let nanos = |seconds: i64, nanos: i64| i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
+    nanos(file.ctime(), file.ctime_nsec()).abs_diff(nanos(file.mtime(), file.mtime_nsec())) > TIME_GRAIN.as_nanos()
+}
+
 fn birth_of(path: &Path) -> Option<u128> {
     path.metadata().ok().map(|file| born(&file))
 }
@@ -204,6 +224,46 @@ mod tests {
             }
             assert_ne!(run(&folder, stops_cleanly), id);
         }
+    }
+
+    #[test]
+    fn a_log_that_is_given_an_old_time_makes_a_copy_once_unless_it_was_so_at_a_clean_stop() {
+        let (_home, folder) = new_folder();
+        let id = run(&folder, false);
+        let log = File::open(folder.data().join("other-log")).unwrap();
+        log.set_modified(SystemTime::now() - 2 * TIME_GRAIN).unwrap();
+        let new_id = run(&folder, false);
+        assert_ne!(new_id, id);
+        assert_eq!(run(&folder, true), new_id);
+        log.set_permissions(log.metadata().unwrap().permissions()).unwrap();
+        for _crash in 0..2 {
+            assert_eq!(run(&folder, false), new_id);
+        }
+    }
+
+    #[test]
+    fn a_renewed_note_makes_no_copy_but_the_one_before_it_does() {
+        for is_put_back in [false, true] {
+            let (_home, folder) = new_folder();
+            let (id, [note, _]) = (run(&folder, false), folder.notes());
+            let snapshot = fs::read(&note).unwrap();
+            std::thread::sleep(Duration::from_millis(20));
+            folder.renew_note().unwrap();
+            if is_put_back {
+                fs::write(note, snapshot).unwrap();
+            }
+            assert_eq!(run(&folder, false) == id, !is_put_back);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a restart")]
+    fn known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart() {
+        let (_home, folder) = new_folder();
+        let (id, log) = (run(&folder, false), folder.data().join("log"));
+        let snapshot = fs::read(&log).unwrap();
+        fs::write(&log, "A later commit.").and_then(|()| fs::write(&log, snapshot)).unwrap();
+        assert_ne!(run(&folder, false), id, "it passes for a restart");
     }
 
     #[test]

@@ -1,0 +1,21 @@
+# A snapshot that was written back in place after a crash passed for a restart
+
+- Class: wrong
+- State: partly mended
+- Found by: an independent tester of the operator's tools
+- Cases: `rsync_of_a_snapshot_passes_for_a_restart`, `rsync_of_the_voters_snapshots_forks_the_fleet`
+- Test: `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` in `crates/daemon/tests/processes/chores.rs`
+
+**How it showed.** A running peer was backed up by a snapshot, crashed, and was restored with `rsync -a --inplace`. It called its old text `confirmed`, and decided alone. Three voters that were restored so forked their fleet.
+
+**Cause.** The birthmarks and `format` had not changed since the start, so the tool skipped them, and the table kept its birth.
+
+**Fix.** There are two signs now, each with a test in `crates/node/src/folder/storage_id.rs`.
+The note is made anew every minute, so any tool that puts back an older snapshot writes over it.
+And a write sets a file's two times together, so a log whose inode changed over two seconds from its last write was put back with its old time.
+The note lists such changes that it already knows of, so that one restore, or a `chmod` after a clean stop, does not make a copy of every later crash.
+
+**What is left.** A snapshot from the last minute before the crash, written in place by a tool that skips equal files and keeps no times (`rsync -r --inplace`), or within two seconds of its last write.
+The files are then as the peer itself could have left them. Only a new note with every commit would show it, at four more syncs for each. `known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart` shows it.
+
+**Cost.** Two small files are written and synced each minute, and the peer stands still for that. A `chmod` or `touch` of a single log counts as a copy after a crash, as `chmod -R` did already.

@@ -1,6 +1,6 @@
 //! A peer on a disk that is full, failing, or of another format.
 
-use crate::station::{code, fleet, until};
+use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::Saved;
 use driftline_node::problem::Code;
 use futures_util::future::join_all;
@@ -128,28 +128,38 @@ async fn no_read_fails_while_the_disk_fills() {
     }
 }
 
-/// It needs a small volume of its own, and is skipped where a process may not mount one.
-#[tokio::test]
-async fn a_peer_that_fills_its_volume_with_markers_recovers_by_itself() {
+/// Starts a stopped peer with its data on 48 MiB of its own. False where a process may not mount a volume.
+pub async fn start_on_a_small_volume(station: &mut Station) -> bool {
     let in_a_namespace = || {
         let mut unshare = Command::new("unshare");
         unshare.args(["--map-root-user", "--mount", "sh", "-c"]);
         unshare
     };
-    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
-    let (folder, data) = (ada.folder.path().display(), ada.folder.data());
+    let (folder, data) = (station.folder.path().display(), station.folder.data());
     let mount = format!("cd {folder} && mv data first && mkdir data && mount -t tmpfs -o size=48m none data");
     if !in_a_namespace().arg(format!("mount -t tmpfs none {}", data.display())).status().is_ok_and(|it| it.success()) {
-        return eprintln!("skipped: cannot mount a file system");
+        eprintln!("skipped: cannot mount a file system");
+        return false;
     }
+    station
+        .start_with(|command| {
+            let mut confined = in_a_namespace();
+            confined.arg(format!(r#"{mount} && cp first/* data && exec "$0" "$@" 2>>../stderr"#));
+            confined.arg(command.get_program()).args(command.get_args());
+            *command = confined;
+        })
+        .await;
+    true
+}
+
+/// It needs a small volume of its own, and is skipped where a process may not mount one.
+#[tokio::test]
+async fn a_peer_that_fills_its_volume_with_markers_recovers_by_itself() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
     ada.stop();
-    ada.start_with(|command| {
-        let mut confined = in_a_namespace();
-        confined.arg(format!(r#"{mount} && cp first/* data && exec "$0" "$@" 2>>../stderr"#));
-        confined.arg(command.get_program()).args(command.get_args());
-        *command = confined;
-    })
-    .await;
+    if !start_on_a_small_volume(&mut ada).await {
+        return;
+    }
     until("it takes edits", async || ada.append("2", "!").await.ok()).await;
     bo.shows("one!").await;
     bo.stop();

@@ -13,12 +13,12 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-fn place(station: &Station) -> String {
+pub fn place(station: &Station) -> String {
     let it = &station.settings;
     format!("--name {} --site {} --listen {} --http {}", it.name, it.site, it.listen, it.http)
 }
 
-async fn join(name: &str, ticket: &str, flags: &str) -> Station {
+pub async fn join(name: &str, ticket: &str, flags: &str) -> Station {
     let mut station = Station::new(name);
     station.says(&format!("join {ticket} {} {flags}", place(&station)));
     station.start().await;

@@ -2,6 +2,7 @@
 
 use crate::council::hears_of;
 use crate::damage::{flip, start_on_a_full_disk};
+use crate::disks::start_on_a_small_volume;
 use crate::files::{copy, keep_a_copy, write};
 use crate::station::{Station, fleet, until};
 use driftline_node::{hex, random};
@@ -85,6 +86,24 @@ async fn a_document_is_given_up_only_while_it_is_damaged() {
     until("it takes edits", async || ada.append("3", "Anew.").await.ok()).await;
     assert!(ada.read("log").await.unwrap().text.ends_with("Anew."));
     ada.refuses("give-up log", "not damaged");
+}
+
+/// It needs a small volume of its own, and is skipped where a process may not mount one.
+#[tokio::test]
+async fn a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_back() {
+    let mut ada = alone_and_damaged().await;
+    ada.stop();
+    if !start_on_a_small_volume(&mut ada).await {
+        return;
+    }
+    let restores = async || ada.output("restore-council --reason moved --yes", "").status.success().then_some(());
+    until("it has a council", restores).await;
+    let filler = format!("/proc/{}/root{}/filler", ada.pid().as_raw_nonzero(), ada.folder.data().display());
+    fs::write(&filler, vec![1; 36 << 20]).unwrap();
+    ada.refuses("give-up log", "nearly full");
+    assert_eq!(ada.status().await.damaged, ["log"]);
+    fs::remove_file(filler).unwrap();
+    until("it is given up", async || ada.output("give-up log", "").status.success().then_some(())).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,132 @@
+#!/usr/bin/env python3
+"""What the manual tells an operator to do. Run from the project's root, after a release build: chores.py [CASE…]
+
+The first two need `rsync`. With CONTROL=1 every case runs without its trigger, and must hold.
+"""
+import shutil
+
+from peers import *
+
+TRIGGER = not os.environ.get("CONTROL")
+
+
+def join(peers, name, site=None):
+    peers.append(peer := Peer(peers[0].root, name, peers[0].scale, PROGRAM))
+    peer.cli("join", peers[0].cli("invite", "--operator"), "--name", name, "--site", site or name, "--http", peer.http,
+             "--listen", free_address(socket.SOCK_DGRAM))
+    peer.start()
+    until(f"{name} joins", lambda: peer.status()["state"] == "member" and peer.status()["confirmed"])
+    return peer
+
+
+def rsync_of_a_snapshot_passes_for_a_restart():
+    """A snapshot of a running founder. A laptop joins. The founder crashes, and the files are copied back out of the snapshot.
+
+    The control copies with `cp -a`, which also rewrites the files that do not differ."""
+    with fleet("a", scale=1) as peers:
+        a, snapshot = peers[0], peers[0].root / "snapshot"
+        a.process.send_signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", a.dir, snapshot], check=True)
+        a.process.send_signal(signal.SIGCONT)
+        b = join(peers, "b")
+        b.write("log", "Day 2.\n")
+        until("everyone holds it", lambda: b.status()["reach"] == "everyone", 300)
+        a.stop(signal.SIGKILL)
+        subprocess.run([*(["rsync", "-a", "--inplace"] if TRIGGER else ["cp", "-a"]), f"{snapshot}/.", a.dir], check=True)
+        a.start()
+        time.sleep(3)
+        read = a.call(path("log"))
+        a.write("log", "Day 3.\n")
+        is_everywhere = soon(lambda: a.status()["reach"] == "everyone", 45)
+        problem = a.status()["problem"]
+        expect(not read["confirmed"] or "Day 2" in read["text"],
+               f"it answers {read['text']!r} as confirmed; a new edit has reach everyone: {is_everywhere}, b has {b.text()!r}; "
+               f"problem {problem}; b's {b.status()['problem']}")
+
+
+def rsync_of_the_voters_snapshots_forks_the_fleet():
+    """The same with three voters that crash together, and a ship that is a member throughout, and away for a while."""
+    with fleet("a", "b", "c", "ship", voters="abc") as (*voters, ship):
+        a = voters[0]
+        for peer in voters:
+            peer.process.send_signal(signal.SIGSTOP)
+            subprocess.run(["cp", "-a", peer.dir, f"{peer.dir}.snapshot"], check=True)
+            peer.process.send_signal(signal.SIGCONT)
+        for day in range(3):
+            a.write("log", f"Entry {day}.\n")
+            until("everyone holds it", lambda: a.status()["reach"] == "everyone")
+        stop(ship)
+        for peer in voters:
+            peer.stop(signal.SIGKILL)
+        for peer in voters:
+            copy = ["rsync", "-a", "--inplace"] if TRIGGER else ["cp", "-a"]
+            subprocess.run([*copy, f"{peer.dir}.snapshot/.", peer.dir], check=True)
+        start(*voters)
+        a.write("log", "After.\n")
+        was_confirmed = soon(lambda: a.status()["confirmed"], 20)
+        time.sleep(10)
+        start(ship)
+        expect(soon(lambda: "Entry 2" in a.text() and a.text() == ship.text(), 60),
+               f"a reads {a.text()!r}, confirmed {was_confirmed}, and the ship {ship.text()!r}; {str(a.status()['problem'])[:40]}")
+
+
+def chown_after_init_stops_the_council():
+    """`init` as root, and then `chown -R` or `chmod -R` for the service's user, before the first start."""
+    with tempfile.TemporaryDirectory() as root:
+        a = Peer(Path(root), "a", 1, PROGRAM)
+        a.cli("init", "--name", "a", "--http", a.http, "--listen", free_address(socket.SOCK_DGRAM))
+        time.sleep(0.1)
+        if TRIGGER:
+            subprocess.run(["chown", "-R", str(os.getuid()), a.dir], check=True)
+        try:
+            a.start()
+            try:
+                a.cli("invite", "--wait", "30s")
+            except Refused as said:
+                raise Broken(str(said).strip()[:300])
+        finally:
+            stop(a)
+
+
+def salvage_imports_its_oddments():
+    """The manual's way after a lost key, on a laptop that was once given a loss. The control has no loss."""
+    with fleet("a", "b", "c", "d", voters="abc") as peers:
+        a, d = peers[0], peers[3]
+        a.write("log", secret := os.urandom(16).hex() + "\n")
+        until("it has come", lambda: secret in d.text())
+        time.sleep(10)
+        stop(d)
+        if TRIGGER:
+            (d.dir / "data" / "blobs.parity").unlink()
+            table = d.dir / "data" / "blobs.redb"
+            table.write_bytes(table.read_bytes().replace(b"Day 1", b"Dax 1"))
+        a.edit("log", [7, len(secret), ""])
+        for name in ("key", "key.spare"):
+            (d.dir / name).unlink()
+        d.cli("doctor", "--salvage", a.root / "salvage", check=False)
+        a.cli("retire", "d")
+        shutil.rmtree(d.dir)
+        new = join(peers, "d")
+        new.cli("import", a.root / "salvage", check=False)
+        time.sleep(3)
+        names = [it["name"] for it in a.call("/v1/docs")]
+        expect(names == ["log"], f"the fleet now has {names}; the deleted line is in {[it for it in names if secret in a.text(it)]}")
+
+
+def last_copy_of_a_shipmates_log_is_called_sent():
+    """A laptop dies at sea. The one that has its entries says that everything has left. In the control it wrote them itself."""
+    with fleet("a", "b", "c", voters="abc") as peers:
+        shore, dead, mate = peers[:3], join(peers, "dead", "ship"), join(peers, "mate", "ship")
+        stop(*shore)
+        (dead if TRIGGER else mate).write("log", "Weeks of log.\n")
+        until("the shipmate has it", lambda: "Weeks" in mate.text())
+        dead.stop(signal.SIGKILL)
+        time.sleep(5)
+        said = next(line for line in mate.cli("status").splitlines() if line.startswith("Your edits"))
+        expect("Every member has them" not in said, f"the only disk with that entry says {said!r}, and nothing of the entry")
+        expect(not TRIGGER or mate.status()["carries_for"] == ["dead"], "it does not say whose entries it has")
+
+
+if __name__ == "__main__":
+    main(rsync_of_a_snapshot_passes_for_a_restart, rsync_of_the_voters_snapshots_forks_the_fleet,
+         chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent)

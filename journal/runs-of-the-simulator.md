@@ -116,7 +116,8 @@ No failure was a panic. Seeds in brackets are placed by their message alone.
 
 ## At 4dcb0fb
 
-100,000 seeds from 2879917311, of which the first 20,000 ran at 373dedf. **Five fail**, and none is a panic.
+200,000 seeds from 2879917311, of which the first 20,000 ran at 373dedf. **Thirteen fail**, five of them in the first half, and none is a panic.
+Each fails at 88f13e35 too.
 
 | Seed | What failed |
 |---|---|
@@ -124,7 +125,13 @@ No failure was a panic. Seeds in brackets are placed by their message alone.
 | 2879993128 | [A retry is put off after a give-up](bugs/retry-put-off-after-a-give-up.md). |
 | 2879985950 | The fleet stays in two parts. By the trace, a newcomer has retired the only voter that the old members know: [they have no proof of its admission](bugs/no-proof-of-admission.md). |
 | 2879991903 | [The checker misses a delete](bugs/nameless-edit-not-handed-back.md). |
-| 2880009070 | An `unchecked`, though cleanup had waited for the look. Not traced, and with no test of its own. |
+| 2880009070 | [An `unchecked` that should be `moved`](bugs/removed-peer-forgot-the-cut-that-it-held.md). |
+| 2880029891 | A retired peer answers a retry `revoked`. By the trace, it read of a give-up after losing its place in the ledger, [as in 2879993128](bugs/retry-put-off-after-a-give-up.md). |
+| 2880033948, 2880093626, 2880111972 | The fleet does not come to rest. As in 2879985950, a newcomer has retired or revoked the only voter that the others know. |
+| 2880044284 | [A needless `moved`](bugs/moved-after-the-move.md). |
+| 2880060687 | [The checker wants a report of text that a disk never had](bugs/checker-took-a-later-backup-for-a-reading.md). |
+| 2880083731 | [A false `exact` after damage](bugs/exact-after-damage-of-an-edit-from-an-earlier-absence.md). |
+| 2880106896 | [A backup brings back an unanswered edit](bugs/backup-brings-back-an-unanswered-edit.md), which stands twice and is reported. |
 
 `rigs/cases/run`, with a build of 4dcb0fb: 202 cases hold, 12 are broken as expected, and 2 could not be run.
 `strangers_that_have_left_stop_the_edits` spoke an older wire, and holds now that it is ported. The set-up of `last_edit_never_shows` timed out on a machine with four times its load,

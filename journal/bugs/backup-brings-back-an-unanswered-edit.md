@@ -2,7 +2,7 @@
 
 - Class: wrong
 - State: open
-- Found by: the fuzzer, in seed 1509525348
+- Found by: the fuzzer, in seeds 1509525348 and 2880106896
 - Cases: none
 - Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` in `rigs/lab/tests/simulated/old_disks.rs`
 

@@ -24,4 +24,8 @@ The peer still remembered the old move. It now forgets its own findings when it 
 **Still open.** In 771209738, one seed of 12,000, text came to stand just before a moved passage after the last edit was typed, and was deleted. That counts as a new move, so the edit is `moved` without need:
 `known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage`. To tell it from a true move, each edit would have to keep the neighbour that its passage had then. That was not built.
 
+Seed 2880044284 at 4dcb0fb has the same cause. A passage had moved in an earlier return, and a shipmate brought it home again with what was typed on from it. The shore then deleted text before it, and only after that
+did the author look: `known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_was_home`. A marker does not say whether its delete had seen the passage, and the second claim only repeats the first one's `moved`.
+So the author's copies are the same as after a true second move. Claims would have to list new moves apart from old ones. That was not built either.
+
 **Independent reading.** Of the forgetting, by reading alone: an own move is reported in the commit that finds it, and no later report takes a conflict back, so nothing that was told is lost. Nothing was found.

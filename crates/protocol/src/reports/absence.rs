@@ -19,7 +19,8 @@ pub(super) struct Absence {
     pub(super) absent: BTreeSet<PeerId>,
     /// Its standing, if it is retired or revoked.
     pub(super) for_good: Option<Standing>,
-    removals: Vec<Epoch>,
+    /// Each of its removals, with the return that ended it.
+    removals: Vec<(Epoch, Option<Index>)>,
     /// Each time that another peer of its site has been out of the fleet.
     shipmates: Vec<Leave>,
 }
@@ -36,7 +37,15 @@ impl Absence {
     pub(super) fn read(&mut self, ledger: &Ledger, me: PeerId, admitted: Index) {
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me));
         self.last_removal = ours.clone().find(|epoch| epoch.event == EpochKind::Removed).cloned();
-        self.removals = ours.clone().filter(|epoch| epoch.event == EpochKind::Removed).cloned().collect();
+        self.removals.clear();
+        let mut returned = None;
+        for epoch in ours.clone() {
+            match epoch.event {
+                EpochKind::Returned => returned = Some(epoch.index),
+                EpochKind::Removed => self.removals.push((epoch.clone(), returned)),
+                _ => {}
+            }
+        }
         self.for_good = ledger.roster().get(me).map(|me| me.standing).filter(|it| it.is_final());
         let mut before_return = ours.clone().skip_while(|epoch| epoch.event != EpochKind::Returned);
         self.returned_from = before_return.find(|epoch| epoch.event == EpochKind::Removed).cloned();
@@ -52,10 +61,11 @@ impl Absence {
         self.first_removal = since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last().cloned();
     }
 
-    /// Whether the fleet lacked this change when it last removed this peer, or at an earlier removal that it predates.
+    /// Whether the fleet lacked this change when it last removed this peer, or at an earlier removal whose end it predates.
+    /// Its basis may be later than that removal, since a shipmate can bring a newer checkpoint.
     pub(super) fn fleet_lacked(&self, ours: &Change) -> bool {
-        let earlier = self.removals.iter().filter(|removal| ours.basis < removal.index);
-        earlier.chain(&self.last_removal).any(|removal| !removal.held.covers(ours.span()))
+        let earlier = self.removals.iter().filter(|(_, returned)| returned.is_some_and(|at| ours.basis < at));
+        earlier.map(|(removal, _)| removal).chain(&self.last_removal).any(|removal| !removal.held.covers(ours.span()))
     }
 
     /// The edits among `changes` whose deletes do not count against this peer's: its own, and those that a shipmate made while it was
@@ -75,7 +85,10 @@ impl Absence {
             documents.is_ours(span) || was_away && self.was_made_at_sea(author, change, cut)
         };
         let mut own_side = changes.clone().into_iter().filter(was_aboard).flat_map(|change| &change.edits).collect();
-        drop_forerunners(&mut own_side, documents, changes, cut);
+        // The ledger that it has just read may have both, where the cut that it still holds had only the delete.
+        for cut in [cut, &documents.progress.held().cut] {
+            drop_forerunners(&mut own_side, documents, changes.clone(), cut);
+        }
         own_side
     }
 

@@ -56,6 +56,8 @@ pub struct Backup {
     in_old_copies: Version,
     lacked: Version,
     damage: Damage,
+    read: Index,
+    at_stake: Version,
 }
 
 pub struct Record {
@@ -433,17 +435,20 @@ impl Record {
             in_old_copies: self.in_old_copies.clone(),
             lacked: self.lacked.clone(),
             damage: self.damage.clone(),
+            read: self.read,
+            at_stake: self.at_stake.clone(),
         }
     }
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
-    pub fn lose_disk(&mut self, Backup { entrusted, remembered, in_old_copies, lacked, damage }: Backup) {
+    pub fn lose_disk(&mut self, backup: Backup) {
+        let Backup { entrusted, remembered, in_old_copies, lacked, damage, read, at_stake } = backup;
         (self.damage, self.forgotten_targets) = (damage, self.ever_spoilt.clone());
         self.on_lost_disks.merge(&self.entrusted);
         self.arrivals.look_again();
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
-        (self.in_old_copies, self.at_stake) = (in_old_copies, Version::default());
+        (self.in_old_copies, self.read, self.at_stake) = (in_old_copies, read, at_stake);
     }
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.

@@ -2,7 +2,7 @@
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
@@ -144,6 +144,23 @@ fn a_removed_peers_edit_is_reported_whenever_its_document_is_given_up() {
         }
         fleet.assert_promises_kept();
     }
+}
+
+/// The later backup is of a disk that was empty when it read of the give-up. It holds the old text's ids, and never had the text.
+#[test]
+fn a_backup_from_after_a_give_up_owes_no_report_for_the_disk_that_it_replaces() {
+    let mut fleet = at_sea("Day 1.");
+    let earlier = fleet.backup(SHIP);
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.restore(SHIP, &Backup::default());
+    come_home(&mut fleet, SHIP);
+    let later = fleet.backup(SHIP);
+    fleet.isolate(&[SHIP]);
+    for backup in [earlier, later] {
+        fleet.restore_copy(SHIP, &backup);
+        fleet.start(SHIP);
+    }
+    fleet.assert_promises_kept();
 }
 
 #[test]

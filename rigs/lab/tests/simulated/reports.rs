@@ -65,6 +65,58 @@ pub fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
     fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
 }
 
+/// The mate has brought it a checkpoint from after its removal, so the edit's basis does not show that it was made at sea.
+#[test]
+fn an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Tank 3: OPEN.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    remove_and_outrun(&mut fleet, &[ship]);
+    hear_from(&mut fleet, mate, &[ship]);
+    fleet.settle();
+    fleet.append(ship, " Soundings.");
+    fleet.insert_after(ship, "Tank 3: ", "NOT ");
+    fleet.delete(base, "Tank 3: ");
+    fleet.settle();
+
+    // It is admitted, and gone again before it hears of that. The mate hands its edits in.
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.isolate(&[ship]);
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.lose_a_commit(ship, "Soundings");
+    fleet.start(ship);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship).pop(), Some(("NOT ".into(), Moved)));
+    fleet.keep_away(None);
+    fleet.assert_promises_kept();
+}
+
+/// Its mate brings it a cut that has the mate's delete. The next ledger that it reads has its own edit too.
+#[test]
+fn a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Tank 3: OPEN.");
+    [ship, mate, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.insert_after(ship, "Tank 3: ", "NOT ");
+    fleet.delete(mate, "Tank 3: ");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    hear_from(&mut fleet, mate, &[ship]);
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    for next in [mate, ship] {
+        call_ashore(&mut fleet, next);
+        fleet.settle();
+    }
+    assert_eq!(outcomes(&mut fleet, ship), [("NOT ".into(), Moved)]);
+    fleet.assert_promises_kept();
+}
+
 #[test]
 fn reports_are_the_same_whether_or_not_a_member_is_silent() {
     for (is_silent, restarts) in [(false, false), (true, false), (true, true)] {

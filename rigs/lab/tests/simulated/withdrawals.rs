@@ -200,6 +200,41 @@ fn known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage() 
     assert_eq!(told[2], Outcome::Exact, "it is where it was typed");
 }
 
+/// The passage moved in an earlier return, before the last edit was typed. The mate brings both home, and nothing moves.
+#[test]
+#[should_panic(expected = "it is where it was typed")]
+fn known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_was_home() {
+    let told = [None, Some(" 1.")].map(|deleted| {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Ice");
+        remove_and_outrun(&mut fleet, &[ship]);
+        fleet.delete(base, " Fog.");
+        fleet.settle();
+        fleet.isolate(&[mate]);
+        call_ashore(&mut fleet, ship);
+        fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+        fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
+        fleet.isolate(&[ship]);
+        fleet.connect(&[ship, mate]);
+        fleet.append(ship, " ahead.");
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        assert!(!fleet.text(base).contains("Ice"));
+        fleet.isolate(&[ship]);
+        call_ashore(&mut fleet, mate);
+        fleet.settle();
+        assert!(fleet.text(base).ends_with("Day 1. Ice ahead."));
+        deleted.into_iter().for_each(|words| fleet.delete(base, words));
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        outcomes(&mut fleet, ship)[1].1
+    });
+    assert_eq!(told[0], Outcome::Exact);
+    assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
+}
+
 #[test]
 fn it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end() {
     let at_a_refresh = |fleet: &mut Fleet, camp| {

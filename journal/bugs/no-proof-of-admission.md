@@ -8,6 +8,8 @@
 
 **How it showed.** A newcomer and a ship that was cut off before it joined exchanged nothing. A ship whose contacts had all been replaced never came home. The story `newcomer` showed the first too.
 
+Four fuzz seeds [at 4dcb0fb](../runs-of-the-simulator.md#at-4dcb0fb) did not come to rest for this: `a_ship_comes_home_though_a_newcomer_has_expelled_the_only_voter_that_it_knows`.
+
 **Cause.** A key that the ship's roster lacks is a stranger, and its ledger is not read.
 
 **Fix.** A member that hears from an older roster than its own admission sends its credentials (`ledger/credentials.rs`): [the warrants](forged-motion-or-ledger-changes-the-roster.md) that lead to it from an operator

@@ -72,6 +72,27 @@ fn a_ship_whose_contacts_were_all_replaced_comes_home() {
 }
 
 #[test]
+fn a_ship_comes_home_though_a_newcomer_has_expelled_the_only_voter_that_it_knows() {
+    for (expel, is_removed) in [Order::Retire, Order::Revoke].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
+        let [founder, ship, heir] = [0, 1, 2];
+        fleet.agree(founder, Order::SetVoters(vec![founder]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " 40 kn");
+        if is_removed {
+            fleet.agree(founder, Order::Remove(vec![ship]));
+        }
+        fleet.join(heir, founder);
+        fleet.agree(heir, expel(vec![founder]));
+        fleet.settle();
+        fleet.heal();
+        assert!(fleet.run_until(|fleet| fleet.text(heir) == "wind 40 kn"), "{:?}", expel(vec![founder]));
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
 fn a_founder_that_is_put_back_to_before_anyone_joined_is_found_by_its_fleet() {
     let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") });
     let [base, ship] = [0, 1];

@@ -10,9 +10,11 @@ use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
-use crate::reports::{Reports, RequestHash, Stub};
+use crate::reports::{Ground, Receipt, Reports, RequestHash, Stub};
 use driftline_text::Splice;
+use rustc_hash::FxBuildHasher;
 use serde::Serialize;
+use std::hash::BuildHasher;
 
 const MAX_PATCHES: usize = 10_000;
 
@@ -70,12 +72,20 @@ pub fn save(
         Rejection::BaseTooOld if may_lack_receipts => Rejection::MaybeSavedBefore,
         rejection => rejection,
     })?;
+    let doomed = if has_base { None } else { doomed(env, documents, doc, &patches.splices)? };
+    // A receipt that has not answered this is of a first try that was lost. Other text may stand where that one deleted.
+    if doomed.is_some() && reports.receipts.find(&mut env.store, doc, &id).is_some_and(|it| it.ground.doomed != doomed)
+    {
+        env.counts.bump("retry that would delete other text");
+        return Err(Rejection::BaseTooOld);
+    }
+    let ground = Ground { edition: documents.catalog[doc].edition(), doomed };
     let needs_stub = !has_base && (is_append || !is_keystroke(&patches.splices));
     let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
     if let Some(request) = request.filter(|_| needs_stub) {
         reports.file_stub(env, documents, Stub::new(documents.name(doc), request, ids));
     }
-    reports.receipts.file(&mut env.store, env.now, id, doc, ids, revision);
+    reports.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, ids, revision, ground));
     Ok(Reply::Saved { revision, ids, maybe_saved_before: !has_base && may_lack_receipts })
 }
 
@@ -92,6 +102,21 @@ pub fn recall_by_stub(
     env.counts.bump("retry known by its stub");
     let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
     Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))
+}
+
+/// A hash of the first ids in a stretch of the text that has all that these splices delete. None if they only insert.
+fn doomed(env: &mut Env, documents: &mut Documents, doc: DocId, splices: &[Splice]) -> Result<Option<u32>, Rejection> {
+    let (mut start, mut end, mut deleted) = (usize::MAX, 0, 0);
+    for splice in splices {
+        deleted += splice.deleted;
+        (start, end) = (start.min(splice.position), end.max(splice.position + deleted));
+    }
+    if deleted == 0 {
+        return Ok(None);
+    }
+    let runs = documents.view(env, doc)?.document.runs(start..end);
+    let hash = FxBuildHasher.hash_one(documents.renames.original_runs(runs));
+    Ok(Some((hash >> 32 ^ hash) as u32))
 }
 
 fn is_keystroke(splices: &[Splice]) -> bool {

@@ -99,6 +99,11 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// Its text is from after every give-up up to this place in the ledger.
+    pub fn edition(&self) -> Index {
+        self.given_up.max(self.base.at)
+    }
+
     /// Only the [`Catalog`] changes it.
     pub fn condition(&self) -> Condition {
         self.condition

@@ -86,8 +86,7 @@ impl Replica {
             let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
             self.net_changes.note_given_up(env, doc, self.documents.name(doc));
             // Only a peer that has lost its place in the ledger reads one again, and may have the new text by then.
-            let meta = &self.documents.catalog[doc];
-            if meta.given_up.max(meta.base.at) < index {
+            if self.documents.catalog[doc].edition() < index {
                 repair::give_up(env, &mut self.documents, &mut self.reports, ledger, doc, index);
                 self.cleanup.acknowledger.renew_row();
             }

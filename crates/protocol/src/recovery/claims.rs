@@ -11,11 +11,15 @@ use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Claim, Spared};
 use crate::reports::add_followers;
+use crate::store;
 use driftline_rules::Rule;
 use driftline_text::{Outcome, Span, Version};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// A claim must cross in one contact, so its size may not go by what others have deleted. This is four seconds at 8 kbit/s.
+const SPARED_BYTES: usize = 4000;
 
 /// The claims that this peer has made since it started, and what they let it issue.
 #[derive(Default)]
@@ -121,14 +125,16 @@ impl Claims {
                 }
             }
             let named = Version::from(Vec::from_iter(trial.changes.iter().flat_map(|(change, _)| change.targets())));
-            let targets = Version::from(Vec::from_iter(changes.iter().flat_map(Change::targets)));
-            let unnamed = targets.intersection(&documents.level(doc).cut).without(&named);
             // What a write-off has taken was not deleted, and can be many ranges.
-            let write_offs = documents.progress.write_offs(Index(0), claim.read).iter();
-            let unnamed = write_offs.fold(unnamed, |rest, write_off| rest.without(&write_off.ids));
-            let targets = Version::from_iter(unnamed.spans().filter(|&ids| copy.stretches_of(ids).is_empty()));
-            spared.extend((!targets.is_empty()).then(|| Spared { doc: documents.name(doc).to_string(), targets }));
+            let write_offs = documents.progress.write_offs(Index(0), claim.read);
+            spared.extend(Spared::of(documents.name(doc), &changes, |targets| {
+                let unnamed = targets.intersection(&documents.level(doc).cut).without(&named);
+                let unnamed = write_offs.iter().fold(unnamed, |rest, write_off| rest.without(&write_off.ids));
+                unnamed.spans().filter(|&ids| copy.stretches_of(ids).is_empty()).collect()
+            }));
         }
+        let mut room = SPARED_BYTES;
+        spared.retain(|it| room.checked_sub(store::encode(it).len()).inspect(|&left| room = left).is_some());
         claim.spared = spared.into();
         claim.rename(to_rename);
         self.nonces.push(claim.nonce);

@@ -35,22 +35,43 @@ pub(super) struct UnfinishedDeletes {
     looks: BTreeMap<DocId, Look>,
     /// The newest write-off that has been read since the start.
     written_off: Index,
+    /// What a write-off may have brought back, until its document can show which of that is due. Each start finds it anew.
+    in_doubt: BTreeMap<String, Vec<Spared>>,
 }
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        UnfinishedDeletes { targets, looks: BTreeMap::new(), written_off: Index(0) }
+        UnfinishedDeletes { targets, looks: BTreeMap::new(), written_off: Index(0), in_doubt: BTreeMap::new() }
     }
 
     /// After a write-off every member looks for what claims have spared, since the author of the delete may be gone.
-    pub(super) fn read_ledger(&mut self, documents: &Documents, ledger: &Ledger) {
+    pub(super) fn read_ledger(&mut self, ledger: &Ledger) {
         let Some(write_off) = ledger.write_offs_after(self.written_off).last() else { return };
         self.written_off = write_off.index;
         let claims = ledger.claims_after(Index(0)).take_while(|&(index, _)| index < write_off.index);
-        for Spared { doc, targets } in claims.flat_map(|(_, claim)| claim.spared) {
-            self.targets.entry(doc).or_default().merge(&documents.renames.all_original(targets));
-        }
+        self.doubt(claims.flat_map(|(_, claim)| claim.spared));
+    }
+
+    fn doubt(&mut self, all: impl IntoIterator<Item = Spared>) {
+        all.into_iter().for_each(|spared| self.in_doubt.entry(spared.doc.clone()).or_default().push(spared));
+    }
+
+    /// Takes on the targets of plain deletes, and of replacements whose new text has outlasted the write-off.
+    fn settle_doubts(&mut self, env: &mut Env, documents: &mut Documents) {
+        self.in_doubt.retain(|name, all| {
+            let Some(doc) = documents.catalog.find(name) else { return true };
+            let has_passed = documents.level(doc).index >= self.written_off && documents.is_current(doc);
+            let is_ready = has_passed && documents.catalog[doc].exists() && !documents.stranded.contains(doc);
+            let Some(copy) = is_ready.then(|| documents.fleet_copy(env, doc)).flatten() else { return true };
+            let is_there = |ids: Span| copy.position_of(ids.start).is_some() || !copy.stretches_of(ids).is_empty();
+            for Spared { targets, new_text, .. } in all.drain(..) {
+                if new_text.is_empty() || documents.renames.all_current(new_text).spans().any(is_there) {
+                    self.targets.entry(name.clone()).or_default().merge(&documents.renames.all_original(targets));
+                }
+            }
+            false
+        });
     }
 
     /// For changes, as they were made, that have just been issued again.
@@ -75,9 +96,8 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
-        for due in reports.rivalled.take_due(&mut env.store, documents, &reports.losses) {
-            self.targets.entry(due.doc).or_default().merge(&due.ids);
-        }
+        self.doubt(reports.rivalled.take_due(&mut env.store, documents));
+        self.settle_doubts(env, documents);
         for name in Vec::from_iter(self.targets.keys().cloned()) {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
                 continue;

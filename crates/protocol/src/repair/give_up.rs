@@ -33,11 +33,11 @@ pub fn give_up(
     }
     let cut = &documents.progress.newest().cut;
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
-    // A peer that has lost its place in the ledger may be reading this again, and have receipts for the new text.
+    let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
+    let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
+    // A peer that has lost its place in the ledger may be reading this again, and have receipts and stubs for the new text.
+    reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void, at);
     if documents.progress.read() > Index(0) {
-        let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
-        let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
-        reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
         reports.stubs.cancel(&mut env.store, documents.name(doc), &void);
     }
     documents.inventory.remove(&ids);

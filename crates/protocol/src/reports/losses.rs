@@ -141,11 +141,6 @@ impl Losses {
         }
     }
 
-    /// Whether it has been reported so.
-    pub(super) fn is_void(&self, ids: Span) -> bool {
-        self.void.touches(ids)
-    }
-
     /// Unless there is no text.
     pub fn report_written_off(&mut self, env: &mut Env, doc: &str, text: String) {
         if !text.is_empty() {
@@ -177,9 +172,10 @@ impl Losses {
         self.save(&mut env.store);
     }
 
-    /// No disk is to blame for this document's edits among these first ids.
-    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version) {
-        self.given_up.extend(receipts.of(store, ids).into_iter().filter(|it| it.doc == doc).map(|it| it.ids));
+    /// No disk is to blame for this document's edits among these first ids, if they were made before the give-up `at`.
+    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version, at: Index) {
+        let is_void = |receipt: &Receipt| receipt.doc == doc && receipt.ground.edition < at;
+        self.given_up.extend(receipts.of(store, ids).into_iter().filter(is_void).map(|it| it.ids));
         self.save(store);
     }
 

@@ -31,7 +31,7 @@ mod written_off;
 pub use judge::add_followers;
 pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
-pub use receipts::Receipt;
+pub use receipts::{Ground, Receipt};
 pub use state::Reports;
 pub use stranded::Restored;
 pub use stubs::{RequestHash, Stub};

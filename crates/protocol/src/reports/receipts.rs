@@ -4,7 +4,7 @@
 //! time, which can only fall short of real time, so a wrong wall clock cannot expire one early.
 
 use crate::api::Revision;
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
@@ -31,7 +31,25 @@ pub struct Receipt {
     pub ids: Span,
     /// Of the text that it led to.
     pub revision: Revision,
+    /// What it was made on.
+    pub ground: Ground,
     running_seconds: u64,
+}
+
+/// What a retry must know of the text that the first try met.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Ground {
+    /// Any give-up of the document after this place in the ledger has taken the edit with it.
+    pub edition: Index,
+    /// If it deleted and named no base: a hash of the ids that stood there.
+    pub doomed: Option<u32>,
+}
+
+impl Receipt {
+    /// It is dated when it is filed.
+    pub fn new(id: String, doc: DocId, ids: Span, revision: Revision, ground: Ground) -> Receipt {
+        Receipt { id, doc, ids, revision, ground, running_seconds: 0 }
+    }
 }
 
 struct Bundle {
@@ -120,13 +138,13 @@ impl Receipts {
     }
 
     /// Adds one, in the same commit as its change.
-    pub fn file(&mut self, store: &mut Store, now: Time, id: String, doc: DocId, ids: Span, revision: Revision) {
+    pub fn file(&mut self, store: &mut Store, now: Time, mut receipt: Receipt) {
         let running_seconds = self.running_seconds(now);
         let number = self.bundles.back().map_or(0, |last| {
             let full = last.hints.len() >= BUNDLE_RECEIPTS || running_seconds > last.first_seconds + BUNDLE_SECONDS;
             last.number + u32::from(full)
         });
-        let receipt = Receipt { id, doc, ids, revision, running_seconds };
+        receipt.running_seconds = running_seconds;
         store.push(Kind::Receipts.slot(number), &receipt);
         self.index(number, &receipt);
     }
@@ -199,7 +217,7 @@ mod tests {
         let (mut receipts, doc) = (Receipts::new(now), DocId(0));
         for number in 0..5000 {
             let ids = Span::new(PeerId(0).stream(0), number..number + 1);
-            receipts.file(store, now, number.to_string(), doc, ids, Revision(number));
+            receipts.file(store, now, Receipt::new(number.to_string(), doc, ids, Revision(number), Ground::default()));
         }
         assert_eq!(receipts.find(store, doc, "10").unwrap().revision, Revision(10));
         assert_eq!(receipts.find(store, doc, "3000").unwrap().revision, Revision(3000));
@@ -215,10 +233,14 @@ mod tests {
         let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
         let (mut receipts, ids) = (Receipts::new(now), |number| Span::new(PeerId(0).stream(0), number..number + 1));
         for number in 0..100 {
-            receipts.file(store, now, number.to_string(), DocId(number as u32), ids(number), Revision(0));
+            receipts.file(
+                store,
+                now,
+                Receipt::new(number.to_string(), DocId(number as u32), ids(number), Revision(0), Ground::default()),
+            );
         }
         assert_eq!(receipts.name_of(store, ids(0)).unwrap(), "0");
-        receipts.file(store, now, "100".into(), DocId(0), ids(100), Revision(0));
+        receipts.file(store, now, Receipt::new("100".into(), DocId(0), ids(100), Revision(0), Ground::default()));
         store.delete(Kind::Receipts.slot(0));
         assert!((1..=100).all(|number| receipts.name_of(store, ids(number)) == Some(number.to_string())));
         receipts.forget_names();

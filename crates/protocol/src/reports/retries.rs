@@ -1,7 +1,6 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
 use super::losses::is_kept;
-use super::receipts::Receipt;
 use super::state::Reports;
 use super::stubs::{DocHash, RequestHash, Stub};
 use crate::api::Lost;
@@ -65,8 +64,9 @@ impl Reports {
             self.receipts.cancel(&mut env.store, doc, renaming.ids());
             self.stubs.cancel(&mut env.store, documents.name(doc), renaming.ids());
         }
-        for Receipt { id, doc, ids, revision, .. } in receipts {
-            self.receipts.file(&mut env.store, env.now, id, doc, renaming.span(ids), revision);
+        for mut receipt in receipts {
+            receipt.ids = renaming.span(receipt.ids);
+            self.receipts.file(&mut env.store, env.now, receipt);
         }
     }
 

@@ -2,7 +2,6 @@
 
 use super::judge::{add_followers, judge};
 use super::outcomes::Outcomes;
-use super::rivalled::to_delete_again;
 use super::state::Reports;
 use super::unreported::{Batch, Look};
 use crate::api::Outcome;
@@ -78,8 +77,7 @@ impl Reports {
         let claimed_to_move =
             Version::from_iter(changes.iter().map(Change::span).filter(|&it| self.outcomes.is_claimed_to_move(it)));
         changes.retain(|change| documents.is_ours(change.span()));
-        let deletes = to_delete_again(&mut env.store, doc, &changes);
-        self.rivalled.keep(&mut env.store, documents, doc, &deletes);
+        self.rivalled.keep(&mut env.store, documents, doc, &changes);
         // After damage, the fleet's own changes are stranded too.
         let stranded = stranded::changes(&mut env.store, doc);
         let own_side = self.absence.own_side(documents, &stranded, self.absence.last_removal.as_ref());

@@ -230,3 +230,18 @@ fn a_retry_that_crosses_a_give_up_does_not_take_effect_again() {
         assert!(fleet.losses(SHIP).iter().all(|loss| matches!(loss.what, Lost::GivenUp(_))));
     }
 }
+
+/// Damage has taken its place in the ledger, so it might have been reading of the give-up for the second time.
+#[test]
+fn a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place() {
+    let mut fleet = at_sea("Day 1.");
+    let ids = fleet.append_as(SHIP, "entry", " Soundings.");
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Progress.slot(0))]));
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.append(SHORE[0], "Day 1. Soundings.");
+    come_home(&mut fleet, SHIP);
+    assert!(fleet.counts().contains_key("damage: all in doubt") && ids.is_some());
+    assert_eq!(fleet.append_as(SHIP, "entry", " Soundings."), ids);
+    assert_eq!(fleet.text(SHIP), "Day 1. Soundings.");
+}

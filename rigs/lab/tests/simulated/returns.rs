@@ -357,8 +357,7 @@ fn known_issue_a_retired_authors_delete_is_lost_with_a_rival_that_came_after_its
 }
 
 #[test]
-#[should_panic(expected = "no reading is left")]
-fn known_issue_text_that_both_sides_replaced_is_deleted_again_though_both_new_texts_are_lost() {
+fn text_that_both_sides_replaced_stays_if_both_new_texts_are_lost() {
     let mut fleet = claimed((5..7, "55"), |fleet| fleet.splice(BASE, 5..7, "45"));
     fleet.connect(&[BASE, GATEWAY]);
     fleet.run_to_the_moment(|fleet| fleet.text(BASE).contains("55"));
@@ -370,8 +369,7 @@ fn known_issue_text_that_both_sides_replaced_is_deleted_again_though_both_new_te
 }
 
 #[test]
-#[should_panic(expected = "it has deleted other text")]
-fn known_issue_the_retry_of_a_lost_rival_deletes_other_text_once_its_own_is_deleted_again() {
+fn the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again() {
     let patches = vec![Splice { position: 5, deleted: 3, inserted: "".into() }];
     let request = Request::Edit { doc: Fleet::LOG.into(), id: "rival".into(), base: None, patches };
     let mut fleet = claimed((5..8, ""), |fleet| assert!(matches!(fleet.ask(BASE, &request), Some(Ok(_)))));
@@ -382,10 +380,30 @@ fn known_issue_the_retry_of_a_lost_rival_deletes_other_text_once_its_own_is_dele
     assert_eq!(fleet.text(BASE), "wind kn NNW", "it has deleted other text");
 }
 
-/// The ship's one delete covers thousands of the base's, and its claim lists each.
+/// Only the rival is lost, so the old text would stand beside the new.
 #[test]
-#[should_panic(expected = "the claim never crosses")]
-fn known_issue_a_claim_that_lists_thousands_of_rivals_outlasts_each_contact() {
+fn a_replacement_that_outlasts_its_rival_stays_whole() {
+    for is_retired in [false, true] {
+        let mut fleet = claimed((5..7, "55"), |fleet| fleet.delete(BASE, "40"));
+        fleet.settle();
+        fleet.connect(&[BASE, GATEWAY]);
+        fleet.run_to_the_moment(|fleet| {
+            let have = fleet.inspect(GATEWAY, |it| it.have().clone()).unwrap();
+            fleet.text(BASE).contains("55")
+                && fleet.inspect(BASE, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+        });
+        damage_both_bases(&mut fleet);
+        if is_retired {
+            fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
+        }
+        piece_together(&mut fleet);
+        assert_eq!(fleet.text(CAMP), "wind 55 kn NNW");
+    }
+}
+
+/// The ship's one delete covers thousands of the base's.
+#[test]
+fn a_claim_with_thousands_of_rivals_crosses_in_short_contacts() {
     const RIVALS: usize = 40_000;
     let plan = Plan { audit_chance: 0.0, site_kbit: vec![10_000, 8], ..Plan::new(&[0, 1], &"a".repeat(10 * RIVALS)) };
     let (mut fleet, ship) = (Fleet::new(plan), 1);

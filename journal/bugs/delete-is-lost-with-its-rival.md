@@ -19,7 +19,7 @@ and the document was pieced together from an older copy. The words came back for
 That is safe even if the claim was never acted on, since a cut had deleted them. On real peers the text stayed before this, and goes with it. It costs a field in each claim, kept for ever: about two bytes for each range that both sides had deleted.
 Several members may delete the same text at once. A first form also listed targets that an earlier write-off had taken. That gave eight times the routed bytes in `two-lost-disks` at 12 kbit/s, and its test failed.
 
-**What is left.** Only the author knows the targets of a delete that needed no claim, having been made on an old copy, and those that a rival took between the claim and its issue. If it is retired or loses the list, that text stays.
+**What is left.** Only the author knows the targets of a delete that needed no claim, having been made on an old copy, those that a rival took between the claim and its issue, and those that [do not fit in the claim](claim-with-many-rivals-outlasts-each-contact.md). If it is retired or loses the list, that text stays.
 To claim those too would restart the fleet's feeds for each such edit, and to keep them in the change would break the rule on which purging rests.
 The tests are `known_issue_a_retired_authors_delete_that_needed_no_claim_is_lost_with_its_rival` and `known_issue_a_retired_authors_delete_is_lost_with_a_rival_that_came_after_its_claim`. In both the text goes if the author is not retired.
 

@@ -14,4 +14,4 @@
 
 **Cost.** One pass over the journal at each return. If the rival and the new version are both lost, what both had deleted is deleted again, and the rest of the edit is not.
 
-**Independent reading.** On real peers the old text came back whole where only the ship had replaced it. Where [both sides had](text-that-both-replaced-is-deleted-again.md), no reading is left.
+**Independent reading.** On real peers the old text came back whole where only the ship had replaced it. Where [both sides had](text-that-both-replaced-is-deleted-again.md), no reading was left. The fix for that has taken the place of this one.

@@ -4,19 +4,18 @@
 - State: partly mended
 - Found by: a tester of the operator's tools
 - Cases: none
-- Test: `a_give_up_that_is_agreed_after_its_command_has_ended_keeps_the_text` in `crates/daemon/tests/processes/losses.rs`, and `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` in `rigs/lab/tests/simulated/giving_up.rs`
+- Test: `a_give_up_that_finds_no_council_changes_nothing` and `a_give_up_that_was_cut_short_is_finished_by_running_it_again_even_after_a_restart` in `crates/daemon/tests/processes/losses.rs`, and `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` in `rigs/lab/tests/simulated/giving_up.rs`
 
 **How it showed.** On real peers, the command timed out or was interrupted, the council then agreed, and the document was empty everywhere. Every peer still had the text in `losses`.
 
 **Cause.** It was the command that appended the text that could be read.
 
-**Fix.** The peer does that (`http/give_up.rs`). If its client has gone, it waits for the answer to an empty motion, after which the give-up's fate is known. If it was agreed, the peer catches up,
-and appends the text unless somebody has written in the document, who may have put it back by hand.
+**Fix.** The peer does that (`http/give_up.rs`), also if its client is interrupted. It first waits for the answer to an empty motion, so a give-up that finds no council is never asked for.
+If contact fails in the round trip after that, the same command finishes the work later, also after a restart: the ledger says who had the document given up, and the loss has its text.
 
-**Cost.** A `keep` parameter. Give-ups on one peer take turns, and `status` shows a waiting request until the council has answered.
+**Cost.** A `keep` parameter, and one more round trip to the council. Give-ups on one peer take turns. On a document that was given up here and emptied on purpose since, `give-up` puts the old text back, until the loss is dismissed.
 
-**Tried.** A peer that is restarted before it hears has forgotten the request. A second run of the command could append the text, but cannot tell an empty document that was meant, as by `import --replace`,
-and a wish that is kept on disk would be acted on again by every backup of it. The command says what may happen, and where the text is.
+**What is left.** After such a late agreement the document is empty until the command is run again. It fails, and says so.
 
-**Independent reading.** On real peers, three more `give-up` commands behind one that had timed out were refused, and the text stood once. A peer with such a request waiting stopped at once when told to.
-A small `import --replace` just after the agreement, and a large one four seconds later, left exactly the file. But [the text can stand twice](late-give-up-doubles-its-text.md) beside an edit that is still on its way.
+**Tried.** The peer appended the text by itself when it heard at last. That [doubled it](late-give-up-doubles-its-text.md), and was taken out. One of the two must remain: a peer that cannot hear the operator's either takes no edits to that document,
+for as long as that ship is away, or its user may put the text back too.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent tester of the disk fixes, in the simulator
 - Cases: none
-- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` in `rigs/lab/tests/simulated/mending.rs`
+- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author`, `an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_away` and `a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** Every base that had some text was damaged, past parity. A member's later edit was anchored in that text. The leader pieced the document together and anchored the edit anew.
 Its author reports [a loss in that document](write-off-went-unreported.md), but not that this edit has moved. Its text is kept.
@@ -15,12 +15,12 @@ The fuzzer found it too, in 3 of 2,000 seeds, once it damaged two holders of a c
 
 **Fix.** A damaged peer that takes a base from after a write-off reports each edit of its own that may have been put back (`reports/written_off.rs`). It is `moved` if its anchor is gone from that base, or it hangs on such an edit, and otherwise `unchecked`.
 If the change went with the damaged base, the receipt names it, and its text is what the new base has left of it.
+An author with a sound disk, whom an operator would not wait for, reports only those that are `moved`, and as `unchecked` those in its base that stood right behind lost text.
 
 **Cost.** Edits that kept their place are `unchecked` too: one report for each since the checkpoint of the older copy.
 
 **What is left.** An edit has no report if it went with the base and its receipt has expired, or if none of its text is left. It was tried to report the latter too, but a receipt does not say whether its edit was a delete or is lost,
-and two tests had a lost edit called `unchecked`, and fuzz seed 5512697 one called `moved`. An author with a sound disk, whom an operator would not wait for, is told only of the lost text:
-`known_issue_an_edit_that_a_damaged_leader_moves_is_not_reported_on_a_sound_author_that_was_away`.
+and two tests had a lost edit called `unchecked`, and fuzz seed 5512697 one called `moved`.
 To send the outcomes with the write-off was not built: the leader has them only after the decision, and the author would still lack the text.
 
 **Independent reading.** On real peers, a damaged author had typed 1,500 keystrokes after the lost text. It had one `moved` report for each, the same after a kill, and every peer had them all. That run gave no `unchecked`, so a flood of those was not seen. Nothing was found.

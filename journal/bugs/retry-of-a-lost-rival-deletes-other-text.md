@@ -1,15 +1,18 @@
 # After a write-off, the retry of a lost delete takes other text, since its own was deleted again
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: an independent tester of the last fixes to reports
 - Cases: none
-- Test: `known_issue_the_retry_of_a_lost_rival_deletes_other_text_once_its_own_is_deleted_again` in `rigs/lab/tests/simulated/returns.rs`
+- Test: `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` in `rigs/lab/tests/simulated/returns.rs`, and `the_retry_of_a_lost_edit_with_no_base_deletes_only_what_its_first_try_did` in `damage.rs` there
 
 **How it showed.** On real peers, the shore and a removed ship had both deleted "40 " from "wind 40 kn NNW". Damage took the shore's delete from every base, and it was named as lost. "40 " was deleted again for the ship's sake.
 The shore's client then sent its request again, with no `base`, and left "wind NNW". It holds at 9b56c23, and if the ship has deleted nothing.
 
 **Cause.** A retry of an edit that is named as lost takes effect, by position. [The fix for a delete that is lost with its rival](delete-is-lost-with-its-rival.md) guards the ship's retry against that, but not the rival's.
 
-**Tried.** Nothing: there was no time. The fix was not undone, since without it a saved delete is undone with no client's doing, while this needs a retry with no `base` after the same double damage.
-To refuse such a retry with `MaybeSavedBefore` might mend it.
+It needs no rival: any edit before that place, between the loss and the retry, did the same.
+
+**Fix.** The receipt of an edit that deletes and names no base has a hash of the ids that stood there. If the edit is lost, its retry takes effect only on the same ids, and is otherwise `base-too-old`.
+
+**Cost.** Up to six bytes in a receipt, and one look at those ids for each such edit. A lost delete of text that was lost too, and typed again by its own retry, is refused.

@@ -1,13 +1,16 @@
 # A retry of a saved edit got 503 while its damaged peer joined again
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `known_issue_a_retry_of_a_saved_edit_is_put_off_while_a_damaged_peer_joins_again` in `rigs/lab/tests/simulated/fuzzer.rs`
+- Test: `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` in `rigs/lab/tests/simulated/damage.rs`
 
 **How it showed.** Seed 2879969920, at 9b56c23 and 4dcb0fb. Blobs vanished from a running peer, which then saved an edit and was killed. It started with a nameless document, and joined again. The retry was answered `joining`, and not as saved.
 
-**Cause.** By the trace, the receipt cannot be found while its document has no name. The run ends there, so it does not show whether a later retry takes effect once.
+**Cause.** The checker's. The edit had gone with its document's name, and its text was handed back, so "saved" would have been false. The checker had not seen the name go: the disk had lost its head before,
+so only a log had the name, and it counted none of those.
 
-**Tried.** Nothing yet.
+**Fix.** After a blow that takes blobs or commits from a running peer, it looks for nameless changes at the next start, and demands them back. The test also shows that a later retry takes effect once.
+
+**Cost.** None.

@@ -557,6 +557,11 @@ def late_give_up_doubles_its_text(is_apart=True):
         office.cli("give-up", "log", "--wait", "1s", check=False)
         send(signal.SIGSTOP, office)
         send(signal.SIGCONT, a, b, c)
+        if not soon(lambda: not any(map(is_damaged, (a, b, c))), 20):
+            # It was never put to the council. This leaves the document as an agreement would whose answer came too late.
+            send(signal.SIGCONT, office)
+            until("it is given up", lambda: office.call("/v1/docs/log/give-up", method="POST") is not None)
+            send(signal.SIGSTOP, office)
         until("it is agreed", lambda: not any(map(is_damaged, (a, b, c))), 20)
         if is_apart:
             stop(c)
@@ -569,6 +574,8 @@ def late_give_up_doubles_its_text(is_apart=True):
         time.sleep(12)
         start(c)
         until("they agree", lambda: c.status()["confirmed"] and line in c.text() == office.text())
+        office.cli("give-up", "log", check=False)
+        time.sleep(2)
         expect(c.text() == line, f"everyone reads {c.text()!r}")
 
 

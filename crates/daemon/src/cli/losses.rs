@@ -62,18 +62,18 @@ pub struct GiveUp {
 pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()> {
     for doc in docs {
         let path = document_path(&doc);
-        let earlier = peer.get::<Vec<Loss>>("/v1/losses").await?.last().map(|loss| loss.number);
         let agreed = peer.post::<Agreed>(&format!("{path}/give-up?keep=true&wait={}", wait.wait), &()).await;
         agreed.map_err(|error| match Problem::code_of(&error) {
             Some(Code::Undecided) => error.context(format!(
-                "{doc} may yet be given up. This peer then puts its text back, unless it is restarted first or somebody has written in it; `driftline losses` will have that too"
+                "run this again once the council answers: if {doc} is given up meanwhile, it is empty until then, and `driftline losses` has its text"
             )),
             _ => error.context(format!("cannot give up {doc}")),
         })?;
         let losses: Vec<Loss> = peer.get("/v1/losses").await?;
         let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
-        // The first is the text that could be read. Any others have edits that it did not show.
-        let mut texts = losses.into_iter().filter(|loss| Some(loss.number) > earlier).filter(is_it);
+        // Of the last give-up's, the first is the text that could be read. Any others have edits that it did not show.
+        let all = Vec::from_iter(losses.into_iter().filter(is_it));
+        let mut texts = all.chunk_by(|first, next| first.at == next.at).last().into_iter().flatten();
         let Loss { text, .. } = texts.next().context("its text was dismissed meanwhile")?;
         let kept = count(text.chars().count(), "character");
         say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;

@@ -1,24 +1,24 @@
 //! Giving up a document that nobody can supply, and beginning it anew with what could be read.
 //!
-//! The council may agree after the client has stopped waiting, so a task of its own sees the matter through.
+//! The text goes back only while an operator waits for that: later, others may be putting it back too. So the council is asked
+//! only once it is known to answer. If it still agrees too late, the same request puts the text back when it is made again.
 
 use super::documents::Named;
-use super::operate::{Agreed, Wait, ask, submit_nothing};
+use super::operate::{Agreed, Wait, ask, catch_up};
 use super::{Answer, App};
+use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::problem::{Code, Problem};
+use driftline_node::{hex, random};
 use driftline_protocol::api::{Lost, Request};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Motion;
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::oneshot;
 use utoipa::IntoParams;
 
 /// Well within what one edit may insert.
 const PIECE_BYTES: usize = 1 << 20;
-const LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -38,103 +38,72 @@ pub(super) async fn give_up(
     Query(wait): Query<Wait>,
     Query(Keep { keep }): Query<Keep>,
 ) -> Answer<Agreed> {
-    let doc = name.clone();
+    // It goes on if the client leaves, for as long as that would have waited.
+    let task = tokio::spawn(async move {
+        let _turn = app.giving_up.lock().await;
+        let before = next_step(&app, name.clone(), keep).await?;
+        catch_up(&app, wait).await?;
+        match (before, next_step(&app, name.clone(), keep).await?) {
+            (Step::GiveUp(read), Step::GiveUp(_)) => {
+                let decision = app.engine.submit(Motion::GiveUp { doc: name.to_string(), read });
+                let _ = ask(&app, wait, decision, "though it may still agree").await?;
+            }
+            (_, Step::PutBack) => {}
+            (Step::PutBack, Step::GiveUp(_)) => return Err(Code::Denied.because("it has been damaged again meanwhile")),
+        }
+        if keep { put_the_text_back(&app, name).await } else { Ok(()) }
+    });
+    task.await.expect("a give-up does not panic").map(|()| Json(Agreed {}))
+}
+
+enum Step {
+    /// It is damaged, as of this place in the ledger.
+    GiveUp(Index),
+    /// This peer was the last to have it given up, and it is empty.
+    PutBack,
+}
+
+async fn next_step(app: &App, doc: Arc<str>, keep: bool) -> Result<Step, Problem> {
     let look = app.engine.inspect(move |node| {
         // Damage is only known once the document has been read.
-        let _ = node.peer.peek(&name);
-        Ok((node.peer.health().damaged.contains(&name), node.ledger()?.index()))
-    });
-    let (is_damaged, read) = look.await?;
-    if !is_damaged {
-        return Err(Code::Denied.because("that document is not damaged on this peer"));
-    }
-    let decision = async {
-        let (turn, app) = (app.giving_up.clone().lock_owned().await, app.clone());
-        let (_is_waiting, has_left) = oneshot::channel::<()>();
-        let task = tokio::spawn(async move {
-            let attempt = Attempt::begin(app, doc).await?;
-            let app = &attempt.app;
-            tokio::select! {
-                decision = app.engine.submit(Motion::GiveUp { doc: attempt.doc.to_string(), read }) => {
-                    decision?;
-                    return if keep { attempt.put_the_text_back().await } else { Ok(()) };
-                }
-                _ = has_left => {}
-            }
-            let _ = submit_nothing(app).await;
-            let is_due = keep && attempt.was_agreed().await?;
-            drop(turn);
-            if is_due && attempt.is_still_empty().await { attempt.put_the_text_back().await } else { Ok(()) }
-        });
-        task.await.expect("a give-up does not panic")
-    };
-    ask(&app, wait, decision, "though it may still agree").await
-}
-
-struct Attempt {
-    app: App,
-    doc: Arc<str>,
-    /// How far the ledger and the losses went before it.
-    read: Index,
-    last_loss: Option<u64>,
-}
-
-impl Attempt {
-    async fn begin(app: App, doc: Arc<str>) -> Result<Attempt, Problem> {
-        let look =
-            app.engine.inspect(|node| Ok((node.ledger()?.index(), node.peer.losses().last().map(|it| it.number))));
-        let (read, last_loss) = look.await?;
-        Ok(Attempt { app, doc, read, last_loss })
-    }
-
-    async fn was_agreed(&self) -> Result<bool, Problem> {
-        let (doc, read) = (self.doc.clone(), self.read);
-        let look = self.app.engine.inspect(move |node| {
-            let mut claims = node.ledger()?.claims_after(read);
-            Ok(claims.any(|(_, claim)| claim.given_up.as_deref() == Some(&doc) && Some(claim.by) == node.peer.me()))
-        });
-        look.await
-    }
-
-    /// Days may have passed, in which somebody else has put the text back. So this waits for all that they wrote.
-    async fn is_still_empty(&self) -> bool {
-        loop {
-            tokio::time::sleep(LOOK).await;
-            let doc = self.doc.clone();
-            let look = self.app.engine.inspect(move |node| {
-                Ok(node.peer.is_fresh(&doc).then(|| node.peer.peek(&doc).ok()).flatten().map(|text| text.is_empty()))
-            });
-            if let Ok(Some(is_empty)) = look.await {
-                return is_empty;
-            }
+        let is_empty = node.peer.peek(&doc).is_ok_and(|text| text.is_empty());
+        if node.peer.health().damaged.contains(&doc) {
+            return Ok(Step::GiveUp(node.ledger()?.index()));
         }
-    }
+        let mut claims = node.ledger()?.claims_after(Index(0));
+        let last = claims.rfind(|(_, claim)| claim.given_up.as_deref() == Some(&doc));
+        if !(keep && is_empty && last.is_some_and(|(_, claim)| Some(claim.by) == node.peer.me())) {
+            Err(Code::Denied.because("that document is not damaged on this peer"))
+        } else if !node.peer.is_fresh(&doc) {
+            Err(Code::Denied.because("it is given up, and this peer has yet to hear what was written since; ask again"))
+        } else {
+            Ok(Step::PutBack)
+        }
+    });
+    look.await
+}
 
-    async fn put_the_text_back(&self) -> Result<(), Problem> {
-        let (doc, earlier) = (self.doc.clone(), self.last_loss);
-        let look = self.app.engine.inspect(move |node| {
-            let mut losses =
-                node.peer.losses().filter(|it| Some(it.number) > earlier && it.doc.as_deref() == Some(&doc));
-            // The first is the text that could be read. Any others have edits that it did not show.
-            let first = losses.find_map(|loss| match &loss.what {
-                Lost::GivenUp(text) => Some((loss.number, text.clone())),
+async fn put_the_text_back(app: &App, doc: Arc<str>) -> Result<(), Problem> {
+    let name = doc.clone();
+    let look = app.engine.inspect(move |node| {
+        let texts =
+            node.peer.losses().filter(|it| it.doc.as_deref() == Some(&name)).filter_map(|loss| match &loss.what {
+                Lost::GivenUp(text) => Some((loss.at, text)),
                 _ => None,
             });
-            first.ok_or_else(|| Code::Denied.because("it is given up, but its text was dismissed meanwhile"))
-        });
-        let (number, text) = look.await?;
-        for (part, text) in pieces(&text).enumerate() {
-            let append =
-                Request::Append { doc: self.doc.clone(), id: format!("give-up-{number}-{part}"), text: text.into() };
-            self.app.engine.request(append).await.map_err(|problem| {
-                problem.code.because(format!(
-                    "it lacks some or all of its text now, and `driftline losses` has it: {}",
-                    problem.detail
-                ))
-            })?;
-        }
-        Ok(())
+        // Of the last give-up's, the first is the text that could be read. Any others have edits that it did not show.
+        let text = texts.reduce(|first, next| if next.0 == first.0 { first } else { next }).map(|it| it.1.clone());
+        text.ok_or_else(|| Code::Denied.because("it is given up, but its text has been dismissed"))
+    });
+    let (text, nonce) = (look.await?, hex(&random::<8>()));
+    for (part, text) in pieces(&text).enumerate() {
+        let append = Request::Append { doc: doc.clone(), id: format!("give-up-{nonce}-{part}"), text: text.into() };
+        app.engine.request(append).await.map_err(|problem| {
+            let lack = "it lacks some or all of its text now, and `driftline losses` has it";
+            problem.code.because(format!("{lack}: {}", problem.detail))
+        })?;
     }
+    Ok(())
 }
 
 /// At least one, since it takes an edit for other peers to know of a document.

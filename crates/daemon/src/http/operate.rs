@@ -20,7 +20,7 @@ const WAIT_SECONDS: u32 = 60;
 /// A restoration first listens for a minute and a half, so the usual wait would always give it up.
 const RESTORE_WAIT_SECONDS: u32 = 180;
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Wait {
     /// How many seconds to wait for the council; 60 if left out, or 180 for a restoration.
@@ -53,13 +53,9 @@ pub(super) async fn ask(
 }
 
 /// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
-async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
-    ask(app, wait, submit_nothing(app), "so nothing is changed, and you must ask again").await.map(drop)
-}
-
-/// Once this is decided, no motion that this peer has retracted can still take effect.
-pub(super) async fn submit_nothing(app: &App) -> Result<(), Problem> {
-    app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() }).await
+pub(super) async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
+    let nothing = app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() });
+    ask(app, wait, nothing, "so nothing is changed, and you must ask again").await.map(drop)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

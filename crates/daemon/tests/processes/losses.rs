@@ -107,7 +107,7 @@ async fn a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_b
 }
 
 #[tokio::test]
-async fn a_give_up_that_is_agreed_after_its_command_has_ended_keeps_the_text() {
+async fn a_give_up_that_finds_no_council_changes_nothing() {
     use rustix::process::{Signal, kill_process};
     let [mut ada, mut shore, mut camp] = fleet(["ada", "shore", "camp"], "Day 1. ").await;
     ada.says("voters ada shore");
@@ -122,11 +122,25 @@ async fn a_give_up_that_is_agreed_after_its_command_has_ended_keeps_the_text() {
     until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;
     ada.reaches("it is damaged", |status| !status.damaged.is_empty()).await;
     kill_process(shore.pid(), Signal::STOP).unwrap();
-    ada.refuses("give-up log --wait 1s", "may yet be given up");
+    ada.refuses("give-up log --wait 1s", "nothing is changed");
     kill_process(shore.pid(), Signal::CONT).unwrap();
-    // It is not agreed if the first was seen to be out of contact. Then the second does the work.
-    ada.output("give-up log", "");
+    until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;
+    assert_eq!(ada.status().await.damaged, ["log"]);
+    ada.says("give-up log");
     shore.shows("Day 1. ").await;
+}
+
+/// Without `keep` it is left as by an agreement that comes too late.
+#[tokio::test]
+async fn a_give_up_that_was_cut_short_is_finished_by_running_it_again_even_after_a_restart() {
+    let mut ada = alone_and_damaged().await;
+    ada.client().post::<serde_json::Value>("/v1/docs/log/give-up", &()).await.unwrap();
+    ada.stop();
+    ada.start().await;
+    ada.shows("").await;
+    assert!(ada.says("give-up log").contains("begins anew"));
+    ada.refuses("give-up log", "not damaged");
+    ada.shows("Day 1. ").await;
 }
 
 #[tokio::test]

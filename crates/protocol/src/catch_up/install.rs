@@ -97,9 +97,7 @@ impl Installing {
                 _ => install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer),
             };
         }
-        if documents.catalog[doc].is_damaged() {
-            reports.report_own_written_off(env, documents, doc, &base, at.index, &purged.cut);
-        }
+        reports.report_own_written_off(env, documents, doc, &base, at.index, &purged.cut);
         documents.catalog[doc].fetch = Fetch::Difference;
         if purged_here.index > purged.index {
             base.purge(&purged_here.cut);

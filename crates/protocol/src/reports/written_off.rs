@@ -1,7 +1,7 @@
-//! What another peer's write-off has done to a damaged peer's own edits.
+//! What another peer's write-off has done to this peer's own edits.
 //!
-//! That peer may have pieced the document together, and anchored them anew. A write-off does not say which, and a damaged copy
-//! cannot be compared. So an edit is `moved` if its anchor is gone, and otherwise `unchecked`.
+//! That peer may have pieced the document together, and anchored them anew. A write-off does not say which. So an edit is
+//! `moved` if its anchor is gone. Otherwise it is `unchecked`, unless a sound copy shows that it has kept its neighbour.
 
 use super::judge::add_followers;
 use super::state::Reports;
@@ -13,12 +13,12 @@ use driftline_text::{Document, Edit, Span, Version, last_ids};
 use std::collections::BTreeSet;
 
 impl Reports {
-    /// Names its edits that `base`, a copy as of checkpoint `at`, is sure to lack through a write-off. The others that are in
-    /// doubt, and have text there, get their final reports.
+    /// If the document is damaged, names its edits that `base`, a copy as of checkpoint `at`, is sure to lack through a write-off.
+    /// Those that have text there, and may have moved, get their final reports.
     pub fn report_own_written_off(
         &mut self,
         env: &mut Env,
-        documents: &Documents,
+        documents: &mut Documents,
         doc: DocId,
         base: &Document,
         at: Index,
@@ -26,17 +26,21 @@ impl Reports {
     ) {
         let passed = documents.progress.write_offs(documents.level(doc).index, at);
         let doubtful = Version::from_iter(passed.iter().flat_map(|write_off| write_off.ids.spans()));
-        if doubtful.is_empty() {
+        if !doubtful.spans().any(|ids| documents.is_ours(ids)) || !documents.catalog[doc].exists() {
             return;
         }
         let taken = Version::from_iter(last_ids(base).map(|last| Span::new(last.stream, 0..last.counter + 1)));
         // A base forgets a stream once all of that is purged.
         let is_lost = |ids| !taken.touches(ids) && !purged.touches(ids);
-        self.report_lost_edits(env, documents, doc, &doubtful, is_lost);
+        let sound = documents.fleet_copy(env, doc).filter(|_| !documents.catalog[doc].is_damaged());
+        if sound.is_none() {
+            self.report_lost_edits(env, documents, doc, &doubtful, is_lost);
+        }
 
         let store = &mut env.store;
         let mut changes = journal::changes(store, doc);
         changes.extend(stranded::changes(store, doc));
+        let readable = Version::from(Vec::from_iter(changes.iter().map(Change::span)));
         let receipts = self.receipts.of(store, &documents.renames.all_original(doubtful.clone()));
         let saved = receipts.iter().filter(|it| it.doc == doc).map(|it| documents.renames.current(it.ids));
         changes.extend(saved.map(|ids| as_it_reads(base, ids)));
@@ -58,6 +62,16 @@ impl Reports {
         };
         let mut moved = changes.iter().filter(is_adrift).map(Change::span).collect();
         add_followers(&mut moved, &changes);
+        if let Some(copy) = sound {
+            // A base keeps no anchors, and the character to the left may have been typed later.
+            let follows_lost_text = |span| {
+                let mut left =
+                    copy.stretches_of(span).into_iter().flat_map(|it| copy.runs(it.start.saturating_sub(1)..it.start));
+                left.any(|it| doubtful.covers(it) && is_lost(it))
+            };
+            changes
+                .retain(|it| moved.touches(it.span()) || !readable.touches(it.span()) && follows_lost_text(it.span()));
+        }
 
         let outcome = |span| match self.outcomes.of(span) {
             _ if moved.touches(span) => Outcome::Moved,

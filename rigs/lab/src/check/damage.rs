@@ -33,6 +33,8 @@ pub struct Aftermath {
     pub in_old_logs: Version,
     /// Both copies of a document's name were hit.
     pub lacks_a_name: bool,
+    /// Whole blobs or commits went, and a name may have been among them.
+    pub has_loss: bool,
 }
 
 impl Damage {

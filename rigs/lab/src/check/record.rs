@@ -335,11 +335,12 @@ impl Record {
     }
 
     /// Follows [`Record::damaged`] if the peer has not stopped.
-    pub fn runs_on_damaged(&mut self, in_old_logs: &Version, lacks_a_name: bool) {
+    pub fn runs_on_damaged(&mut self, in_old_logs: &Version, lacks_a_name: bool, has_loss: bool) {
         let new = || Aftermath { had: self.entrusted.clone(), ..Aftermath::default() };
         let aftermath = self.damage.aftermath.get_or_insert_with(new);
         aftermath.in_old_logs.merge(in_old_logs);
         aftermath.lacks_a_name |= lacks_a_name;
+        aftermath.has_loss |= has_loss;
     }
 
     /// For its next start.

@@ -35,7 +35,11 @@ struct Survey {
 
 impl Survey {
     fn of(disk: &MemoryDisk) -> Survey {
-        let mut store = Store::open(Box::new(disk.fork())).expect("no damage keeps a store from opening");
+        Survey::of_fork(disk.fork())
+    }
+
+    fn of_fork(fork: MemoryDisk) -> Survey {
+        let mut store = Store::open(Box::new(fork)).expect("no damage keeps a store from opening");
         let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
         let damaged = slots.iter().map(|slot| slot.kind).collect();
         let holed = [Kind::Journal, Kind::Stranded].map(|kind| {
@@ -130,7 +134,7 @@ impl Fleet {
         record.damaged(&spoilt, &after.nameless, next_loss);
         if is_running {
             let in_old_logs = if after.has_loss { after.named } else { Version::default() };
-            record.runs_on_damaged(&in_old_logs, after.names < before.names);
+            record.runs_on_damaged(&in_old_logs, after.names < before.names, after.has_loss);
         }
         true
     }
@@ -147,7 +151,7 @@ impl Fleet {
     /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
     pub(super) fn note_later_spoils(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;
-        let Some(Aftermath { had, in_old_logs, lacks_a_name }) = host.record.take_aftermath() else { return };
+        let Some(Aftermath { had, in_old_logs, lacks_a_name, has_loss }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
         let mut at_risk = host.record.answers_for().without(&had).without(host.record.saved_ids());
         let emptied = if survey.has_loss { Version::default() } else { in_old_logs };
@@ -157,13 +161,15 @@ impl Fleet {
         let mut spoilt = at_risk.intersection(&journalled);
         spoilt.merge(&emptied.intersection(&stranded));
         // What it has since written to a document that has lost its name must be handed back like the rest.
-        let nameless = if lacks_a_name { survey.nameless.clone() } else { Version::default() };
+        // A name that only the logs had is in no count. And a kill spares the writes that were never synced.
+        let fork = self.machines[peer].host.disk.fork_as_it_is();
+        let nameless = if lacks_a_name || has_loss { Survey::of_fork(fork).nameless } else { Version::default() };
         let spoilt = spoilt.without(&survey.named).without(&nameless);
         if !spoilt.is_empty() || !nameless.is_empty() {
             self.machines[peer].host.record.damaged(&spoilt, &nameless, survey.next_loss());
             self.say(format_args!("that has also spoilt [{}], and left nameless [{}]", ids(&spoilt), ids(&nameless)));
         }
-        if lacks_a_name {
+        if lacks_a_name || !nameless.is_empty() {
             self.harm_receipts(peer);
         }
     }

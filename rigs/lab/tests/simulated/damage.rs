@@ -1,9 +1,11 @@
 //! A damaged disk loses only what was damaged, says so, and harms nobody else.
 
+use driftline_lab::check::edit_id;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::api::{Lost, Outcome, Rejection, Request, State};
 use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_text::Splice;
 use std::time::Duration;
 
 pub const SHORE: [usize; 3] = [0, 1, 2];
@@ -389,4 +391,73 @@ fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_it
         assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Refused, Outcome::Unchecked]);
         end(fleet, "Ship's log\nDay 1.\n");
     }
+}
+
+/// The peer is killed between the write of its delete and the sync, and its next start reads that all the same.
+#[test]
+fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered() {
+    let mut deletes = 0;
+    for (seed, writes) in (0..8).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "Day 1.") });
+        let [ada, ship] = [0, 1];
+        fleet.agree(ada, Order::SetVoters(vec![ada]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Fog lifts.");
+        restart(&mut fleet, ship);
+        let now = fleet.read(ship, Fleet::LOG).unwrap();
+        assert!(fleet.damage(ship, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
+        fleet.crash_after(ship, writes);
+        let is_saved = fleet.edit(ship, &now, vec![Splice { position: 7, deleted: 4, inserted: "".into() }]);
+        come_home(&mut fleet, ship);
+        deletes +=
+            usize::from(!is_saved && fleet.losses(ship).iter().any(|it| it.what == Lost::Text("Day 1. lifts.".into())));
+        fleet.assert_promises_kept();
+    }
+    assert!(deletes > 0);
+}
+
+/// The head is gone, so only the log has the name of the new document, until a second blow takes that.
+fn after_an_edit_went_with_its_documents_name() -> Fleet {
+    let mut fleet = alone_at_sea("Day 1.");
+    restart(&mut fleet, SHIP);
+    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Head.slot(0))]));
+    fleet.create(SHIP, "soundings");
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Text(b"soundings")]));
+    let now = fleet.read(SHIP, "soundings").unwrap();
+    assert!(fleet.append_to(SHIP, &now, "40 m"));
+    fleet.crash(SHIP, Crash::Kill);
+    fleet.start(SHIP);
+    assert!(fleet.losses(SHIP).iter().any(|it| it.what == Lost::Text("40 m".into())));
+    fleet.retry(SHIP);
+    fleet.peers().for_each(|peer| come_home(&mut fleet, peer));
+    fleet
+}
+
+#[test]
+fn the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once() {
+    after_an_edit_went_with_its_documents_name().assert_promises_kept();
+
+    let mut fleet = after_an_edit_went_with_its_documents_name();
+    let request = Request::Append { doc: "soundings".into(), id: edit_id(1), text: "40 m".into() };
+    fleet.create(SHIP, "soundings");
+    (0..2).for_each(|_| assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_)))));
+    assert_eq!(fleet.read(SHIP, "soundings").unwrap().text, "40 m");
+}
+
+#[test]
+fn the_retry_of_a_lost_edit_with_no_base_deletes_only_what_its_first_try_did() {
+    let mut fleet = alone_at_sea("wind 40 kn");
+    let patch = |position, deleted, inserted: &str| Splice { position, deleted, inserted: inserted.into() };
+    let patches = vec![patch(0, 0, "Gale: "), patch(11, 2, "55")];
+    let request = Request::Edit { doc: Fleet::LOG.into(), id: "gale".into(), base: None, patches };
+    assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_))));
+    fleet.flip_a_bit(SHIP, "Gale: ");
+    come_home(&mut fleet, SHIP);
+    fleet.insert_after(SHORE[0], "wind ", "NW ");
+    fleet.settle();
+    assert!(matches!(fleet.ask(SHIP, &request), Some(Err(Rejection::BaseTooOld))));
+    fleet.delete(SHIP, "NW ");
+    (0..2).for_each(|_| assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_)))));
+    assert_eq!(fleet.text(SHIP), "Gale: wind 55 kn");
 }

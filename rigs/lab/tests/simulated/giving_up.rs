@@ -235,9 +235,14 @@ fn a_retry_that_crosses_a_give_up_does_not_take_effect_again() {
 #[test]
 fn a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place() {
     let mut fleet = at_sea("Day 1.");
+    fleet.stop(MATE);
     let ids = fleet.append_as(SHIP, "entry", " Soundings.");
     fleet.stop(SHIP);
-    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Progress.slot(0))]));
+    assert!(fleet.damage(
+        SHIP,
+        Harm::FlipBit,
+        &[Region::BothCopies(Kind::Progress.slot(0)), Region::BothCopies(Kind::Ledger.slot(0))]
+    ));
     fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
     fleet.append(SHORE[0], "Day 1. Soundings.");
     come_home(&mut fleet, SHIP);

@@ -729,8 +729,8 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
 }
 
 #[test]
-#[should_panic(expected = "it is not told of the move")]
-fn known_issue_an_edit_that_a_damaged_leader_moves_is_not_reported_on_a_sound_author_that_was_away() {
+fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_away() {
+    let mut moves = 0;
     // In some histories the damage costs nothing.
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
@@ -757,8 +757,48 @@ fn known_issue_an_edit_that_a_damaged_leader_moves_is_not_reported_on_a_sound_au
         if fleet.text(bo) == "Day 1.Day 3." {
             assert!(fleet.losses(bo).iter().any(|loss| loss.what == Lost::Text("Day 2.".repeat(100))));
             assert!(fleet.reports(bo).iter().any(|it| it.outcome == Outcome::Moved), "it is not told of the move");
+            moves += 1;
         }
     }
+    assert!(moves > 0);
+}
+
+/// The leader stops before it has compacted the edit. Its author has, and so no longer knows its anchor.
+#[test]
+fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off() {
+    let (mut outcomes, entry) = (Vec::new(), "Day 3.".repeat(100));
+    for seed in 0..16 {
+        let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+        let [ada, bo, ship] = [0, 1, 2];
+        fleet.agree(ada, Order::SetVoters(vec![ada]));
+        fleet.settle();
+        fleet.stop(ship);
+        fleet.append(ada, &"Day 2.".repeat(100));
+        fleet.settle();
+        fleet.append(bo, &entry);
+        let have = fleet.inspect(bo, |it| it.have().clone()).unwrap();
+        fleet.run_to_the_moment(|fleet| {
+            fleet.inspect(bo, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+        });
+        fleet.stop(ada);
+        fleet.run_for(Duration::from_secs(600));
+        fleet.stop(bo);
+        fleet.flip_a_bit(ada, "Day 1");
+        [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.run_for(Duration::from_secs(600));
+        for _ in 0..2 {
+            fleet.read(ada, Fleet::LOG);
+            if !fleet.damaged(ada).is_empty() {
+                fleet.agree(ada, Order::RestoreCouncil);
+                fleet.run_for(Duration::from_secs(600));
+            }
+        }
+        come_home(&mut fleet, bo);
+        if fleet.text(bo) == format!("Day 1.{entry}") {
+            outcomes.push(fleet.reports(bo).first().expect("it is not told").outcome);
+        }
+    }
+    assert!(outcomes.contains(&Outcome::Unchecked) && !outcomes.contains(&Outcome::Exact), "{outcomes:?}");
 }
 
 #[test]

@@ -102,8 +102,14 @@ impl MemoryDisk {
 
     /// Another disk, holding what this one has synced.
     pub fn fork(&self) -> MemoryDisk {
-        let mut copy = DiskState { writes_until_crash: None, writes_until_full: None, ..self.state().clone() };
+        let copy = self.fork_as_it_is();
         copy.lose_power();
+        copy
+    }
+
+    /// A copy that has the unsynced writes too, as a start after a kill finds them.
+    pub fn fork_as_it_is(&self) -> MemoryDisk {
+        let copy = DiskState { writes_until_crash: None, writes_until_full: None, ..self.state().clone() };
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 

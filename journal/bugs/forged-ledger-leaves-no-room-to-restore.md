@@ -14,3 +14,5 @@
 
 **Cost.** No bytes. A council must be restored after four billion entries, or 16 million starts of its voters, which is half as many as before.
 A liar can still jump to the limit. The voters then go on alone, and nobody takes their ledger until an operator restores the council, off the network. That forks any voter that has read further.
+
+**Independent attack**, at 31db95fe. By reading only, for an honest restoration that is refused or a signed one that counts twice. Found nothing.

@@ -15,3 +15,5 @@ Another gave a laptop a new name with no trace of the old, so that `revoke NAME`
 as a fork, since the reader may be the one that was misled. So `Forged` rests on the sealed epochs alone, no honest peer can earn it, and `status` names whoever does. A retirement or revocation is done only when the roster shows it.
 
 **Cost.** A removal's news carries the list of voters, about ten bytes. A ship from which a liar has taken an open ticket forks when it next hears of that ticket. The liar could have forked it anyway.
+
+**Independent attack**, at 31db95fe. No way was found, by reading, to revive a signature. But an honest peer can earn `Forged`, by passing on [a line that was dated back](forged-ledger-dated-ahead.md).

@@ -23,3 +23,6 @@ longer on a thin link, and still begins again with each contact. No edit, row or
 
 **Runs**, at 9379d75d. The simulated and process tests pass, and 30 runs of the story `newcomer`. So do 1,500 fuzz seeds and 300 of backups, from 969514854. Of 300 voyages, 969515118 fails as `APART BESIDE A PREVIEW`, and is not traced.
 Two seeds had failed with an earlier form, and signing had no part in either: one was [the checker's fault](../changed-checks/signing.md), and the other [a known issue](concurrent-edits-change-sides.md).
+
+**Independent attack**, at 31db95fe. Both cases hold, and break if signatures go unchecked. No way was found, by reading, to admit, appoint, retire or revoke without a warrant, but a revocation can be [undone on one peer](forged-ledger-dated-ahead.md).
+On real peers, nobody honest was refused or named in a history with a shared ticket that outlived its retired issuer and a restoration, an expired one, a renaming, an emptied disk and a backup. Wrong clocks were only read for, and by `expired_ticket_comes_back`.

@@ -19,3 +19,7 @@
 - *A pinned founding* would keep a contact from showing an emptied peer another fleet under the same number. That contact could fork it just as well with the true one.
 
 `operator_takes_back_a_seized_council` shows that [the remedy](../../docs/operating.md#after-a-theft) works once the thief is cut off. It was not tried against one that goes on writing entries.
+
+**Independent attack**, at 31db95fe. The remedy works against a thief that runs and writes nothing. Against one that writes an entry every two seconds it frees only the operator's laptop: all others fork, and the thief reads on until they are stopped.
+Their `status` says to keep the larger side if it has an operator. A liar can also seat an absent ship instead of itself, and seal a reason of 30 MB into every ledger for good.
+With the ordinary program, an operator that the thief's guest had invited revoked the founder, after the thief and its guest were revoked.

@@ -20,3 +20,5 @@ is told the roster by a ship that has not heard that the ticket is dead, and can
 
 **Tried.** The newcomer must dial, since the ship has no address for it: a ship behind NAT whose contacts are all gone still needs `join --find-again`. So does a peer with no roster, which has no operator to check against.
 One packet holds five admissions (`known_issue_credentials_do_not_lead_through_six_operators`). More would need the ship to keep state for strangers.
+
+**Independent attack**, at 31db95fe. On real peers, a proof of five admissions passed, with the largest number of uses, one inviter retired, another revoked, and the newcomer renamed. By reading, any stranger can now learn a peer's epoch number.

@@ -23,3 +23,5 @@ The clock is as it was. An insert needs a clock above all that it has seen, and 
 - *One that is relative to the document's last clock* would do for changes, but a base comes with nothing before it. The ship could then type, and no shipmate could catch up from it.
 
 Each trades a refusal that the user sees, in one document, for edits that are saved and do not leave. Status cannot name this liar either: changes are not signed.
+
+**Independent attack**, at 31db95fe. `member_stops_the_council` was run again, and holds. By reading, no honest voter is shut out by the bound. No new attack was run.

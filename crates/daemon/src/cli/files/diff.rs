@@ -218,7 +218,7 @@ mod tests {
     /// A colleague's delete of the old line may be on its way, and would make 240 of 2 and 40.
     #[test]
     fn new_words_in_a_row_bring_their_own_spaces() {
-        assert_eq!(diff("2. Dig out door\n", "2. Order 2 40\n"), [Hunk { old: 3..15, new: "Order 2 40" }]);
+        assert_eq!(patched("2. Dig out door\n", "2. Order 2 40\n"), [Patch(3, 12, "Order 2 40".into())]);
         assert_eq!(patched("Dig\n", "Order drums\n"), [Patch(0, 4, "Order drums\n".into())]);
     }
 

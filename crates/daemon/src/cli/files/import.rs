@@ -16,7 +16,7 @@ use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftline_node::ids::Patch;
+use driftline_node::ids::{Ids, Patch};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{Folder, since_1970};
 use std::io;
@@ -112,7 +112,7 @@ impl Importer<'_> {
             self.require_edits(&held)?;
             ensure!(base.is_some() || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
         }
-        self.bring_in(&held.text.clone(), text, held, None, Sent::Never).await
+        self.bring_in(&held.text.clone(), &[], text, held, None, Sent::Never).await
     }
 
     async fn update(&self, text: &str) -> Result<Outcome> {
@@ -146,9 +146,9 @@ impl Importer<'_> {
         ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
         // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
-            Edition { ids: if held.discarded { base.edition.ids } else { held.lacks.clone() }, ..base.edition };
+            Edition { ids: if held.discarded { base.edition.ids.clone() } else { held.lacks.clone() }, ..base.edition };
         let missed = Some(missed).filter(|it| !it.ids.is_empty() || held.older_text.is_some());
-        self.bring_in(&base.text, text, held, missed, sent).await
+        self.bring_in(&base.text, &base.edition.ids, text, held, missed, sent).await
     }
 
     /// For a file that has no base.
@@ -170,7 +170,7 @@ impl Importer<'_> {
             },
         };
         if sent == Sent::Perhaps && held.text.starts_with(text) {
-            return self.bring_in(text, text, held, None, sent).await;
+            return self.bring_in(text, &[], text, held, None, sent).await;
         }
         ensure!(
             text.starts_with(&held.text),
@@ -179,7 +179,7 @@ impl Importer<'_> {
             self.name
         );
         ensure!(text == held.text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
-        self.bring_in(&held.text.clone(), text, held, None, sent).await
+        self.bring_in(&held.text.clone(), &[], text, held, None, sent).await
     }
 
     /// Text that the peer has yet to get would count as deleted, or be typed a second time.
@@ -226,6 +226,7 @@ impl Importer<'_> {
     async fn bring_in(
         &self,
         base: &str,
+        base_ids: &[Ids],
         text: &str,
         mut held: Compared,
         missed: Option<Edition>,
@@ -238,13 +239,13 @@ impl Importer<'_> {
         loop {
             let [before, after] = [done, done + step].map(|budget| apply_part(base, &hunks, budget));
             let mut merged = merge(&before, &held.text, &after, sent);
-            if !merged.conflicts.is_empty() && sent == Sent::Never && !self.had_a_copy(&held, &before, &after).await? {
+            if !merged.conflicts.is_empty()
+                && sent == Sent::Never
+                && !self.had_a_copy(base_ids, &held, &before, &after).await?
+            {
                 merged = merge(&before, &held.text, &after, Sent::NorByACopy);
             }
             let is_change = !merged.patches.is_empty();
-            if is_change {
-                self.imported.add(self.name, &after);
-            }
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
             let next = Base { fleet: self.fleet.id.clone(), peer: self.key.into(), text: after, edition, edit: None };
@@ -275,13 +276,14 @@ impl Importer<'_> {
         })
     }
 
-    /// Whether this peer has imported the very text `after`, and so wrote the end of the document at which that grew.
-    async fn had_a_copy(&self, held: &Compared, before: &str, after: &str) -> Result<bool> {
-        if !self.imported.has(self.name, after) {
+    /// Whether this peer has imported the very text `after` since the base, and so wrote the end of the document at which that grew.
+    async fn had_a_copy(&self, base_ids: &[Ids], held: &Compared, before: &str, after: &str) -> Result<bool> {
+        if !self.imported.has(self.name, after, base_ids, &held.edition.ids) {
             return Ok(false);
         }
         let Authors { version, runs } = self.peer.get(&format!("{}/authors", document_path(self.name))).await?;
         let mut authors = runs.iter().flat_map(|(name, len)| std::iter::repeat_n(name.as_str(), *len));
+        let (before, after) = (before.trim(), after.trim());
         let author = match after.ends_with(before) && !after.starts_with(before) {
             true => authors.nth(held.text.chars().take_while(|c| c.is_whitespace()).count()),
             false => authors.nth_back(held.text.chars().rev().take_while(|c| c.is_whitespace()).count()),
@@ -310,6 +312,7 @@ impl Importer<'_> {
     async fn send(&self, proposed: &mut Base) -> Result<()> {
         if let Some((edit, _)) = proposed.edit.take() {
             let Saved { ids, .. } = self.peer.post(&format!("{}/edits", document_path(self.name)), &edit).await?;
+            self.imported.add(self.name, &proposed.text, ids.0.start);
             proposed.edition.ids.push(ids);
         }
         self.with_bases(|bases| bases.accept(self.file, proposed))

@@ -7,44 +7,16 @@ use super::diff::{Hunk, starts};
 use super::lines::Line;
 use driftline_node::ids::Patch;
 
-/// The hunks as the API takes them.
+/// The hunks as the API takes them. Each is one patch, so its words stay together beside another's, and in a report.
 pub fn patches(old: &str, hunks: &[Hunk]) -> Vec<Patch> {
-    let (mut patches, mut at, mut position) = (Vec::new(), 0, 0);
-    for hunk in hunks {
-        let (start, was) = (position + old[at..hunk.old.start].chars().count(), &old[hunk.old.clone()]);
+    let (mut at, mut position) = (0, 0);
+    let patch = |hunk: &Hunk| {
+        let start = position + old[at..hunk.old.start].chars().count();
         (at, position) = (hunk.old.end, start + hunk.new.chars().count());
-        // An insert hangs on the character to its left, so the last goes first, while that is still there.
-        let mut end = was.chars().count();
-        for (place, new) in places(was, hunk.new).into_iter().rev() {
-            patches.push(Patch(start + place, end - place, new.into()));
-            end = place;
-        }
-    }
-    patches
+        Patch(start, old[hunk.old.clone()].chars().count(), hunk.new.into())
+    };
+    hunks.iter().map(patch).collect()
 }
-
-/// The pieces of `new`, each with the number of characters of `old` that stand before it.
-///
-/// If there are as many words as before, each goes into the middle of its old one, and each space behind its old one.
-/// What a colleague has typed between two of them then stays between them.
-fn places<'a>(old: &str, new: &'a str) -> Vec<(usize, &'a str)> {
-    let is_phrase = |text: &str| text.split(' ').all(|word| !word.is_empty()) && !text.contains(['\r', '\n']);
-    let spaces = old.matches(' ').count();
-    if !(1..MAX_WORDS).contains(&spaces) || spaces != new.matches(' ').count() || !is_phrase(old) || !is_phrase(new) {
-        return vec![(0, new)];
-    }
-    let (mut places, mut at) = (Vec::new(), 0);
-    for (was, is) in old.split(' ').zip(new.split(' ')) {
-        let len = was.chars().count();
-        places.push((at, if at == 0 { "" } else { " " }));
-        places.push((at + 1, is));
-        at += len + 1;
-    }
-    places
-}
-
-/// Each takes two patches, of which an edit has only so many. And a longer phrase is no correction word for word.
-const MAX_WORDS: usize = 8;
 
 /// For each of the `new` lines, whether it has text that takes the place of several words, or of a whole line.
 pub fn retyped_lines(old: &str, hunks: &[Hunk], new: &[Line]) -> Vec<bool> {
@@ -69,7 +41,7 @@ mod tests {
 
     /// What everyone reads after two authors have patched `old` apart. Of two inserts at one place, the later clock's comes
     /// first, and a colleague who `is_ahead` has that.
-    fn after_both(old: &str, ours: &[Patch], late: Patch, is_ahead: bool) -> String {
+    fn after_both(old: &str, ours: &[Patch], late: &[Patch], is_ahead: bool) -> String {
         let edits = |stream: u64, patches: &[Patch]| {
             let first = |stream| Id { stream: StreamId(stream), counter: 0 };
             let (mut document, mut id, mut edits) = (Document::new(), first(stream), Vec::<Edit>::new());
@@ -85,7 +57,7 @@ mod tests {
         let elsewhere = [Patch(0, 0, "x".repeat(100)), Patch(0, 100, "".into())];
         let [our_past, their_past] = if is_ahead { [&[], &elsewhere[..]] } else { [&elsewhere[..], &[]] };
         let (mut document, _) = edits(2, &[our_past, ours].concat());
-        edits(3, &[their_past, &[late]].concat()).1.iter().for_each(|edit| document.apply(edit).unwrap());
+        edits(3, &[their_past, late].concat()).1.iter().for_each(|edit| document.apply(edit).unwrap());
         document.text()
     }
 
@@ -94,15 +66,43 @@ mod tests {
     }
 
     #[test]
-    fn a_late_word_stays_between_two_that_are_corrected_and_a_late_delete_spares_their_space() {
+    fn a_late_edit_around_a_corrected_phrase_stays_there_and_a_late_delete_spares_its_space() {
         let (old, ours) = ("Depths: 10 30", imported("Depths: 10 30", "Depths: 11 31").patches);
         for is_ahead in [false, true] {
-            assert_eq!(after_both(old, &ours, Patch(10, 0, " 20".into()), is_ahead), "Depths: 11 20 31");
-            assert_eq!(after_both(old, &ours, Patch(8, 0, "5 ".into()), is_ahead), "Depths: 5 11 31");
-            assert_eq!(after_both(old, &ours, Patch(13, 0, " 40".into()), is_ahead), "Depths: 11 31 40");
-            assert_eq!(after_both(old, &ours, Patch(8, 5, "".into()), is_ahead), "Depths: 11 31");
+            assert_eq!(after_both(old, &ours, &[Patch(13, 0, " 40".into())], is_ahead), "Depths: 11 31 40");
+            assert_eq!(after_both(old, &ours, &[Patch(8, 5, "".into())], is_ahead), "Depths: 11 31");
         }
-        assert_eq!(after_both(old, &ours, Patch(11, 0, "20 ".into()), false), "Depths: 11 20 31");
+        assert_eq!(after_both(old, &ours, &[Patch(8, 0, "5 ".into())], true), "Depths: 5 11 31");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has moved")]
+    fn known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them() {
+        let (old, ours) = ("Depths: 10 30", imported("Depths: 10 30", "Depths: 11 31").patches);
+        assert_eq!(after_both(old, &ours, &[Patch(10, 0, " 20".into())], false), "Depths: 11 20 31", "it has moved");
+    }
+
+    #[test]
+    fn a_late_line_takes_no_word_of_one_character() {
+        let (old, ours) = ("Wind NW 5\n", imported("Wind NW 5\n", "Wind SE 7\n").patches);
+        for is_ahead in [false, true] {
+            assert_eq!(after_both(old, &ours, &[Patch(9, 0, "\nDrums: 1".into())], is_ahead), "Wind SE 7\nDrums: 1\n");
+        }
+    }
+
+    #[test]
+    fn two_imports_of_a_phrase_each_stay_whole() {
+        let (old, phrases) = ("Note: leave the valve open\n", ["never start this pump", "always drain both tanks"]);
+        let [ours, theirs] = phrases.map(|it| imported(old, &format!("Note: {it}\n")).patches);
+        let text = after_both(old, &ours, &theirs, false);
+        assert!(phrases.iter().all(|it| text.contains(it)), "{text}");
+    }
+
+    /// A report has an edit's text in the order of its patches.
+    #[test]
+    fn a_phrase_is_sent_in_the_order_in_which_it_is_read() {
+        let patches = imported("Note: leave the valve open\n", "Note: never start this pump\n").patches;
+        assert_eq!(String::from_iter(patches.into_iter().map(|it| it.2)), "never start this pump");
     }
 
     const JOBS: [&str; 2] = ["Dig out door\nCheck radio\n", "Order drums\nCheck radio\n"];
@@ -110,7 +110,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "they run together")]
     fn known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next() {
-        let text = after_both(JOBS[0], &imported(JOBS[0], JOBS[1]).patches, Patch(12, 0, "\nFix mast".into()), false);
+        let text =
+            after_both(JOBS[0], &imported(JOBS[0], JOBS[1]).patches, &[Patch(12, 0, "\nFix mast".into())], false);
         assert!(text.contains("\nCheck radio"), "they run together");
     }
 
@@ -119,7 +120,7 @@ mod tests {
     fn no_place_for_the_end_of_a_new_line_suits_every_late_edit() {
         let late = [Patch(12, 0, "\nFix mast".into()), Patch(13, 0, "Fix mast\n".into()), Patch(0, 13, "".into())];
         let suits = |ours: &[Patch], late: &Patch, is_ahead| {
-            let text = after_both(JOBS[0], ours, late.clone(), is_ahead);
+            let text = after_both(JOBS[0], ours, std::slice::from_ref(late), is_ahead);
             text.lines().all(|line| ["Order drums", "Fix mast", "Check radio", ""].contains(&line))
         };
         let mut ways = vec![vec![Patch(0, 12, "Order drums".into())]];

@@ -16,6 +16,7 @@ use super::diff::{apply, between, by_token};
 use super::lines::{Line, after_item_number, lines};
 use super::placing::{patches, retyped_lines};
 use driftline_node::ids::Patch;
+use rewrites::is_replaced;
 use side::Side;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
@@ -101,15 +102,17 @@ impl<'a> Merger<'a> {
             !part.trim().is_empty() && all.contains(&part)
         };
         let are_ours_in = is_within(&our_texts, &their_texts);
-        let is_outermost = at == 0 || at == ours.base.len();
-        let are_two_entries = self.sent == Sent::NorByACopy && are_ours_in && is_outermost && is_rewrite == [false; 2];
+        let replaces_the_stub = ours.is_stub(at) && is_rewrite == [true; 2];
+        let is_at_an_end = ours.is_at_an_end(at) && is_rewrite == [false; 2] || replaces_the_stub;
+        let are_two_entries = self.sent == Sent::NorByACopy && are_ours_in && is_at_an_end;
         let is_same = their_texts == our_texts && !are_two_entries || are_ours_in && self.sent == Sent::Perhaps;
         // Only a person can tell one entry that came both ways from two that read the same.
         let numbered = HashSet::<&str>::from_iter(their_texts.iter().copied().filter(|text| has_number(text)));
         let repeats =
             are_ours_in || is_within(&their_texts, &our_texts) || our_texts.iter().any(|text| numbered.contains(text));
         let clashes = if is_same {
-            repeats && self.sent != Sent::Perhaps && is_rewrite == [false; 2]
+            let are_new = is_rewrite == [false; 2] || is_replaced(ours.dropped(at), &ours.lines[our_lines.clone()]);
+            repeats && self.sent != Sent::Perhaps && are_new
         } else {
             let both_lack = |side: &Side, other: &Side| {
                 let replaced = side.blocks.get(&at).filter(|block| !block.new.is_empty());
@@ -151,10 +154,19 @@ impl<'a> Merger<'a> {
         let theirs = self.theirs.partners[at].map(|at| Kept::theirs(self.theirs, at));
         let ours = self.ours.partners[at].map(|at| Kept::ours(self.ours, at));
         let [is_theirs_contested, is_ours_contested] = [self.theirs, self.ours].map(|it| it.contested.contains(&at));
+        let is_unclear = self.theirs.is_unclear(at) || self.ours.is_unclear(at);
+        let may_stray =
+            |one: &Side, other: &Side| (one.adrift.contains(&at) || one.twins.contains(&at)) && other.has_changed(at);
+        let may_stray = may_stray(self.theirs, self.ours) || may_stray(self.ours, self.theirs);
         match (theirs, ours) {
             (Some(mut theirs), Some(ours)) => {
                 let is_doubtful = self.theirs.doubtful.contains(&at) || self.ours.doubtful.contains(&at);
+                let is_same = theirs.text == ours.text;
+                // What looks like the same change may be another line of theirs, or a second entry in the same words.
+                let is_twice = is_same && ours.text != base.text && self.sent != Sent::Perhaps;
+                let is_entry = is_twice && is_replaced(&[base], &[Line { text: &ours.text, ..base }]);
                 let merged = match (&*theirs.text, &*ours.text) {
+                    _ if is_entry && self.sent == Sent::NorByACopy && self.ours.is_stub(at) => None,
                     (their_text, our_text) if our_text == their_text => Some(theirs.text.clone()),
                     (_, our_text) if self.theirs.may_be_another(at) && our_text != base.text => None,
                     (their_text, _) if self.ours.may_be_another(at) && their_text != base.text => None,
@@ -164,13 +176,11 @@ impl<'a> Merger<'a> {
                     (their_text, our_text) => merge_words(base.text, their_text, our_text).map(Cow::Owned),
                 };
                 let Some(text) = merged else { return self.draft.keep_both(theirs, ours) };
-                // What looks like the same change may be another line of theirs.
-                let is_same = theirs.text == ours.text && ours.text != base.text && self.sent != Sent::Perhaps;
                 (theirs.text, theirs.our_source) = (text, ours.our_source);
                 if ours.end != base.end {
                     theirs.end = ours.end;
                 }
-                self.draft.begin(is_same && (is_theirs_contested || is_ours_contested));
+                self.draft.begin(is_entry || is_twice && is_unclear || !is_same && may_stray);
                 self.draft.lines.push(theirs);
             }
             (Some(kept), None) | (None, Some(kept))
@@ -180,7 +190,9 @@ impl<'a> Merger<'a> {
                 self.draft.begin(true);
                 self.draft.lines.push(kept);
             }
-            (None, None) if is_theirs_contested || is_ours_contested => self.draft.begin(true),
+            (Some(_), None) if self.theirs.adrift.contains(&at) => self.draft.begin(true),
+            (None, Some(_)) if self.ours.adrift.contains(&at) => self.draft.begin(true),
+            (None, None) if is_unclear => self.draft.begin(true),
             _ => {}
         }
     }

@@ -21,14 +21,15 @@ pub fn rewrites(old: &[Line], new: &[Line], pairs: &[Pair], is_agreed: impl Fn(P
         it
     };
     let is_rewrite = |it: &Stretch| {
-        let has_words = |lines: &[Line]| !lines.iter().all(Line::is_blank);
-        it.old.len() + it.new.len() > 2 && has_words(&old[it.old.clone()]) && has_words(&new[it.new.clone()])
+        let [old, new] =
+            [&old[it.old.clone()], &new[it.new.clone()]].map(|lines| lines.iter().filter(|it| !it.is_blank()).count());
+        old + new > 2 && old > 0 && new > 0
     };
     let whole = Stretch::whole(old.len(), new.len());
     whole.split(pairs.iter().copied().filter(is_plain)).map(trimmed).filter(is_rewrite).collect()
 }
 
-/// Whether they are rows with one label, or have half of their words in common.
+/// Whether they are rows with one label, or have half of their words in common, or the line has only grown.
 fn are_alike(was: Line, is: Line) -> bool {
     if was.text == is.text {
         return !was.is_blank();
@@ -37,4 +38,15 @@ fn are_alike(was: Line, is: Line) -> bool {
     let [old, new] = [was, is].map(|line| HashSet::<&str>::from_iter(words(line.text)));
     !label.is_empty() && !is_item(was.text) && label == around_label(is.text).0
         || 2 * old.intersection(&new).count() >= old.len().max(new.len()).max(1)
+        || !old.is_empty() && is.text.starts_with(was.text)
+}
+
+/// Whether the `new` lines are something else in the place of the `old`, such as the first entry for "(none yet)".
+pub fn is_replaced(old: &[Line], new: &[Line]) -> bool {
+    let [were, are] = [old, new].map(|lines| HashSet::<&str>::from_iter(lines.iter().flat_map(|it| words(it.text))));
+    matches!(old, [line] if is_stub(line)) && !new.iter().all(is_stub) || are.len() > 1 && are.is_disjoint(&were)
+}
+
+pub fn is_stub(line: &Line) -> bool {
+    line.text.trim().strip_prefix('(').is_some_and(|rest| rest.ends_with(')'))
 }

@@ -31,8 +31,8 @@ pub fn outermost(old: &[Line], new: &[Line], pairs: &[Pair]) -> [Vec<Pair>; 2] {
 /// The lines that may belong to another section than their partners do.
 ///
 /// A section with a new heading may have been renamed, or have made way for another of the same form. Only a line that
-/// is unchanged, and that no other resembles, says which.
-pub fn under_another_heading(old: &[Line], new: &[Line], pairs: &[Pair]) -> Vec<usize> {
+/// is unchanged, and that none in another section resembles, says which.
+pub fn under_another_heading(old: &[Line], new: &[Line], pairs: &[Pair]) -> HashSet<usize> {
     let [headings, new_headings] = [old, new].map(|lines| Text::of(lines).headings);
     let has_its_words = |&&(at, partner): &&Pair| {
         let kept = HashSet::<&str>::from_iter(words(new[partner].text));
@@ -54,12 +54,16 @@ pub fn under_another_heading(old: &[Line], new: &[Line], pairs: &[Pair]) -> Vec<
     }
     let form =
         |at: usize| old[at].text.rsplit_once(' ').map_or(old[at].text, |(but_the_last_word, _)| but_the_last_word);
-    let mut counts = HashMap::<&str, usize>::new();
-    (0..old.len()).for_each(|at| *counts.entry(form(at)).or_default() += 1);
+    // The items of one list resemble each other too, but that makes it no form.
+    let (mut first_sections, mut shared, mut section) = (HashMap::new(), HashSet::new(), None);
+    for (at, heading) in headings.iter().enumerate() {
+        section = heading.or(section);
+        shared.extend((*first_sections.entry(form(at)).or_insert(section) != section).then(|| form(at)));
+    }
     let is_unsure = |&&(at, partner): &&Pair| {
         // Without a "#", the heading may be just the first of many changed rows.
         let is_marked = headings[at].is_some_and(|it| old[it].text.starts_with('#'));
-        let says_nothing = counts[form(at)] > 1 || is_marked && old[at].text != new[partner].text;
+        let says_nothing = shared.contains(form(at)) || is_marked && old[at].text != new[partner].text;
         is_adrift[at] && headings[at] != Some(at) && !old[at].text.is_empty() && says_nothing
     };
     pairs.iter().filter(is_unsure).map(|pair| pair.0).collect()
@@ -67,6 +71,7 @@ pub fn under_another_heading(old: &[Line], new: &[Line], pairs: &[Pair]) -> Vec<
 
 struct Text<'a> {
     lines: Vec<&'a str>,
+    first_words: Vec<Option<&'a str>>,
     counts: HashMap<&'a str, usize>,
     /// The heading to which each line belongs. One without a "#" holds only its own paragraph, and none holds a rule,
     /// a blank line, or the line right above the next.
@@ -85,16 +90,16 @@ impl<'a> Text<'a> {
         });
         let mut counts = HashMap::new();
         texts.iter().for_each(|&text| *counts.entry(text).or_default() += 1);
-        Text { headings: headings.collect(), counts, lines: texts }
+        let first_words = texts.iter().map(|text| text.split_whitespace().next()).collect();
+        Text { headings: headings.collect(), first_words, counts, lines: texts }
     }
 
     /// The first of `others` that nothing tells from the line `at`, or else that line. A line may also have grown,
     /// and one that repeats may have become another with the same first word.
     fn twin(&self, at: usize, mut others: impl Iterator<Item = usize>) -> usize {
-        let start = |at: usize| self.lines[at].split_whitespace().next();
         let is_twin = |&other: &usize| {
             let are_apart = self.headings[at].zip(self.headings[other]).is_some_and(|(one, other)| one != other);
-            other != at && !are_apart && start(at) == start(other) && {
+            other != at && !are_apart && self.first_words[at] == self.first_words[other] && {
                 let [one, other] = [at, other].map(|at| self.lines[at]);
                 one.starts_with(other) || other.starts_with(one) || self.counts[one] > 1 || self.counts[other] > 1
             }

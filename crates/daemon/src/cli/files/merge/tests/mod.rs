@@ -127,6 +127,51 @@ fn a_change_to_a_rule_that_could_be_its_twin_is_kept_beside_it_and_named() {
 }
 
 #[test]
+#[should_panic(expected = "a rule is left")]
+fn known_issue_a_rule_is_left_over_where_both_sides_drop_a_section() {
+    let [a, b] = ["a", "b"].map(|name| format!("---\nHut {name}\nfuel: ok\nfood: ok\n\n"));
+    assert_eq!(merged(&format!("{a}{b}"), &b, &a).0, "", "a rule is left");
+}
+
+#[test]
+fn a_list_merges_though_its_title_or_its_first_job_is_new() {
+    let jobs = "- [ ] rope\n- [ ] mast\n- [ ] door\n";
+    for (top, their_top) in [("", "- [ ] sled\n"), ("# Jobs 5 Jan\n", "# Jobs 6 Jan\n")] {
+        for mast in ["- [x] mast\n", ""] {
+            let done = jobs.replace("- [ ] mast\n", mast);
+            let [base, one, other, all] = [(top, jobs), (their_top, jobs), (top, &done), (their_top, &done)]
+                .map(|(top, jobs)| [top, jobs].concat());
+            for (text, conflicts) in [merged(&base, &one, &other), merged(&base, &other, &one)] {
+                assert!(text == all && conflicts.is_empty(), "{text} {conflicts:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_to_a_form_whose_heading_is_new_is_made_and_named() {
+    let huts = |name, fuel| format!("## Hut {name}\nfuel: {fuel}\nfood: ok\n\n## Hut b\nfuel: ok\nfood: ok\n");
+    assert_eq!(merged(&huts("a", "ok"), &huts("c", "ok"), &huts("a", "low")), (huts("c", "low"), vec![2]));
+}
+
+#[test]
+fn lines_that_have_only_grown_are_no_new_passage() {
+    let grown = |between| format!("hose: ok but for a kink\n{between}pump: ok since it was oiled\n");
+    assert_eq!(merged("hose: ok\npump: ok\n", &grown(""), "hose: ok\nsaw: low\npump: ok\n").0, grown("saw: low\n"));
+}
+
+/// It takes under a second, and many minutes if the word is read again for each line.
+#[test]
+fn many_lines_are_dropped_before_a_long_word_in_good_time() {
+    let (rows, word) = (String::from_iter((0..20_000).map(|n| format!("r{n} x\n"))), "A".repeat(3_000_000) + "\nend\n");
+    let [base, theirs, ours] =
+        [("top", &*rows), ("top 2", &rows), ("top", "")].map(|(top, rows)| format!("{top}\n{rows}{word}"));
+    let (done, is_done) = std::sync::mpsc::channel();
+    std::thread::spawn(move || done.send(merge(&base, &theirs, &ours, Sent::Never).patches.len()));
+    assert_eq!(is_done.recv_timeout(std::time::Duration::from_secs(60)), Ok(1));
+}
+
+#[test]
 fn neighbouring_lines_and_two_entries_in_a_log_are_no_conflict() {
     assert_eq!(merged("a\nb\nc\n", "b\nc\n", "a\nB\nc\n"), ("B\nc\n".into(), vec![]));
     assert!(merged("1", "1\n2\ncalm", "1\n3\ncalm").1.is_empty());
@@ -178,12 +223,33 @@ fn known_issue_an_entry_that_two_people_added_in_the_middle_counts_once() {
     assert!(!patches.is_empty(), "one of the two drums is missing");
 }
 
+/// Two people have each made `text` of `base`.
+fn both(base: &str, text: &str) -> (String, Vec<usize>) {
+    let Merged { patches, conflicts, .. } = merge(base, text, text, Sent::NorByACopy);
+    (String::from_iter(patched(text, patches).into_iter().map(|(c, _)| c)), conflicts)
+}
+
+#[test]
+fn empty_lines_beyond_an_entry_do_not_make_it_count_once() {
+    assert_eq!(both("Fuel\n\n", "Fuel\nTook 1.\n\n"), ("Fuel\nTook 1.\nTook 1.\n\n".into(), vec![2]));
+    assert_eq!(both("\nOld\n", "\nTook 1.\nOld\n"), ("\nTook 1.\nTook 1.\nOld\n".into(), vec![2]));
+}
+
+#[test]
+fn a_first_entry_in_the_place_of_a_stub_counts_twice_and_any_line_that_both_replaced_is_named() {
+    for (entry, end) in
+        [("Took 1 drum.\n", ""), ("Took 1 drum.\n", "\n"), ("Fuel run\nTook 1 drum.\n", ""), ("1\n", "")]
+    {
+        let [base, text] = ["(none yet)\n", entry].map(|it| format!("Log\n{it}{end}"));
+        assert_eq!(both(&base, &text), (format!("Log\n{entry}{entry}{end}"), vec![2]));
+        assert_eq!(merged(&base, &text, &text), (text, vec![2]));
+    }
+    assert_eq!(both("Log\nnothing\n", "Log\nTook 1.\n"), ("Log\nTook 1.\n".into(), vec![2]));
+    assert_eq!(both("Log\n(nome yet)\n", "Log\n(none yet)\n"), ("Log\n(none yet)\n".into(), vec![]));
+}
+
 #[test]
 fn only_an_entry_at_the_top_or_the_end_counts_twice_for_being_anothers() {
-    let both = |base, text| {
-        let Merged { patches, conflicts, .. } = merge(base, text, text, Sent::NorByACopy);
-        (String::from_iter(patched(text, patches).into_iter().map(|(c, _)| c)), conflicts)
-    };
     assert_eq!(both("Fuel", "Fuel\nTook 1 drum."), ("Fuel\nTook 1 drum.\nTook 1 drum.".into(), vec![2]));
     assert_eq!(both("Old\n", "Took 1 drum.\nOld\n"), ("Took 1 drum.\nTook 1 drum.\nOld\n".into(), vec![1]));
     for (base, text) in [("a\nb\n", "a\nnew\nb\n"), ("a\nb\n", "a\nB\n"), ("a\nb\n", "a\nc\nd\n"), ("a\n", "a\n\n")] {
@@ -338,7 +404,7 @@ fn known_issue_a_row_that_only_a_colleague_changed_is_doubled_among_values_that_
 #[test]
 fn a_change_to_one_of_two_equal_neighbours_is_named_if_the_other_side_dropped_one() {
     let (text, conflicts) = merged("Go\nPump\nPump\nStop\n", "Go\nPump\nStop\n", "Go\nPump hard\nPump\nStop\n");
-    assert!(text == "Go\nPump\nPump hard\nStop\n" && conflicts.contains(&2), "{text}");
+    assert!(text == "Go\nPump hard\nStop\n" && conflicts.contains(&2), "{text}");
 }
 
 /// Each file has two histories, which give the rows of the base different places in it. A change to such a row is wanted

@@ -1,0 +1,15 @@
+# `import` dropped an entry from a log that ends in an empty line
+
+- Class: lost
+- State: mended
+- Found by: an independent tester of the changes to import's merge
+- Cases: `import_drops_an_entry_above_an_empty_last_line`
+- Test: `empty_lines_beyond_an_entry_do_not_make_it_count_once` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+
+**How it showed.** Two people added the same entry above a log's empty last line. It stood once, with a warning.
+
+**Cause.** Only the very top and end counted as [the places of a log's entries](import-dropped-an-entry.md).
+
+**Fix.** Empty lines at the top and the end are left out of account.
+
+**Cost.** A last line that two people both found missing stands twice there too, with a warning.

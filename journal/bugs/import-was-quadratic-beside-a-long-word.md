@@ -1,0 +1,15 @@
+# `import` took minutes to drop many lines before a long word
+
+- Class: hang
+- State: mended
+- Found by: an independent tester of the changes to import's merge
+- Cases: `import_is_quadratic_beside_a_long_word`
+- Test: `many_lines_are_dropped_before_a_long_word_in_good_time` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+
+**How it showed.** To drop 20,000 lines before a word of 300 KB took 32 to 61 s, where it had taken 0.4 s.
+
+**Cause.** The search for a line's twin found that line's first word again for each other line.
+
+**Fix.** Each line's first word is found once.
+
+**Cost.** 16 bytes a line.

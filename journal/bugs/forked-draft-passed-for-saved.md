@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent reader
 - Cases: none
-- Test: `nor, for its %s, because what was saved under it is gone` in `web/src/sync/tab.test.ts`, `nor when that smaller delete comes as a change, just ahead of the answer` in `web/src/sync/tab.test.ts`
+- Test: `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` in `web/src/sync/tab.test.ts`, `nor when that smaller delete comes as a change, just ahead of the answer` in `web/src/sync/tab.test.ts`
 
 **How it showed.** An independent reader wrote `web/tests/random/takeovers.test.ts`, in which tabs take living tabs for dead. It lost a
 character in 3 runs of some 1,400. By reading, a delete could be lost too.
@@ -21,3 +21,5 @@ own if it leaves some of what the edit deletes. 3,000 runs then passed.
 the other tab has saved meanwhile [finds it in the text](taken-back-typing-stays.md).
 
 **Independent reading.** Read, and what is left was reproduced. No other finding.
+
+**Since then** a tab that knows of a takeover [lists its typing, and sends none of it](woken-tab-went-on-with-shared-typing.md).

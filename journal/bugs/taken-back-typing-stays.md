@@ -20,3 +20,5 @@ deletes among tabs that take each other for dead. It now demands that each is ma
 would have to guess how the other had cut the draft into edits.
 
 **Independent reading.** Read, with no finding. By reading only: a tab learns of the takeover from the browser's storage, so a key that comes before the other tab's write has got to it is still not listed.
+
+**Since then** a tab that knows of a takeover [lists its typing, and sends none of it](woken-tab-went-on-with-shared-typing.md).

@@ -21,14 +21,11 @@ interface Place {
   insert: Text;
 }
 
-/**
- * Replacements that change nothing, as an undone "replace all" leaves, are in neither part. But if the typing `isShared`,
- * another tab may be sending the delete that one of them undoes.
- */
-export function splitOffBatch(text: Text, changes: ChangeSet, isShared = false): [batch: ChangeSet, rest: ChangeSet] {
+/** Replacements that change nothing, as an undone "replace all" leaves, are in neither part. */
+export function splitOffBatch(text: Text, changes: ChangeSet): [batch: ChangeSet, rest: ChangeSet] {
   const places: Place[] = [];
   changes.iterChanges((from, to, _fromAfter, _toAfter, insert) => {
-    if (isShared || insert.length !== to - from || insert.toString() !== text.sliceString(from, to))
+    if (insert.length !== to - from || insert.toString() !== text.sliceString(from, to))
       places.push({ from, to, insert });
   });
   const [batch, rest]: Place[][] = [[], []];

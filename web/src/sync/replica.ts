@@ -29,7 +29,7 @@ export interface Step {
 }
 
 export interface Sent {
-  /** An id is never used for any other request, so this can be sent any number of times. */
+  /** Its id is used again only once the peer has turned it down for good, so this can be sent any number of times. */
   request: Edit;
   /** When it first went, in milliseconds on the browser's clock. */
   at: number;
@@ -48,8 +48,6 @@ export interface Draft {
   nextId: string;
   /** No tab has used `nextId` before this moment, in milliseconds on the browser's clock. */
   at: number;
-  /** Another tab has gone on with an earlier draft, and may have used these ids for other edits. */
-  isForked?: boolean;
 }
 
 export interface Effect {
@@ -66,9 +64,6 @@ export class Replica {
   private sent?: Sent;
   private nextId: string;
   private sharedAt?: number;
-  private isForked?: boolean;
-  /** The typing that another tab has gone on with, until some of it is taken back here. */
-  private shared: Hunk[] = [];
   private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; step: Step }[] = [];
@@ -77,7 +72,6 @@ export class Replica {
   constructor(private inherited?: Draft) {
     this.sent = inherited?.sent;
     this.sharedAt = inherited?.at;
-    this.isForked = inherited?.isForked;
     this.nextId = inherited?.nextId ?? `${freshId()}-0`;
   }
 
@@ -99,13 +93,6 @@ export class Replica {
     return this.sharedAt;
   }
 
-  /** Another tab has gone on with this draft. */
-  noteShared({ at, hunks }: Draft): void {
-    this.sharedAt ??= at;
-    this.isForked = true;
-    this.shared = hunks;
-  }
-
   /** How many places the pending typing has, and how much text. */
   get size(): { places: number; units: number } {
     const size = { places: 0, units: 0 };
@@ -115,23 +102,21 @@ export class Replica {
     return size;
   }
 
-  /**
-   * Deleting pending typing leaves nothing to send, though another tab may have saved it, under ids that this one does
-   * not know. So the first time, this returns what that tab had.
-   */
-  type(typed: ChangeSet): Hunk[] {
-    if (this.isForked && this.isSaved) this.takeNewIds();
+  /** All the pending typing, if `typed` would delete any of it. That leaves nothing to send, and nothing to list. */
+  takenBackBy(typed: ChangeSet): Hunk[] {
+    return deletesFrom(this.pending, typed) ? this.hunks() : [];
+  }
+
+  type(typed: ChangeSet): void {
     const changes = inWholeCharacters(this.shown, typed);
-    const takenBack = this.shared.length > 0 && deletesFrom(this.pending, changes) ? this.shared.splice(0) : [];
     this.table.type(changes);
     this.show(changes);
-    return takenBack;
   }
 
   /** The next edit to send, if there is one and the last is answered. */
   next(now: number): Edit | undefined {
     if (this.sent || this.unsent.empty) return undefined;
-    const [batch, rest] = splitOffBatch(this.saved.text, this.unsent, this.isForked);
+    const [batch, rest] = splitOffBatch(this.saved.text, this.unsent);
     // Woven anew from just what the peer will be told.
     this.table = new PieceTable(batch, rest);
     if (batch.empty) return undefined;
@@ -174,8 +159,9 @@ export class Replica {
       return copy.text.sliceString(offsets.from, offsets.to) !== meant.slice(skipped, skipped + to - from).join("");
     };
     const found = copy.runs.find(ids);
-    const isUnproven = this.isForked && lengthOf(found) < ids.length;
-    return ids.length > all.length || isUnproven || found.some(differs) || this.isUndeletedIn(copy);
+    // The sent edit was made on `saved`, so its text cannot be there. And the ids of its deletes name no characters.
+    const hasOtherText = this.saved.runs.find(all).length > 0 || lengthOf(copy.runs.find(all)) > lengthOf(found);
+    return ids.length > all.length || hasOtherText || found.some(differs) || this.isUndeletedIn(copy);
   }
 
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
@@ -196,7 +182,7 @@ export class Replica {
     const effect = { changes: this.pending.invert(this.saved.text), unplaced };
     this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
     this.sent = this.inherited = this.sharedAt = undefined;
-    this.takeNewIds();
+    this.nextId = `${freshId()}-0`;
     this.show(effect.changes);
     return effect;
   }
@@ -213,7 +199,6 @@ export class Replica {
       sent: this.sent && { ...this.sent, rest },
       nextId: this.nextId,
       at: this.sharedAt ?? now,
-      isForked: this.isForked,
     };
   }
 
@@ -255,10 +240,6 @@ export class Replica {
     return rest.filter(isOfSent).map((hunk) => ({ ...hunk, text: "" }));
   }
 
-  private takeNewIds(): void {
-    [this.nextId, this.isForked, this.shared] = [`${freshId()}-0`, undefined, []];
-  }
-
   /** The id alone is not enough: a tab that took this one for dead may have used it too. */
   private isOwn({ id, patches }: Change): boolean {
     return id === this.sent?.request.id && insertedBy(patches) === insertedBy(this.sent.request.patches);
@@ -295,6 +276,8 @@ export class Replica {
       const ids = idsOfText(draft.sent.request, parseSpan(answer.savedAs));
       [base, typing, hunks] = [base.apply(this.sentChanges, [ids]), this.unsent, identify(draft.sent.rest, ids)];
     }
+    // An id that was skipped has no receipt, so whoever goes on with an older draft would save it a second time.
+    if (draft.sent && answer === "rejected") this.nextId = draft.sent.request.id;
     const certainty = answer !== "forgotten" ? "not-saved" : isConfirmed ? "perhaps-saved" : "perhaps-elsewhere";
     const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
     if (answer === "forgotten") unplaced.push(...this.deletesOfSent());

@@ -13,7 +13,7 @@ function turnDown(isRetry: boolean) {
   const owner = {
     openSocket: () => socket,
     now: () => 0,
-    heed: () => true,
+    heed: () => "ours" as const,
     noteSaved() {},
     keep() {},
     setAside,

@@ -18,13 +18,19 @@ const PING_MS = 4000;
 /** How long the peer can be trusted to know an edit's id, with an hour to spare. */
 export const ID_MEMORY_MS = 23 * 3600 * 1000;
 
+/**
+ * Whose the pending typing is. If another tab has written the draft, an heir leaves it to that tab: it is "theirs".
+ * The tab where it was typed cannot tell how much of it the other has saved: it is "shared".
+ */
+export type Claim = "ours" | "theirs" | "shared";
+
 /** What a session needs of its tab. */
 export interface Owner {
   openSocket(): WebSocket;
   now(): number;
   noteSaved(): void;
-  /** Looks whether another tab has written the draft. False if the typing is that tab's to save. */
-  heed(): boolean;
+  /** Looks whether another tab has written the draft. */
+  heed(): Claim;
   /** The replica's pending typing may have changed. Nothing is sent until this has returned. */
   keep(): void;
   setAside(typing: Typing[], reason: Reason): void;
@@ -74,10 +80,12 @@ export class Session {
   }
 
   type(changes: ChangeSet): void {
-    this.owner.heed();
-    const takenBack = this.replica.type(changes);
+    const isShared = this.owner.heed() === "shared";
+    const takenBack = isShared ? this.replica.takenBackBy(changes) : [];
     if (takenBack.length > 0) this.owner.setAside(takenBack, "taken-back");
-    this.flush();
+    this.replica.type(changes);
+    if (isShared) this.listShared();
+    else this.flush();
   }
 
   /** The session goes on until its typing is saved. */
@@ -90,17 +98,33 @@ export class Session {
   private connect(): void {
     const socket = (this.socket = this.owner.openSocket());
     socket.onopen = () => {
-      if (!this.owner.heed()) return this.end();
+      if (!this.mayGoOn()) return;
       this.pinging = setInterval(() => this.ping(), PING_MS);
       this.askAgain();
     };
     socket.onmessage = (event) => {
-      if (!this.owner.heed()) return this.end();
+      if (!this.mayGoOn()) return;
       this.isPingAnswered = true;
       this.handle(JSON.parse(event.data));
       this.flush();
     };
     socket.onclose = () => this.reconnect(RECONNECT_MS);
+  }
+
+  /** Closes the socket, unless the pending typing is this tab's alone. */
+  private mayGoOn(): boolean {
+    const claim = this.owner.heed();
+    if (claim === "theirs") this.end();
+    if (claim === "shared") this.listShared();
+    return claim === "ours";
+  }
+
+  /** The other tab uses the same ids, so no answer from the peer could say whose edit it meant. */
+  private listShared(): void {
+    this.answer = undefined;
+    this.reconnect(0);
+    this.show(this.replica.giveUp(true), null, "unknown");
+    this.flush();
   }
 
   private ping(): void {
@@ -221,7 +245,7 @@ export class Session {
 
   /** Stores the pending typing, and sends what can be sent. */
   flush(): void {
-    if (!this.owner.heed()) return this.end();
+    if (!this.mayGoOn()) return;
     const edit = this.isLive ? this.replica.next(this.owner.now()) : undefined;
     this.owner.keep();
     this.isRetry &&= !edit;

@@ -48,10 +48,12 @@ function openTab(store: Profile) {
   };
 }
 
-/** "Day 2." waits in one tab, whose peer is down, and another has taken it over. */
-async function shared() {
+/** "Day 2." waits in one tab, whose peer is down, and another has taken it over.
+ * If that `isUnseen`, the other's writes do not get to the first, as for a moment after it wakes. */
+async function shared({ isUnseen = false } = {}) {
   const store = new Profile();
-  const [owner, heir] = [openTab(store), openTab(store)];
+  const heirs = isUnseen ? new Profile() : store;
+  const [owner, heir] = [openTab(store), openTab(heirs)];
   const session = owner.tab.open("log");
   const type = (insert: string) => {
     const { length } = session.replica.shown;
@@ -61,6 +63,7 @@ async function shared() {
   socket.tell("Log: ", "a:0:5");
   socket.onclose!();
   type("Day 2.");
+  heirs.setItem(store.key(0), store.getItem(store.key(0))!);
   await heir.tab.adoptDrafts();
   return { store, owner, heir, session, type };
 }
@@ -91,7 +94,7 @@ test("a paused tab that wakes after two days does not save again what another ha
 });
 
 test("an edit does not pass for saved because another tab has saved less under its id", async () => {
-  const { owner, heir, type } = await shared();
+  const { owner, heir, type } = await shared({ isUnseen: true });
   saveDay2(heir.connect());
   type(" Crevasse.");
   const first = owner.connect();
@@ -103,18 +106,69 @@ test("an edit does not pass for saved because another tab has saved less under i
   expect(owner.listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
 });
 
-test.each(["owner", "heir"] as const)("nor, for its %s, because what was saved under it is gone", async (who) => {
-  const { type, ...tabs } = await shared();
-  saveDay2(tabs.heir.connect());
-  const first = tabs.owner.connect();
-  type(" Crevasse.");
+test("nor because another tab has saved the same, which the text had when the edit was made", async () => {
+  const { owner, heir, session } = await shared({ isUnseen: true });
+  saveDay2(heir.connect());
+  const first = owner.connect();
+  first.tell("Log: Day 2.", "a:0:11");
+  first.onclose!();
+  const second = owner.connect();
+  second.say({ type: "saved", id: first.edits[0].id, ids: "a:5:6" });
+  second.tell("Log: Day 2.", "a:0:11");
+  expect(session.replica.shown.toString()).toBe("Log: Day 2.");
+});
+
+test("nor does a delete that a colleague has made too, because another tab has saved text under its id", async () => {
+  const { owner, session } = await shared({ isUnseen: true });
+  session.type(ChangeSet.of({ from: 0, to: 1 }, 11));
+  const first = owner.connect();
   first.tell("Log: ", "a:0:5");
   first.onclose!();
-  await tabs.heir.tab.adoptDrafts();
-  const second = tabs[who].connect();
-  second.say({ type: "saved", id: second.edits[0].id, ids: "a:5:16" });
-  second.tell("Log: ", "a:0:5");
-  expect(tabs[who].listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
+  const second = owner.connect();
+  second.say({ type: "saved", id: first.edits[0].id, ids: "a:5:6" });
+  second.tell("og: Day 2.", "a:1:10");
+  expect(second.edits.slice(1)).toEqual([]);
+  expect(owner.listed()).toContainEqual(["unknown", "Day 2."]);
+});
+
+test("an edit whose base was too old leaves no id unused, under which an older draft would be saved again", async () => {
+  const { owner, heir } = await shared({ isUnseen: true });
+  const theirs = heir.connect();
+  theirs.tell("Log: ", "a:0:5");
+  theirs.say({ type: "error", code: "base-too-old", status: 409 });
+  theirs.tell("Log: ", "a:0:5");
+  const ours = owner.connect();
+  ours.tell("Log: Day 2.", "a:0:11");
+  expect(ours.edits[0].id).toBe(theirs.edits[1].id);
+});
+
+test.each(["a key", "the storage", "its socket"])(
+  "a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it",
+  async (news) => {
+    const { owner, heir, session, type } = await shared();
+    saveDay2(heir.connect());
+    if (news === "a key") type(" Crevasse.");
+    if (news === "the storage") owner.tab.refresh();
+    if (news === "its socket") owner.connect();
+    await heir.tab.adoptDrafts();
+    const socket = owner.connect();
+    socket.tell("Log: Day 2.", "a:0:11");
+    expect([socket.edits, heir.tab.pending.value]).toEqual([[], []]);
+    expect(owner.listed()).toEqual([["unknown", news === "a key" ? "Day 2. Crevasse." : "Day 2."]]);
+    expect(session.replica.shown.toString()).toBe("Log: Day 2.");
+  },
+);
+
+test("what it types after that is saved, under an id of its own", async () => {
+  const { owner, heir, type } = await shared();
+  const theirs = heir.connect();
+  saveDay2(theirs);
+  owner.tab.refresh();
+  type("Crevasse.");
+  const socket = owner.connect();
+  socket.tell("Log: Day 2.", "a:0:11");
+  expect(socket.edits.map(({ patches }) => patches)).toEqual([[[5, 0, "Crevasse."]]]);
+  expect(socket.edits[0].id).not.toBe(theirs.edits[0].id);
 });
 
 test("nor does a delete, because another tab has deleted less", () => {
@@ -152,13 +206,26 @@ test("typing that a paused tab takes back is deleted or listed, though another h
   expect([...socket.edits, ...owner.listed()]).toEqual([["taken-back", "Day 2."]]);
 });
 
-test("it is listed once, however many keys take it back, and not for a key that deletes other text", async () => {
+test("it is listed once, however many keys follow, and not as taken back for a key that deletes other text", async () => {
   const { owner, heir, session } = await shared();
   saveDay2(heir.connect());
   session.type(ChangeSet.of({ from: 4, to: 5 }, 11));
-  expect(owner.listed()).toEqual([]);
-  for (const to of [10, 9, 8]) session.type(ChangeSet.of({ from: to - 1, to }, to));
-  expect(owner.listed()).toEqual([["taken-back", "Day 2."]]);
+  for (const to of [5, 4, 3]) session.type(ChangeSet.of({ from: to - 1, to }, to));
+  expect(owner.listed()).toEqual([["unknown", "Day 2."]]);
+});
+
+test("and though the other has saved it in parts, while the first was opening its socket", async () => {
+  const { owner, heir, session } = await shared();
+  session.type(ChangeSet.of({ from: 0, insert: "A" }, 11));
+  heir.tab.refresh();
+  await heir.tab.adoptDrafts();
+  const theirs = heir.connect();
+  theirs.tell("Log: ", "a:0:5");
+  theirs.say({ ...theirs.edits[0], type: "change", ids: "a:5:1", runs: ["a:5:1"], version: "2", author: "me" });
+  owner.connect();
+  theirs.say({ ...theirs.edits[1], type: "change", ids: "a:6:6", runs: ["a:6:6"], version: "3", author: "me" });
+  session.type(ChangeSet.of({ from: 0, to: 1 }, session.replica.shown.length));
+  expect(owner.listed().map(([, text]) => text)).toContain("A");
 });
 
 test("a delete within an edit that may have been saved is listed with it", async () => {
@@ -194,10 +261,7 @@ test("a delete that is undone while another tab sends it is not dropped as no ch
   session.type(ChangeSet.of({ from: 0, insert: "Log" }, 2));
   const socket = owner.connect();
   socket.tell("Log: ", "a:0:5");
-  const [{ id }] = socket.edits;
-  socket.say({ type: "change", id, patches: [[0, 3, ""]], ids: "a:5:1", runs: [], version: "2", author: "me" });
-  socket.say({ type: "saved", id, ids: "a:5:1" });
-  expect(owner.listed()).toEqual([["unknown", "Log"]]);
+  expect([socket.edits, owner.listed()]).toEqual([[], [["unknown", "Log"]]]);
 });
 
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {

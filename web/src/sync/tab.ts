@@ -3,14 +3,15 @@
 // At each keystroke a session's pending typing is stored in the browser as a draft, under its tab's name. A tab holds
 // a lock on that name for as long as it lives. Another tab that gets the lock goes on with the drafts, each in a
 // session that has no editor. Where locks are only asked about, a tab that was merely paused can be taken for dead. So no
-// tab writes a draft without looking whether another has written it since.
+// tab writes a draft without looking whether another has written it since, and one that finds so sends none of that
+// typing any more.
 
 import { computed, signal } from "@preact/signals";
 import { freshId } from "../peer/api";
 import { Shelf, type Store } from "../storage";
 import type { Locks } from "./locks";
 import { type Draft, Replica } from "./replica";
-import { Session } from "./session";
+import { type Claim, Session } from "./session";
 import { UnsavedList } from "./unsaved";
 
 /** Browsers store about five million units. A draft that cannot fit is not worth making at every keystroke. */
@@ -102,7 +103,7 @@ export class Tab {
       openSocket: browser.openSocket,
       now: browser.now,
       noteSaved: browser.noteSaved,
-      heed: () => this.heed(key, replica),
+      heed: () => this.heed(key),
       keep: () => this.keep(key, { doc, peerKey }, replica),
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
@@ -124,14 +125,11 @@ export class Tab {
     return this.drafts.json(key) !== this.known.get(key);
   }
 
-  /** If two tabs have one draft, the one where it was typed has all of it. The other gives way. */
-  private heed(key: string, replica: Replica): boolean {
-    if (!this.isOverwritten(key)) return true;
-    if (tabOf(key) !== this.name) return false;
-    const last: Draft | null = JSON.parse(this.known.get(key) ?? "null");
-    if (last) replica.noteShared(last);
+  private heed(key: string): Claim {
+    if (!this.isOverwritten(key)) return "ours";
+    if (tabOf(key) !== this.name) return "theirs";
     this.known.set(key, this.drafts.json(key));
-    return true;
+    return "shared";
   }
 
   private keep(key: string, whose: Omit<StoredDraft, keyof Draft>, replica: Replica): void {

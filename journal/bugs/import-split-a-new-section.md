@@ -24,3 +24,5 @@ warning where 14 had, and one has another text. The merge takes about twice as l
 
 **Tested from outside, at e0891bb8.** No new passage was split. But the new order of two additions is wrong in silence, where the old was right. If the file corrects a section's last line and adds a section, a colleague's new line there
 ends up under the new heading. If it corrects the last entry of a log that ends in a blank line, its "11:00" goes before a colleague's "10:00".
+
+**Since then** [that order is mended](import-left-an-addition-under-another-heading.md).

@@ -1,5 +1,6 @@
 //! `import`, `export` and `append`, as people and their scripts use them.
 
+use crate::api::Socket;
 use crate::station::{Station, fleet, until};
 use driftline::client::document_path;
 use driftline::http::documents::{Compared, Created, Listed, Progress, Saved};
@@ -289,6 +290,23 @@ async fn with_an_old_disk() -> [Station; 2] {
     bo.stop();
     put_the_copy_back(&mut ada).await;
     [ada, bo]
+}
+
+#[tokio::test]
+async fn a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up() {
+    let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
+    cy.stop();
+    // Neither of two copies can vouch for the other.
+    for station in [&mut ada, &mut bo] {
+        station.stop();
+        copy(station, "peer/data", "data");
+        fs::remove_dir_all(station.folder.data()).unwrap();
+        fs::rename(station.path("data"), station.folder.data()).unwrap();
+    }
+    bo.start().await;
+    ada.start().await;
+    until("reads wait", async || ada.read("log").await.err()).await;
+    assert_eq!(Socket::open(&ada, "/v1/docs/log/live").next("text")["text"], "Day 1.\n");
 }
 
 #[tokio::test]

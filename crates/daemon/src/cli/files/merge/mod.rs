@@ -3,23 +3,28 @@
 //! Each line of the base is settled by itself, so a clash moves no other line. The same change made twice counts once,
 //! and changes to different words of a line merge. Failing that, both sides' lines are kept whole, one after the other.
 //! A passage that one side [wrote anew](rewrites) is never split, and what depends on a choice [among twins](twins) is named.
+//! So is an addition that has [left its section](strays).
 
+mod gone;
 mod rewrites;
 mod rivals;
 mod side;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod twins;
 
 use super::common::{Pair, Stretch, common};
 use super::diff::{apply, between, by_token};
-use super::lines::{Line, after_item_number, lines};
+use super::lines::{Line, has_time, lines};
 use super::placing::{patches, retyped_lines};
 use driftline_node::ids::Patch;
+use gone::Gone;
 use rewrites::is_replaced;
 use side::Side;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
+use strays::{strays, would_join};
 
 pub struct Merged {
     /// From their text to the merged one. They leave alone every line that we did not change.
@@ -55,6 +60,7 @@ pub fn merge(base: &str, their_text: &str, our_text: &str, sent: Sent) -> Merged
     for (other_theirs, other_ours) in theirs.among_other_twins().iter().zip(&ours.among_other_twins()) {
         draft.name_differences(&Merger::draft(other_theirs, other_ours, sent));
     }
+    draft.name_strays(&theirs, &ours);
     draft.finish(their_text, &their_lines, &unsure)
 }
 
@@ -62,8 +68,7 @@ struct Merger<'a> {
     theirs: &'a Side<'a>,
     ours: &'a Side<'a>,
     sent: Sent,
-    /// Lines that neither side has where they were. If one comes again, it was moved, and also deleted or moved elsewhere.
-    gone: HashSet<&'a str>,
+    gone: Gone<'a>,
     /// The lines with which we have replaced those of the base up to this one.
     rewrite: Option<(usize, Vec<Kept<'a>>)>,
     draft: Draft<'a>,
@@ -72,9 +77,8 @@ struct Merger<'a> {
 impl<'a> Merger<'a> {
     fn draft(theirs: &'a Side<'a>, ours: &'a Side<'a>, sent: Sent) -> Draft<'a> {
         let base = ours.base;
-        let gone = (0..base.len()).filter(|&at| theirs.partners[at].is_none() && ours.partners[at].is_none());
-        let gone = gone.filter(|&at| !base[at].is_blank()).map(|at| after_item_number(base[at].text)).collect();
-        let mut merger = Merger { theirs, ours, sent, gone, rewrite: None, draft: Draft::default() };
+        let mut merger =
+            Merger { theirs, ours, sent, gone: Gone::of(theirs, ours), rewrite: None, draft: Draft::default() };
         for at in 0..=base.len() {
             merger.settle_additions(at);
             if let Some(&line) = base.get(at) {
@@ -96,6 +100,7 @@ impl<'a> Merger<'a> {
             return;
         }
         let (their_texts, our_texts) = (theirs.texts(their_lines.clone()), ours.texts(our_lines.clone()));
+        let (their_added, our_added) = (&theirs.lines[their_lines.clone()], &ours.lines[our_lines.clone()]);
         let is_rewrite = [theirs, ours].map(|side| side.has_rewritten(at) && side.blocks.contains_key(&at));
         let is_within = |part: &[&str], all: &[&str]| {
             let [part, all] = [part, all].map(|lines| format!("\n{}\n", lines.join("\n")));
@@ -127,15 +132,24 @@ impl<'a> Merger<'a> {
                     && [theirs, ours].iter().any(|it| it.may_have_kept(at))
                 || both_lack(theirs, ours)
                 || both_lack(ours, theirs)
-                || their_texts.iter().chain(&our_texts).any(|text| self.gone.contains(after_item_number(text)))
+                || their_added.iter().chain(our_added).any(|&line| self.gone.has(line))
         };
-        // An addition stays beside a line that its side has changed, for the two may be one new passage. A log has its order.
-        let may_cling = at < ours.base.len() && !is_same && !their_lines.is_empty() && !our_lines.is_empty();
-        let ours_go_first = may_cling && (theirs.has_changed(at) || ours.has_changed(at.wrapping_sub(1)));
-        let theirs_go_first = may_cling && (ours.has_changed(at) || theirs.has_changed(at.wrapping_sub(1)));
+        // An addition that goes on with a section stays above the other side's new one.
+        let (above, are_two) =
+            (ours.base.get(at.wrapping_sub(1)), !is_same && !their_added.is_empty() && !our_added.is_empty());
+        let ours_go_on = are_two && would_join(above, their_added, our_added);
+        let theirs_go_on = are_two && would_join(above, our_added, their_added);
+        // Otherwise it stays beside a line that its side has changed, for the two may be one new passage. A log has its order.
+        let is_log = at == ours.base.len()
+            || [their_added, our_added].iter().all(|it| it.iter().any(|line| has_time(line.text)));
+        let may_cling = are_two && !is_log;
+        let ours_go_first = ours_go_on || may_cling && (theirs.has_changed(at) || ours.has_changed(at.wrapping_sub(1)));
+        let theirs_go_first =
+            theirs_go_on || may_cling && (ours.has_changed(at) || theirs.has_changed(at.wrapping_sub(1)));
+        let is_order_unsure = ours_go_first && (theirs_go_first || !ours_go_on);
         let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
         let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
-        self.draft.begin(clashes || ours_go_first && theirs_go_first);
+        self.draft.begin(clashes || is_order_unsure);
         // What stands before a line comes before what replaces it, and their lines come before ours.
         match is_rewrite {
             [true, false] => self.draft.lines.extend(our_lines.chain(their_lines)),
@@ -285,6 +299,13 @@ impl<'a> Draft<'a> {
         let gaps = whole.split(common(&one, &other)).map(|(gap, _)| gap);
         let differences = gaps.filter(|gap| gap.old.len() + gap.new.len() > 0);
         self.conflicts.extend(differences.map(|gap| (gap.old.start + 1).min(one.len().max(1))));
+    }
+
+    fn name_strays(&mut self, theirs: &Side, ours: &Side) {
+        let merged = Vec::from_iter(self.lines.iter().map(|line| Line { text: &line.text, end: line.end }));
+        let their_strays = strays(theirs, &merged, self.lines.iter().map(|line| line.source));
+        let our_strays = strays(ours, &merged, self.lines.iter().map(|line| line.our_source));
+        self.conflicts.extend(their_strays.into_iter().chain(our_strays).map(|at| at + 1));
     }
 
     /// `unsure` has those of our lines that may have been taken for others.

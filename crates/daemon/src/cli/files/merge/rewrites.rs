@@ -30,7 +30,7 @@ pub fn rewrites(old: &[Line], new: &[Line], pairs: &[Pair], is_agreed: impl Fn(P
 }
 
 /// Whether they are rows with one label, or have half of their words in common, or the line has only grown.
-fn are_alike(was: Line, is: Line) -> bool {
+pub fn are_alike(was: Line, is: Line) -> bool {
     if was.text == is.text {
         return !was.is_blank();
     }

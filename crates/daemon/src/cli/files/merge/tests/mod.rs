@@ -1,4 +1,5 @@
 mod sections;
+mod strays;
 
 use super::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};

@@ -1,0 +1,64 @@
+//! Added lines that would pass for part of another section than the one that they were added to.
+
+use super::super::lines::Line;
+use super::side::Side;
+use std::collections::HashSet;
+
+/// Whether the `later` lines, which were added below `above`, would pass for part of the `earlier` if put after them.
+pub fn would_join(above: Option<&Line>, earlier: &[Line], later: &[Line]) -> bool {
+    let Some(first) = later.iter().position(|line| !line.is_blank()) else { return false };
+    let goes_on = first == 0 && depth(&later[0]) == PLAIN && above.is_some_and(|line| !line.is_blank());
+    let begins_a_paragraph = earlier.windows(2).any(|two| two[0].is_blank() && !two[1].is_blank());
+    goes_on && begins_a_paragraph || earlier.iter().any(|line| depth(line) < depth(&later[first]))
+}
+
+/// The additions of `side` that have lost the line above them, and their heading or paragraph too, as indexes of `merged`.
+/// `sources` says which of the side's lines each of `merged` is.
+pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option<usize>>) -> Vec<usize> {
+    let mut places = vec![None; side.lines.len()];
+    sources.zip(0..).filter_map(|(source, at)| Some((source?, at))).for_each(|(source, at)| places[source] = Some(at));
+    let [before, after] = [side.lines, merged].map(surroundings);
+    let old_lines = || side.partners.iter().flatten().copied().filter(|&at| !side.lines[at].is_blank());
+    let old_paragraphs = HashSet::<usize>::from_iter(old_lines().map(|at| before[at].paragraph));
+    let kept_paragraphs = old_lines().filter_map(|at| Some((before[at].paragraph, after[places[at]?].paragraph)));
+    let kept_paragraphs = HashSet::<_>::from_iter(kept_paragraphs);
+
+    let is_same = |was: Option<usize>, is: Option<usize>| was.map(|at| places[at]) == is.map(Some);
+    let has_strayed = |was: &Surroundings, is: &Surroundings| {
+        let has_left_its_paragraph =
+            old_paragraphs.contains(&was.paragraph) && !kept_paragraphs.contains(&(was.paragraph, is.paragraph));
+        !is_same(was.above, is.above) && (!is_same(was.heading, is.heading) || has_left_its_paragraph)
+    };
+    let firsts = side.blocks.values().filter_map(|block| block.new.clone().find(|&at| !side.lines[at].is_blank()));
+    Vec::from_iter(firsts.filter_map(|at| places[at].filter(|&place| has_strayed(&before[at], &after[place]))))
+}
+
+/// The depth of a line that is no heading.
+const PLAIN: usize = usize::MAX;
+
+fn depth(line: &Line) -> usize {
+    match line.text.bytes().take_while(|&byte| byte == b'#').count() {
+        0 => PLAIN,
+        marks => marks,
+    }
+}
+
+struct Surroundings {
+    /// The nearest line above that is not blank.
+    above: Option<usize>,
+    /// For a heading, the one of which it is a part.
+    heading: Option<usize>,
+    paragraph: usize,
+}
+
+fn surroundings(lines: &[Line]) -> Vec<Surroundings> {
+    let (mut all, mut headings, mut above, mut paragraph) = (Vec::new(), Vec::new(), None, 0);
+    for (at, line) in lines.iter().enumerate() {
+        headings.retain(|&heading| depth(&lines[heading]) < depth(line));
+        paragraph += usize::from(line.is_blank() || depth(line) != PLAIN);
+        all.push(Surroundings { above, heading: headings.last().copied(), paragraph });
+        headings.extend((depth(line) != PLAIN).then_some(at));
+        above = if line.is_blank() { above } else { Some(at) };
+    }
+    all
+}

@@ -1,0 +1,67 @@
+//! One side adds a line to a section, and the other adds, drops or moves sections.
+
+use super::*;
+
+#[test]
+fn a_line_that_is_added_to_the_last_section_stays_above_a_colleagues_new_one() {
+    for (base, line, entry) in [
+        ("## Boat\n- Hull sound\n", "- DO NOT USE\n", "\n## Crane\n- Passed\n"),
+        ("## Boat\n- Hull sound\n", "\nDO NOT USE\n", "## Crane\n- Passed\n"),
+        ("## Boat\n- Hull sound\n", "\n### Engine\n- Seized\n", "\n## Crane\n- Passed\n"),
+        ("Boat\n- Hull sound\n", "- DO NOT USE\n", "\nCrane\n- Passed\n"),
+    ] {
+        let [one, other, both] = [line, entry, &format!("{line}{entry}")].map(|end| format!("{base}{end}"));
+        assert_eq!(merged(base, &one, &other), (both.clone(), vec![]));
+        assert_eq!(merged(base, &other, &one), (both, vec![]));
+    }
+}
+
+#[test]
+fn a_line_that_is_added_to_a_section_stays_under_its_heading_or_is_named() {
+    let mut clean = 0;
+    for seed in 0..5000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mark, gap) = *[("## ", "\n"), ("## ", ""), ("", "\n")].choose(&mut rng).unwrap();
+        let section = |name: usize| {
+            let lines = (0..1 + name % 3).map(|line| format!("- a{name}x{line} b{name}x{line}\n"));
+            Vec::from_iter([format!("{mark}Hut{name}\n")].into_iter().chain(lines))
+        };
+        let base = Vec::from_iter((0..rng.random_range(2..5)).map(section));
+        let (mut adder, mut other) = (base.clone(), base.clone());
+        let name = rng.random_range(0..base.len());
+        adder[name].insert(rng.random_range(1..=base[name].len()), "- DO NOT USE\n".into());
+        let change = rng.random_range(0..3);
+        let taken = if change > 0 { other.remove(rng.random_range(0..base.len())) } else { section(7) };
+        if change < 2 {
+            other.insert(rng.random_range(0..=other.len()), taken);
+        }
+        let [base, adder, other] =
+            [base, adder, other].map(|it| Vec::from_iter(it.iter().map(|it| it.concat())).join(gap));
+        for (text, conflicts) in [merged(&base, &adder, &other), merged(&base, &other, &adder)] {
+            let heading = text[..text.find("- DO NOT USE").unwrap()].lines().rfind(|line| line.contains("Hut"));
+            let is_right = heading == Some(&format!("{mark}Hut{name}"));
+            assert!(is_right || !conflicts.is_empty(), "seed {seed}: {base:?} {adder:?} {other:?}\n{text:?}");
+            clean += usize::from(conflicts.is_empty());
+        }
+    }
+    assert!(clean > 6000, "only {clean} merges had no conflict");
+}
+
+#[test]
+fn a_line_that_one_side_deleted_and_the_other_moved_and_changed_is_named() {
+    let (base, deleted) = ("Open the valve\nCheck the oil\nStart it\nLog it\n", "Check the oil\nStart it\nLog it\n");
+    let moved = "Check the oil\nStart it\nLog it\nOpen the valve slowly\n";
+    assert_eq!(merged(base, deleted, moved), (moved.into(), vec![4]));
+    assert_eq!(merged(base, moved, deleted), (moved.into(), vec![4]));
+}
+
+#[test]
+fn a_correction_beside_two_additions_changes_neither_their_headings_nor_the_order_of_their_times() {
+    let (base, theirs) = ("## Boat\n- Oil low\n## Hut\n", "## Boat\n- Oil low\n- DO NOT USE\n## Hut\n");
+    let text = merged(base, theirs, "## Boat\n- Oil very low\n## Crane\n- Passed\n## Hut\n").0;
+    assert_eq!(text, "## Boat\n- Oil very low\n- DO NOT USE\n## Crane\n- Passed\n## Hut\n");
+
+    let (base, theirs) = ("09:00 Boat is uot\n\n", "09:00 Boat is uot\n10:00 Fog\n\n");
+    let both = "09:00 Boat is out\n10:00 Fog\n11:00 Boat back\n\n";
+    assert_eq!(merged(base, theirs, "09:00 Boat is out\n11:00 Boat back\n\n"), (both.into(), vec![]));
+}

@@ -1,0 +1,15 @@
+# A document's own socket was refused while an old disk caught up
+
+- Class: wrong
+- State: mended
+- Found by: an independent tester of the clients
+- Cases: none
+- Test: `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` in `crates/daemon/tests/processes/files.rs`
+
+**How it showed.** With two copied disks in contact and nobody to vouch for them, `/v1/docs/log/live` got 503 for minutes, though sockets never wait for that. `/v1/live` worked.
+
+**Cause.** It read the document, to refuse one that is not there with a status.
+
+**Fix.** If that read has to wait, it asks only whether the peer holds a copy.
+
+**Cost.** None.

@@ -1,0 +1,17 @@
+# `import` put a line that was added to a section under another heading
+
+- Class: wrong
+- State: mended
+- Found by: an independent tester of the clients
+- Cases: `import_adds_to_a_colleagues_entry`, `import_adds_to_a_section_that_has_moved`, `import_puts_a_colleagues_line_under_its_new_heading`, `import_puts_its_entry_before_an_earlier_one`
+- Test: `a_line_that_is_added_to_the_last_section_stays_above_a_colleagues_new_one`, `a_line_that_is_added_to_a_section_stays_under_its_heading_or_is_named`, `a_correction_beside_two_additions_changes_neither_their_headings_nor_the_order_of_their_times` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+
+**How it showed.** The file added "- DO NOT USE" to "## Boat", the last section, and a colleague began "## Crane". The line ended up under Crane, with no warning. It also stayed behind if the other side
+had moved or dropped its section. And a correction beside two additions could put a colleague's line under the file's new heading, or 11:00 before 10:00.
+
+**Cause.** Two additions at one place were ordered with no regard for headings or times. An addition was named only if the lines on both sides of it had gone.
+
+**Fix.** Lines that go on with a section or a paragraph come before the other side's new one. Rows with times keep theirs first, and any other change of order is named.
+After the merge, each addition is named that has lost both the line above it and its heading or paragraph (`merge/strays.rs`).
+
+**Cost.** More warnings. A line whose section has moved is named, and not moved with it.

@@ -13,3 +13,5 @@
 **Fix.** It notes a clean stop.
 
 **Cost.** None.
+
+**Independent reading.** By reading alone: the note names each file's birth, so a copy of a new folder is still a copy. Nothing was found.

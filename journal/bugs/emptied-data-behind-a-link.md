@@ -13,3 +13,6 @@
 **Fix.** It is then made inside, and its files are moved up. A link that leads nowhere still waits, since its volume may not be mounted yet.
 
 **Cost.** There, a crash between two of those moves passes for damage to an empty disk.
+
+**Independent reading.** On real peers, an empty link and an empty mount point were filled again, and the second also came through a full volume.
+But an empty `lost+found` in it, as on any new ext4 volume, passes for damage: the peer fetches everything, and reports a loss that there was not. It did so before.

@@ -15,3 +15,6 @@ But a shipmate had brought this peer a later checkpoint while it was removed.
 **Fix.** It is asked of every edit whose basis is older than the return that ended that removal (`Absence::fleet_lacked`).
 
 **Cost.** After damage, an edit from the moments between a return and its first checkpoint is looked at too, and so may be `moved` or `unchecked`.
+
+**Independent reading.** Read the fix, and spoilt commits around the returns of real ships 23 times, 11 of them with a second removal. No report was falsely `exact`. The seed's own history was not run on real peers.
+An older fault showed: if the commit with the first look is lost and that with the last is not, the orphaned `Entry::Settled` keeps an `exact` edit from ever being reported again.

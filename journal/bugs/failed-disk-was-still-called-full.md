@@ -13,3 +13,5 @@
 **Fix.** After any other failure the disk is opened again, which gives the true error.
 
 **Cost.** None.
+
+**Independent reading.** A real peer on a full volume was still called full through three restarts, and worked when it was started with room. A volume that goes read-only was not tried.

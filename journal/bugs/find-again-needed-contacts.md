@@ -13,3 +13,5 @@
 **Fix.** It begins with none, or with the spare if the file is damaged. The spare still tells it to refuse another fleet's ticket.
 
 **Cost.** None.
+
+**Independent reading.** A real peer with neither contacts nor data refused another fleet's ticket, also after a start in between, and caught up with its own fleet's. Nothing was found.

@@ -20,3 +20,4 @@ and an address that is listed twice is dialled once. Nothing new was found. But 
 On real peers from before the fix, an entry under a former name whose address had died kept a ship's edit from its hub.
 
 **Tunnels** now go to both in turn: the entry's address, and the one that the peer advertises. The same test shows it, with `a_tunnel_is_tried_at_each_fallback` in `crates/node/src/transport/tests/tunnels.rs`.
+On real peers with all UDP dropped, an independent tester's ship reached its renamed and moved hub in 9 s. Before the fix it had not after 90 s.

@@ -13,3 +13,5 @@
 **Fix.** It refuses a give-up as it would the edit. If the disk fills in between, the command still says where the text is.
 
 **Cost.** Space must be freed first.
+
+**Independent reading.** On a real peer with 700 kB free, `give-up` and `import --replace` were both refused, and nothing was given up later by itself. With room again, the import put the whole text back. Nothing was found.

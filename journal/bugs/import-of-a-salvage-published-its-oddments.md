@@ -13,3 +13,6 @@
 **Fix.** In a salvage it leaves that folder out, and says so. The folder or a file in it can still be named by itself. A real document `lost+found/x` is salvaged as `lost+found%~2/x`, which gives its name back.
 
 **Cost.** A salvage with oddments fails in a folder that already has a plain file called `lost+found`.
+
+**Independent reading.** A damaged peer with seven documents named like that folder (as a file, in other cases, with a counter, further down, and as an oddment) was salvaged twice into one folder.
+The import gave each its name and text, and took no oddment. Nothing was found.

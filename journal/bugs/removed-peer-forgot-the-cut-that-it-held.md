@@ -14,3 +14,5 @@ In the seed cleanup took the marker, and the report was `unchecked`. In the test
 **Fix.** It asks the cut that it holds too (`Absence::own_side`). The checker is unchanged.
 
 **Cost.** One more pass over the own side's deletes, whenever those are gathered.
+
+**Independent reading.** By reading alone: the held cut can only take a delete off the own side, and only if it lacks an own change that names the same text. Nothing was found.

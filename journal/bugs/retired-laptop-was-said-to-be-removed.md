@@ -13,3 +13,5 @@
 **Fix.** A retired one is too.
 
 **Cost.** None.
+
+**Independent reading.** On real peers, naming it beside a member removed neither, and it could still be revoked. Nothing was found.

@@ -19,3 +19,7 @@ The note lists such changes that it already knows of, so that one restore, or a 
 The files are then as the peer itself could have left them. Only a new note with every commit would show it, at four more syncs for each. `known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart` shows it.
 
 **Cost.** Two small files are written and synced each minute, and the peer stands still for that. A `chmod` or `touch` of a single log counts as a copy after a crash, as `chmod -R` did already.
+
+**Independent reading.** On real peers, a lone voter under load was killed 27 times, also after pauses, after `chmod -R` at rest, and twice just as its note was renewed. It never took itself for a copy, and kept all 899 saved edits.
+Nor did it on a volume that stayed full for over a minute. Snapshots that were put back by `rsync -a`, with and without `--inplace`, `-c` and `--delete`, were seen as copies, and so were those by `rsync -r --inplace` after a minute.
+Nothing was found. Power cuts were not tried, nor file systems other than ext4 and tmpfs.

@@ -13,3 +13,5 @@
 **Fix.** Status has `reads_wait`, and the command says why and for how long.
 
 **Cost.** None.
+
+**Independent reading.** A real newcomer and an emptied disk, each catching up over 64 kbit/s, never said that their data was a copy. Nothing was found.

@@ -14,3 +14,5 @@ not home after ten contacts. One long contact then brought it. It takes two at 9
 **Fix.** The list takes 4 kB at most, and an entry that does not fit is left out. The author's own list has them all.
 
 **Cost.** Such a delete [rests on its author](delete-is-lost-with-its-rival.md), if a write-off takes its rival.
+
+**Independent reading.** The fix was read, and not tried on real peers. Nothing was found.

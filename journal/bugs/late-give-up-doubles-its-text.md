@@ -14,3 +14,5 @@ So it did when an `import --replace` of 200,000 lines began within a second of t
 **Fix.** The peer no longer appends anything once the command has stopped waiting. [Running it again does](late-give-up-leaves-it-empty.md), at a time that the operator chooses, and only if the document is empty and fresh.
 
 **Cost.** After a late agreement the document is empty until then. Two people who each put the text back, out of each other's reach, still have it twice, like any text that both type.
+
+**Independent reading.** On real peers, a give-up that was agreed after its command had timed out put nothing back. At 38578867, one whose command was interrupted still did, within its wait, and the text stood twice.

@@ -19,3 +19,6 @@ If contact fails in the round trip after that, the same command finishes the wor
 
 **Tried.** The peer appended the text by itself when it heard at last. That [doubled it](late-give-up-doubles-its-text.md), and was taken out. One of the two must remain: a peer that cannot hear the operator's either takes no edits to that document,
 for as long as that ship is away, or its user may put the text back too.
+
+**Independent reading.** On real peers a second run finished a true late agreement, also after a kill. At 38578867, a command that was interrupted with no council in reach gave the document up when that came back, and held up the next command beyond its `--wait`.
+A second run with two names stopped at the one that was done. One on a document that a colleague had emptied brought the deleted text back. The older program refused that, and dropped the interrupted request.

@@ -24,3 +24,5 @@ and two tests had a lost edit called `unchecked`, and fuzz seed 5512697 one call
 To send the outcomes with the write-off was not built: the leader has them only after the decision, and the author would still lack the text.
 
 **Independent reading.** On real peers, a damaged author had typed 1,500 keystrokes after the lost text. It had one `moved` report for each, the same after a kill, and every peer had them all. That run gave no `unchecked`, so a flood of those was not seen. Nothing was found.
+
+**Second reading.** On real peers a sound author that was away had `moved` for an edit in its journal. At 38578867 it had no report for one of 90 kB in its base: the pieced base still counted the lost ids as taken.

@@ -15,3 +15,5 @@ The loss has all but the four deleted characters, so nothing is lost.
 **Fix.** It looks at the disk as the start finds it.
 
 **Cost.** None.
+
+**Independent reading.** The trace of the seed [bears this out](../changed-checks/rivals.md).

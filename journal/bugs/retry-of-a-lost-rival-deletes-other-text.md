@@ -16,3 +16,6 @@ It needs no rival: any edit before that place, between the loss and the retry, d
 **Fix.** The receipt of an edit that deletes and names no base has a hash of the ids that stood there. If the edit is lost, its retry takes effect only on the same ids, and is otherwise `base-too-old`.
 
 **Cost.** Up to six bytes in a receipt, and one look at those ids for each such edit. A lost delete of text that was lost too, and typed again by its own retry, is refused.
+
+**Independent reading.** On real peers, eight lost edits with no base were retried, before and after a kill. None deleted other text, where three did before, and none took effect twice.
+One with two patches was refused since a colleague had changed a character between them, though its own targets stood where they had.

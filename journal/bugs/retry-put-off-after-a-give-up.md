@@ -14,3 +14,5 @@ Its retry was put off for a minute, and then took effect on the new text, which 
 **Fix.** A receipt says which give-ups its text came after (`Ground::edition`), so any peer knows which edits a give-up takes.
 
 **Cost.** Up to three bytes or so in a receipt.
+
+**Independent reading.** The fix was read, and not tried on real peers. Nothing was found.

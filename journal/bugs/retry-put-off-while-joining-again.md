@@ -14,3 +14,5 @@ so only a log had the name, and it counted none of those.
 **Fix.** After a blow that takes blobs or commits from a running peer, it looks for nameless changes at the next start, and demands them back. The test also shows that a later retry takes effect once.
 
 **Cost.** None.
+
+**Independent reading.** The trace of the seed [bears this out](../changed-checks/rivals.md).

@@ -15,3 +15,5 @@ Both authors had a loss in that document. At 9b56c23, or if only the ship replac
 
 **Cost.** An entry for each replacement in a claim. If the new text was deleted and purged, the old text stays, as it does after any delete that is written off.
 A delete that was an edit of its own is still made anew, though what was typed after it may be lost.
+
+**Independent reading.** On real peers the shore and a removed ship changed the same words in five ways, and a write-off took both sides. A reading was left each time, and no retry took other text. The older program failed at both.

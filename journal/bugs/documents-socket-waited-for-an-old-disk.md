@@ -13,3 +13,5 @@
 **Fix.** If that read has to wait, it asks only whether the peer holds a copy.
 
 **Cost.** None.
+
+**Independent test.** With two old disks in contact, the socket gave the text as not `confirmed`, saved an edit, and brought the missing line once its holder was back. A document that the disk lacked, and an empty disk, got 503. No finding.

@@ -15,3 +15,5 @@ Wherever else both sides have put the same words, and none of the old ones, in t
 
 **Cost.** A remark in brackets that ends a text, and that two people replace alike, has its replacement twice, with a warning. A stub of another form, or in the middle, is the very text of a line that two people
 corrected alike, which is promised to stand once. So it does, with the warning: that is what stays open of [the dropped entry](import-dropped-an-entry.md).
+
+**Independent test.** At 14990764 any last line in brackets passes for a stub. If both sides correct "(see page 4)" to "(see page 4).", it stands twice, and is named. At 88f13e35 it stood once.

@@ -13,3 +13,5 @@
 **Fix.** It is also known by a word that no other line of the base has, if half of its words are the same (`merge/gone.rs`). It is kept and named.
 
 **Cost.** A changed line with no word of its own still passes for a new one.
+
+**Independent reading.** No finding. It only adds warnings.

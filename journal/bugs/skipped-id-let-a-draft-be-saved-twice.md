@@ -13,3 +13,5 @@
 **Fix.** An id that the peer has turned down for good is used again. And [a tab that knows of a takeover sends nothing](woken-tab-went-on-with-shared-typing.md).
 
 **Cost.** None.
+
+**Independent test.** Read for an id that is used again while an older draft or a late copy of the edit has it, with no finding. The case holds, and so do 200 fresh runs of the random takeovers.

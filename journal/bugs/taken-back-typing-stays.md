@@ -22,3 +22,5 @@ would have to guess how the other had cut the draft into edits.
 **Independent reading.** Read, with no finding. By reading only: a tab learns of the takeover from the browser's storage, so a key that comes before the other tab's write has got to it is still not listed.
 
 **Since then** a tab that knows of a takeover [lists its typing, and sends none of it](woken-tab-went-on-with-shared-typing.md).
+
+**Independent test.** What was found by reading is real in Chromium, as at 88f13e35. Backspaces that wait behind a long task take back typing that another tab has saved. It stays, and is not listed.

@@ -17,3 +17,7 @@ and by characters under the ids of its deletes. The random takeovers now draw pa
 
 **Cost.** What the other tab had not yet saved is listed, where it used to be saved. So is an edit that was saved, and whose answer the paused tab had not read.
 By reading only: a tab that writes before the other's write has got to it does not learn of the takeover. If the other's edit under that id has since been deleted, a retry can still pass for saved.
+
+**Independent test.** In Chromium, a tab was held up by a dialog or a long task, and woke to keys, Backspaces, a colleague's delete, a dropped socket or a restarted peer. Its editor always ended with the peer's text.
+What is left above is real, and as at 88f13e35: keys that wait behind a long task come before the other's write. If they make "Day 2!" of "Day 2.", a colleague has deleted the saved words, and the socket drops at the edit, "!" is neither saved nor listed.
+Also as before, the cursor of a tab that has listed its typing ends up in front of what the other saved.

@@ -1,7 +1,7 @@
 # A backup brings back an unanswered edit that has been retried since
 
 - Class: wrong
-- State: open
+- State: cannot be mended
 - Found by: the fuzzer, in seeds 1509525348 and 2880106896
 - Cases: none
 - Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` in `rigs/lab/tests/simulated/old_disks.rs`
@@ -11,4 +11,13 @@ The retry was saved, with no warning. Later the backup was put back, and the tex
 
 **Cause.** Damage to a commit that only one file has looks like a torn write, so the retry must take effect. The backup has the first try, and issues it again as it would any edit that the fleet lacks.
 
-**Tried.** No fix was built. The restored peer cannot know of the retry until it is in contact, and to take one copy out afterwards [lost both](undoing-a-double-lost-both-copies.md). The fuzzer still fails on this seed.
+**Why no program can mend it.** There are three moments at which one could act.
+
+1. *At the retry.* In one history the power cut came before the edit reached the disk. In the other it reached one file, which was backed up, and that sector was then zeroed. The disk has the same bytes in both, and nothing has left the peer.
+   In the first the retry must take effect, so it does in the second. A warning would have to be given for every edit after every crash, and would then tell nothing.
+2. *When the backup is back.* In one history the client retried, as above. In the other the disk was sound, the retry was answered from its receipt, and the disk was lost before the edit left. The backup is the same in both, and so is a shipmate that has heard of neither.
+   In the second the backup has the only copy of a saved edit, and must deliver it. So it does in the first.
+3. *Once both copies have met.* A colleague out of reach may have deleted either, and the peer sees the same whether or not one has. To take one out then [loses both](undoing-a-double-lost-both-copies.md).
+
+**What is kept.** Nothing is lost. The restored peer reports the double with its text, as a loss of kind `doubled`, and [the API's manual](../../docs/api.md#documents) says that a person deletes one copy.
+Back up a peer after a clean stop, when no edit is unanswered. The fuzzer's checker has no excuse for such a history, and would fail it.

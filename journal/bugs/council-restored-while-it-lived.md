@@ -16,4 +16,4 @@ if a quorum comes into contact, or after a sleep.
 **Cost.** Two new messages. While the refusal cannot cross, the request times out.
 
 **Independent reading.** The paste and the pause held on real peers. But [a quorum that came and went put a needed restoration off for good](restless-quorum-put-off-a-restoration.md).
-Silence still counts as no news, and another tester showed on real peers that [a peer whose own claim takes over 90 s to leave can restore beside an idle council](large-claim-hides-a-living-council.md).
+Another tester showed on real peers that [a peer whose own claim took over 90 s to leave could restore beside an idle council](large-claim-hides-a-living-council.md).

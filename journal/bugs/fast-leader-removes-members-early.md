@@ -1,14 +1,15 @@
 # A leader that was run with `--clock-scale` removed a member long before the policy's time
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the audits of 0d7b917, as a suspicion
 - Cases: none
-- Test: `known_issue_a_member_of_a_real_fleet_can_be_run_with_fast_timers` in `crates/daemon/tests/processes/fleet.rs`
+- Test: `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` in `crates/protocol/src/council/tests/cleanup.rs`
 
 **How it showed.** Among five real peers, a leader at twenty times the speed removed a stopped one after 61 s, under a policy of 20 minutes. That one returned, and caught up.
 
-**Cause.** The fleet's age goes by its leader's timers, and nothing tells a real fleet from one for tests. The flag's help says what it does.
+**Cause.** The fleet's age went by its leader's timers, and nothing told a real fleet from one for tests.
 
-**Tried.** No refusal is simple. Tests and rigs mix speeds in one fleet, and change the speed of one folder, so a fleet would have to be founded as one for tests, and all of them changed.
-The test shows only that the flag is taken. One that waited for the removal did not see it in two tries, and in one of them the council of mixed speeds did not answer.
+**Fix.** A fleet is for tests only if its very first leader ran with the flag, which the ledger records. In any other, a peer divides its clock by its scale to count the fleet's age.
+
+**Cost.** A byte in the ledger's settings. Such a leader's other timers are still fast, so on slow links it holds more elections.

@@ -21,8 +21,8 @@ page's edits leave no stub. The lab's typists name no base, so their appends, pa
 
 **Tried.** Two retries still take effect twice, and are told that they may have.
 
-- One that comes before the first try is back, as on a restored laptop alone at sea. Nothing there tells it from a new edit, which must be taken.
-  So no program can prevent it. To take one copy out afterwards was tried, and [lost both](undoing-a-double-lost-both-copies.md). If the disk was rolled back beneath the file system, the report is all that says so.
+- One that comes before the first try is back, as on a restored laptop alone at sea. Take one history in which the first try was saved after the backup and reached the shore, and one in which it never got to the peer.
+  The restored disk and the request are the same in both. In the second the edit must be taken, since a laptop at sea must be able to edit. So no program can prevent it. To take one copy out afterwards was tried, and [lost both](undoing-a-double-lost-both-copies.md). If the disk was rolled back beneath the file system, the report is all that says so.
 - A keystroke without `base`. A client's id is arbitrary, so a hash that is safe to act on takes more than the four bytes that a keystroke may cost. There is no report.
   Fuzz seed 400411422 was the same the other way round. A backup caught an append of one character that was never answered, and a power cut took it from the disk. So its retry was saved, and the backup later
   brought the first try back. Every append now leaves a stub. The fuzzer's checker would still call that history doubled.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the audits of 0d7b917
 - Cases: `snapshot_with_memory`
-- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_neighbours_sample_proves_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good. With that prevented, the case
 still failed 2 runs of 41: the reverted peer said that all were in contact, and nothing passed either way.
@@ -16,13 +16,16 @@ yet each counted as a sign of life, so such a link stayed up and useless.
 With no such sign, [the fleet proves the revert](../../docs/protocol.md#a-revert-with-memory): the link ends, the peer's newest edits are stranded under new ids, and those that
 the fleet does not have alike are issued again (`recovery/revert.rs`). A peer that starts afresh after a jump hands its streams on, since it may have written before the clock was put right.
 The case then held in 60 runs of 60.
+A neighbour also keeps hashes of the last 32 changes that it had from their author, and greets the author with those that are not stable (`documents/samples.rs`). One that differs is proof, however little the first life wrote.
 
 **Cost.** One more stream for each sleep or standstill after which the peer writes. One call for randomness in each turn that has requests, and one reading of the hardware clock a second.
+One hash for each change at its author and at each of its neighbours, and up to 150 bytes in a greeting.
 After a revert, its newest edits wait for a claim. What no cut had at the snapshot [can stand twice](two-lives-lost-the-keystrokes-they-shared.md), also if the peer crashes during the comparison.
 
-**Tried.** Nothing proves the revert if all of these hold: the first life acknowledged no checkpoint, it wrote no more than the second, and the old links are gone or it sent no more on them than the second does before it hears.
+**Tried.** Nothing proves the revert if all of these hold: the first life acknowledged no checkpoint, it wrote no more than the second, no old link shows it, and no sample comes before a cut has those ids.
+None does if the neighbour has restarted since or is not met again, or if the old link goes on as if nothing had happened.
 Nor if the second life's edit has reached a shipmate or a cut first. Ids cannot show it then, since an edit that arrived unacknowledged looks the same. It would take a hash of the contents in every version
-and cut, which a base cannot give once its markers are gone.
+and cut, which a base cannot give once its markers are gone. Or each edit would need fresh random ids, and then versions, which have a range for each stream, would grow with every keystroke. So the manual says to leave memory out of snapshots.
 
 **Independent reading.** The comparison [lost text](two-lives-lost-the-keystrokes-they-shared.md), which is mended. No sound peer was taken for reverted in 5,300 fresh fuzz seeds, which now demand that, and none
 took back an acknowledgement. Two fleets of real peers saved 19,642 appends through 102 steps of their wall clocks and 71 standstills: each stood once, with no report. No machine was really suspended.

@@ -21,6 +21,8 @@ pub struct Config {
     pub invited_at: Index,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
     pub storage_id: u64,
+    /// How many times as fast as real time the driver's clock runs, rounded up. It is more than one only in tests.
+    pub clock_scale: u32,
     /// What documents that nobody is using may take in memory before they are evicted.
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Observation`](crate::api::Output::Observation).
@@ -152,6 +154,7 @@ impl Config {
             invitation: None,
             invited_at: Index(0),
             storage_id: 0,
+            clock_scale: 1,
             memory_budget_bytes,
             is_observed: false,
             thresholds: Thresholds::USUAL,

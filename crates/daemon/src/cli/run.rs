@@ -22,10 +22,10 @@ const LAST_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Run {
-    /// Speed up every timer, and the link rates with them. Only for a test fleet: as its leader, this peer ages all of it
+    /// Speed up every timer, and the link rates with them. For tests. A fleet that was begun without it ages in real time
     #[arg(long, value_name = "X", default_value_t = 1.0)]
-    // At 150, a test lives through three days in half an hour. Off, since the machine seems that much slower, and
-    // silent members are removed that much sooner. See journal/many-hosts.md.
+    // At 150, a test lives through three days in half an hour. Off, since the machine seems that much slower.
+    // See journal/many-hosts.md.
     clock_scale: f64,
     /// Let PUT /v1/clock set the wall clock wrong. For tests
     #[arg(long)]

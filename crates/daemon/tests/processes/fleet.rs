@@ -1,6 +1,6 @@
 //! Peers join, edit, leave and return, as real processes.
 
-use crate::station::{Station, code, fleet, found, until};
+use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::{Report, Saved};
 use driftline::http::fleet::Fleet;
 use driftline::http::status::Status;
@@ -333,15 +333,4 @@ async fn the_briefest_contact_is_remembered() {
     bo.reaches("it is alone", |status| status.in_contact == 1).await;
     let fleet: Fleet = serde_json::from_str(&bo.says("members --json")).unwrap();
     assert!(fleet.members.iter().all(|member| member.last_contact.is_some()));
-}
-
-/// As the leader, it would remove silent members twenty times too soon.
-#[tokio::test]
-#[should_panic(expected = "it ran with fast timers")]
-async fn known_issue_a_member_of_a_real_fleet_can_be_run_with_fast_timers() {
-    let [mut ada] = found(["ada"], Vec::new());
-    ada.clock_scale = 1;
-    ada.start().await;
-    ada.stop();
-    assert!(!ada.output("run --clock-scale 20 --until-stdin-closes", "").status.success(), "it ran with fast timers");
 }

@@ -166,6 +166,7 @@ impl Engine {
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
             invited_at: Index(directory.contacts.as_of),
+            clock_scale: clock_scale.ceil() as u32,
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
             is_observed: observation.is_some(),
             ..Config::new(profile)

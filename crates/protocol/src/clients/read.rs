@@ -5,7 +5,7 @@ use crate::change::{DocId, is_valid_name};
 use crate::documents::{Documents, Measurement, ViewState, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::{Ledger, Position};
+use crate::ledger::{Bookmark, Ledger, Position};
 use driftline_text::{Document, Span};
 
 /// The number of a document that exists.
@@ -82,7 +82,9 @@ pub fn compare(
         lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));
     }
     let trail = ledger.map(Ledger::trail).unwrap_or_default();
-    let is_behind = |it: &&Edition| held < it.held || trail.rules_out(Position { term: it.term, index: it.held });
+    let is_behind = |it: &&Edition| {
+        held < it.held || trail.rules_out(Bookmark { position: Position { term: it.term, index: it.held }, mark: None })
+    };
     let older_text = earlier.filter(is_behind).map(|_| {
         let streams = authors.into_iter().flat_map(|(stream, len)| std::iter::repeat_n(stream, len));
         text.chars().zip(streams).filter(|&(_, stream)| !documents.streams.is_open(stream)).map(|(c, _)| c).collect()

@@ -11,13 +11,14 @@
 //!
 //! Michael, Ports, Sharma and Szekeres set out the problem in "Recovering Shared Objects Without Stable Storage" (DISC 2017).
 
+use super::fences::Fences;
 use super::log::RaftLog;
 use super::lost_cut::LostCut;
 use super::message::{ConfirmReply, ConfirmRequest, Memory, Message};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::Position;
+use crate::ledger::{Ledger, Position};
 use crate::time::Time;
 use crate::wait::{Cause, Reason};
 use rand::Rng;
@@ -30,6 +31,27 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) const FENCE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
+
+/// The third seat, as the leader that has just filled it remembers it. Among three, nobody is confirmed without this voter's
+/// answer. So the first process to ask has never voted in that seat, has nothing to forget, and needs no other answer.
+pub(super) struct NewSeat {
+    voter: PeerId,
+    voters: Index,
+    first_nonce: Option<u64>,
+}
+
+impl NewSeat {
+    /// If the newest entry has added a third voter to those `before`, in this voter's own term.
+    pub fn of(ledger: &Ledger, before: &[PeerId], term: u64) -> Option<NewSeat> {
+        let (voter, voters) = (*ledger.voters().iter().find(|it| !before.contains(it))?, ledger.voters_index());
+        let is_own = ledger.position() == Position { term, index: voters };
+        (is_own && ledger.voters().len() == 3).then_some(NewSeat { voter, voters, first_nonce: None })
+    }
+
+    pub fn is_first_to_ask(&mut self, ledger: &Ledger, from: PeerId, nonce: u64) -> bool {
+        (self.voter, self.voters) == (from, ledger.voters_index()) && *self.first_nonce.get_or_insert(nonce) == nonce
+    }
+}
 
 pub(super) struct Confirmation {
     ask: ConfirmRequest,
@@ -106,17 +128,21 @@ impl Confirmation {
     /// For a majority that may have forgotten. If it knows that it has, removed peers count too. They cannot answer, and
     /// must bring a ledger in which they are back. A copy's contacts may also lack those who joined later, so
     /// among copies no number of answers will do, unless somebody has brought a ledger that is newer than all of them.
-    fn has_enough_witnesses(&self, turn: &Turn, log: &RaftLog, respondents: &[PeerId]) -> Result<(), Reason> {
+    /// Even that may lack a newcomer, which is given time to call and prove its admission.
+    fn has_enough_witnesses(&mut self, turn: &mut Turn, log: &RaftLog, respondents: &[PeerId]) -> Result<(), Reason> {
         turn.knows_every_contact()?;
         let roster = turn.ledger.roster();
         let silent = respondents.iter().copied().filter(|respondent| !self.answers.contains_key(respondent));
         let (members, removed): (Vec<_>, Vec<_>) = silent.partition(|&peer| roster.is_member(peer));
-        let mut copies = self.answers.values().map(|answer| answer.copied_at).chain([turn.copied_at]).flatten();
-        let may_lack_more = !removed.is_empty() || copies.any(|copy| copy >= turn.ledger.position());
+        let copied_at = self.answers.values().filter_map(|answer| answer.copied_at).chain(turn.copied_at).max();
+        let may_lack_more = !removed.is_empty() || copied_at >= Some(turn.ledger.position());
+        let is_lost = self.is_majority(turn, log, Memory::Lost);
         if !members.is_empty() {
             Err(Cause::CopiedDisks.about_peers(roster, members))
-        } else if may_lack_more && self.is_majority(turn, log, Memory::Lost) {
+        } else if may_lack_more && is_lost {
             Err(Cause::CopiedCouncil.into())
+        } else if copied_at.is_some() && is_lost && !self.has_waited(turn) {
+            Err(Cause::CopiedDisks.into())
         } else {
             Ok(())
         }
@@ -128,6 +154,10 @@ impl Confirmation {
             return Ok(());
         }
         let answers = others.iter().filter_map(|voter| self.answers.get(voter));
+        let is_new = answers.clone().any(|answer| answer.is_first_to_ask && answer.voters == self.voters);
+        if is_new && others.iter().all(|voter| self.answers.contains_key(voter) || !turn.reaches(*voter)) {
+            return Ok(());
+        }
         let at_least = |memory| answers.clone().filter(|answer| answer.memory >= memory).count();
         // A majority that included this voter left out at most `others - (majority - 1)` of the others.
         let overlap = others.len() + 2 - turn.majority();
@@ -218,5 +248,6 @@ pub(super) fn memory_of(turn: &Turn, log: &RaftLog) -> Memory {
 pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
     let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
     let (memory, copied_at) = (Memory::Blank, turn.copied_at);
-    turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term: last.term, last, voters, memory, copied_at }));
+    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, is_first_to_ask: false, copied_at };
+    turn.send(from, Message::ConfirmReply(answer, Fences::default()));
 }

@@ -151,7 +151,7 @@ impl Consensus {
             for message in messages {
                 let (to, term) = (peer_id(message.to), message.term);
                 if let Some(body) = RaftBody::of(message) {
-                    turn.send(to, Message::Raft(RaftMessage { term, body }, turn.instance));
+                    turn.send(to, Message::Raft(RaftMessage { term, body }, turn.instance, self.log().voters_fences()));
                 }
             }
             for entry in committed {

@@ -11,7 +11,7 @@ use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{MotionBatch, Record};
+use crate::ledger::{Age, MotionBatch, Record};
 use crate::time::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,6 +51,8 @@ pub(super) struct Leader {
     pub checkpoints: Checkpoints,
     /// The members that have said so, until that is proposed.
     pub catching_up: BTreeSet<PeerId>,
+    /// Where the ledger stood when an operator last listened for a sign of life.
+    pub doubted_at: Option<Index>,
     answers_at: Time,
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
@@ -71,6 +73,7 @@ impl Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
             catching_up: BTreeSet::new(),
+            doubted_at: None,
             answers_at: turn.now,
             first: consensus.log().last().index,
             established: None,
@@ -81,8 +84,10 @@ impl Leader {
             look_at: turn.now,
             roll_call: None,
         };
+        let is_first = turn.ledger.leader().is_none() && turn.ledger.age() == Age::default();
+        let record = if is_first && turn.clock_scale > 1 { Record::ForTests } else { Record::Tick };
         // Tells every peer where to send its rows and batches.
-        leader.propose(turn, consensus, Subject::Exclusive, Record::Tick);
+        leader.propose(turn, consensus, Subject::Exclusive, record);
         leader
     }
 
@@ -159,7 +164,9 @@ impl Leader {
         }
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
         let is_age_stale = is_held_up && turn.age.since(turn.ledger.age()) >= TICK;
-        if self.undecided.is_empty() && (is_age_stale || turn.ledger.has_expired_ticket(turn.cx.wall, turn.age)) {
+        let is_doubted = self.doubted_at == Some(turn.ledger.index());
+        let wants_tick = is_age_stale || is_doubted || turn.ledger.has_expired_ticket(turn.cx.wall, turn.age);
+        if self.undecided.is_empty() && wants_tick {
             self.propose(turn, consensus, Subject::Review, Record::Tick);
         }
     }

@@ -3,6 +3,7 @@
 //! The ledger is the log's snapshot, so an entry is dropped as soon as the ledger has read it, whether through Raft or
 //! from a neighbour. What is left is the undecided entries: usually none.
 
+use super::fences::Fences;
 use super::slots::LOG_SLOT;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -28,6 +29,8 @@ pub(super) struct RaftLog {
     pub vote: u64,
     /// The highest term for which this voter has seen a pre-vote. No term begins before a majority has seen one.
     pub highest_pre_vote: u64,
+    /// None of them is beyond `term`.
+    pub fences: Fences,
     base: Position,
     lines: Vec<RawEntry>,
     voters: Vec<PeerId>,
@@ -69,6 +72,16 @@ impl RaftLog {
         if term > self.term {
             (self.term, self.vote) = (term, raft::INVALID_ID);
         }
+    }
+
+    pub fn note_fences(&mut self, fences: &Fences) {
+        self.fences.merge(fences);
+        self.enter(fences.highest());
+    }
+
+    /// As much as another voter needs.
+    pub fn voters_fences(&self) -> Fences {
+        self.fences.among(|peer| self.voters.contains(&peer))
     }
 
     pub fn append(&mut self, entries: &[Entry]) {

@@ -1,5 +1,6 @@
 //! What councils say to each other. Any message may be lost or late, so each is repeated until it has had its effect.
 
+use super::fences::Fences;
 use super::log::RawEntry;
 use crate::change::Index;
 use crate::identity::{Instance, PeerId};
@@ -15,10 +16,10 @@ const MAX_UNREAD: usize = 4096;
 pub(super) enum Message {
     Rows(Vec<Row>),
     MotionBatch(MotionBatch),
-    /// With the folder that it comes from.
-    Raft(RaftMessage, Instance),
+    /// With the folder that it comes from, and the fences that its sender knows.
+    Raft(RaftMessage, Instance, Fences),
     ConfirmRequest(ConfirmRequest),
-    ConfirmReply(ConfirmReply),
+    ConfirmReply(ConfirmReply, Fences),
     /// There is work for the council. A voter answers whether it leads, and if not, makes sure that another does.
     Nudge {
         holds_uncut: bool,
@@ -44,21 +45,24 @@ pub(super) enum Message {
     Starved,
     /// To the leader: its sender has been warned by the policy, and documents are crossing its links.
     CatchingUp,
-    /// Its sender is about to restore the council. The answer is how far the other has read.
-    Listening,
-    HasRead(Index),
+    /// Its sender has read so far, and is about to restore the council. The answer is whether the other has read further.
+    Listening(Index),
+    HasReadFurther(bool),
     /// From an old disk to a voter, which answers only if its own counts. See `sound_voters`.
     AskIfSound,
     Sound,
+    /// To a voter whose message was ignored: another process with its key has taken this later fence.
+    Superseded(u64),
 }
 
 impl Message {
     /// The term that it could take its receiver to.
     pub fn term(&self) -> Option<u64> {
         match self {
-            Message::Raft(packet, _) => Some(packet.term),
+            Message::Raft(packet, _, fences) => Some(packet.term.max(fences.highest())),
             Message::ConfirmRequest(ask) => ask.fence,
-            Message::ConfirmReply(answer) => Some(answer.term),
+            Message::ConfirmReply(answer, fences) => Some(answer.term.max(fences.highest())),
+            Message::Superseded(fence) => Some(*fence),
             _ => None,
         }
     }
@@ -119,6 +123,8 @@ pub(super) struct ConfirmReply {
     /// Which list of voters it goes by.
     pub voters: Index,
     pub memory: Memory,
+    /// See [`NewSeat`](super::confirmation::NewSeat).
+    pub is_first_to_ask: bool,
     /// See [`Turn::copied_at`](super::turn::Turn::copied_at).
     pub copied_at: Option<Position>,
 }

@@ -68,6 +68,7 @@ pub(super) struct Turn<'a, 'cx> {
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
     pub storage_id: u64,
+    pub clock_scale: u32,
     pub instance: Instance,
     /// If this disk is a copy that no council has heard of, where its ledger ended at the start.
     pub copied_at: Option<Position>,

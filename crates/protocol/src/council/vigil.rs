@@ -1,11 +1,11 @@
 //! Listening for any sign of life before the council is given up.
 //!
 //! A ledger that stands still is not enough, since an update can take minutes to cross a thin link. So the voters are
-//! asked whether they have read further, by messages that do not wait for it.
+//! asked whether they have read further, by messages that do not wait for it. A council that works then decides something.
+//! Those messages can be slow too, so the silence of voters that are in contact counts for nothing.
 
 use super::message::Message;
 use super::turn::Turn;
-use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
 use crate::time::{Time, is_sleep};
 use std::collections::BTreeSet;
@@ -21,7 +21,7 @@ pub(super) struct Vigil {
     rounds: u32,
     round_ends: Time,
     had_quorum: bool,
-    /// Who has answered in this round, and in how many rounds a majority of the voters has.
+    /// Who has answered since the last round that counted, and in how many rounds a majority of the voters has.
     heard: PeerSet,
     answered_rounds: u32,
 }
@@ -31,8 +31,9 @@ impl Vigil {
         (self.rounds, self.answered_rounds, self.heard) = (0, 0, PeerSet::default());
     }
 
-    pub fn hear(&mut self, turn: &Turn, from: PeerId, read: Index) {
-        if read > turn.ledger.index() { self.begin_again() } else { self.heard.insert(from) }
+    /// The question may be old, and this peer may have read as far since. But then no leader was made to prove itself.
+    pub fn hear(&mut self, from: PeerId, has_read_further: bool) {
+        if has_read_further { self.begin_again() } else { self.heard.insert(from) }
     }
 
     pub fn is_over(&mut self, turn: &mut Turn) -> bool {
@@ -48,14 +49,17 @@ impl Vigil {
         } else if self.rounds == ROUNDS {
             return true;
         }
-        let heard = std::mem::take(&mut self.heard);
-        let answers = turn.ledger.voters().iter().filter(|&&voter| voter == turn.me || heard.contains(voter)).count();
-        self.answered_rounds += u32::from(answers >= turn.majority());
-        (self.rounds, self.round_ends) = (self.rounds + 1, turn.now + ROUND);
+        let answers = turn.ledger.voters().iter().filter(|&&voter| voter == turn.me || self.heard.contains(voter));
+        let is_answered = answers.count() >= turn.majority();
+        if is_answered || !turn.has_quorum() {
+            (self.rounds, self.heard) = (self.rounds + 1, PeerSet::default());
+        }
+        self.answered_rounds += u32::from(is_answered);
+        self.round_ends = turn.now + ROUND;
         turn.wake(self.round_ends);
         // The voters may have changed in what this peer has not read.
         for peer in BTreeSet::from_iter(turn.other_voters().into_iter().chain(turn.cx.parent)) {
-            turn.send(peer, Message::Listening);
+            turn.send(peer, Message::Listening(turn.ledger.index()));
         }
         false
     }

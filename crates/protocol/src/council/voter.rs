@@ -4,9 +4,10 @@
 //! any message leaves.
 
 use super::checkpoints::Checkpoints;
-use super::confirmation::{Confirmation, FENCE_LEAP, memory_of};
+use super::confirmation::{Confirmation, FENCE_LEAP, NewSeat, memory_of};
 use super::consensus::Consensus;
 use super::election::Election;
+use super::fences::Fences;
 use super::leader::Leader;
 use super::log::RaftLog;
 use super::lost_cut::LostCut;
@@ -15,6 +16,7 @@ use super::presence::Presence;
 use super::slots::LOG_SLOT;
 use super::turn::Turn;
 use super::waiting::Waiting;
+use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::{Entry, Ledger, Position, Record};
 use crate::store::Store;
@@ -40,12 +42,15 @@ pub(super) struct Voter {
     /// It found a log on its disk, so the contacts in its configuration came from a roster. If its roster lacks any of
     /// them, the disk is old, and it waits for a newer ledger.
     has_sat_before: bool,
+    /// With which it was last confirmed.
+    fence: u64,
     floor: Position,
     /// How many elections it has sat out since it last heard from a candidate that reaches the floor.
     sat_out: u32,
     may_sit_out: u32,
     election: Election,
     leader: Option<Leader>,
+    new_seat: Option<NewSeat>,
     /// The leader's poll, until this voter has read enough to answer it.
     poll: Option<(PeerId, Poll)>,
     presence: Presence,
@@ -72,11 +77,13 @@ impl Voter {
             confirmation: None,
             obstacle: None,
             has_sat_before: false,
+            fence: 0,
             floor: Position::default(),
             sat_out: 0,
             may_sit_out: ELECTIONS_BELOW_FLOOR,
             election: Election::default(),
             leader: None,
+            new_seat: None,
             poll: None,
             presence: Presence::new(turn),
             seen: Position::default(),
@@ -141,18 +148,27 @@ impl Voter {
             self.note_role(turn);
             return turn.counts.bump("term out of reach");
         }
+        match &message {
+            Message::Raft(.., fences) | Message::ConfirmReply(_, fences) => self.note_fences(turn, fences),
+            Message::Superseded(fence) => self.note_fences(turn, &Fences::one(turn.me, *fence)),
+            _ => {}
+        }
+        let (term, senders_fence) = (self.consensus.log().term, self.consensus.log().fences.of(from));
         match (message, &mut self.confirmation, &mut self.leader) {
             (Message::ConfirmRequest(ask), ..) => self.answer_confirmation(turn, from, ask),
             (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),
             (Message::FetchWaiting { above }, ..) => self.waiting.answer(turn, from, above),
             (Message::WaitingCut { above, kept }, ..) => self.waiting.receive(turn, above, kept),
-            (Message::ConfirmReply(answer), Some(confirmation), _) => confirmation.receive(from, answer),
+            (Message::ConfirmReply(answer, _), Some(confirmation), _) => confirmation.receive(from, answer),
             (Message::Nudge { .. }, _, None) => {
                 self.election.expect_work(turn.now);
                 turn.send(from, Message::NotLeading);
             }
             (_, Some(_), _) => {}
-            (Message::Raft(packet, instance), ..) => {
+            (Message::Raft(.., fences), ..) if fences.of(from) < senders_fence => {
+                turn.send(from, Message::Superseded(senders_fence))
+            }
+            (Message::Raft(packet, instance, _), ..) => {
                 self.presence.note_folder(from, instance);
                 self.step(turn, from, packet)
             }
@@ -172,6 +188,14 @@ impl Voter {
             (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
             (Message::MotionBatch(_), ..) => self.election.expect_work(turn.now),
             _ => {}
+        }
+    }
+
+    /// An idle council looks like a dead one, so it decides something for an operator who has read all that it has.
+    pub fn note_listener(&mut self, turn: &Turn, from: PeerId, read: Index) {
+        if read == turn.ledger.index() && turn.ledger.roster().get(from).is_some_and(|it| it.operator) {
+            self.election.expect_work(turn.now);
+            self.leader.iter_mut().for_each(|leader| leader.doubted_at = Some(read));
         }
     }
 
@@ -252,10 +276,35 @@ impl Voter {
             turn.knows_every_contact()?;
         }
         let (fence, floor) = confirmation.advance(turn, self.consensus.log(), lost_cut)?;
-        (self.confirmation, self.floor) = (None, floor);
-        self.consensus.rewrite(|log| log.enter(fence));
+        (self.confirmation, self.fence, self.floor) = (None, fence, floor);
+        self.consensus.rewrite(|log| log.note_fences(&Fences::one(turn.me, fence)));
         turn.counts.bump(if floor > self.consensus.log().last() { "voter-below-floor" } else { "voter-confirmed" });
+        self.give_way(turn);
         Ok(())
+    }
+
+    /// A leader or a candidate may have counted the earlier process, so any news of a fence makes it begin again.
+    fn note_fences(&mut self, turn: &mut Turn, fences: &Fences) {
+        let fences = fences.among(|peer| turn.ledger.roster().get(peer).is_some());
+        if fences.highest() < Position::LIMIT && !self.consensus.log().fences.includes(&fences) {
+            self.consensus.rewrite(|log| log.note_fences(&fences));
+            self.note_role(turn);
+            self.give_way(turn);
+        }
+    }
+
+    /// If another process with its key has a later fence, this one's vote no longer counts.
+    fn give_way(&mut self, turn: &mut Turn) {
+        if self.is_confirmed() && self.consensus.log().fences.of(turn.me) > self.fence {
+            self.confirm_again(turn);
+            turn.wake(turn.now);
+            turn.counts.bump("voter-superseded");
+        }
+    }
+
+    fn confirm_again(&mut self, turn: &mut Turn) {
+        (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
+        (self.election, self.sat_out, self.new_seat) = (Election::default(), 0, None);
     }
 
     fn answer_confirmation(&mut self, turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
@@ -267,11 +316,7 @@ impl Voter {
                 return turn.counts.bump("restless voter kept waiting");
             }
             None => self.election.forget(from),
-            Some(fence) if (self.consensus.log().term + 1..Position::LIMIT).contains(&fence) => {
-                self.consensus.rewrite(|log| log.enter(fence));
-                self.note_role(turn);
-            }
-            Some(_) => {}
+            Some(fence) => self.note_fences(turn, &Fences::one(from, fence)),
         }
         let log = self.consensus.log();
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
@@ -280,8 +325,9 @@ impl Voter {
             _ => memory_of(turn, log),
         };
         let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());
-        let copied_at = turn.copied_at;
-        turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term, last, voters, memory, copied_at }));
+        let is_first_to_ask = self.new_seat.as_mut().is_some_and(|it| it.is_first_to_ask(turn.ledger, from, ask.nonce));
+        let answer = ConfirmReply { ask, term, last, voters, memory, is_first_to_ask, copied_at: turn.copied_at };
+        turn.send(from, Message::ConfirmReply(answer, log.voters_fences()));
     }
 
     fn step(&mut self, turn: &mut Turn, from: PeerId, packet: RaftMessage) {
@@ -301,7 +347,9 @@ impl Voter {
             }
             _ => {}
         }
+        let (led, term) = (self.leader.is_some().then(|| turn.ledger.voters().to_vec()), log.term);
         self.consensus.step(turn, from, packet);
+        self.new_seat = led.and_then(|before| NewSeat::of(turn.ledger, &before, term)).or(self.new_seat.take());
         self.note_role(turn);
     }
 
@@ -314,8 +362,7 @@ impl Voter {
         self.sat_out += 1;
         if self.sat_out >= self.may_sit_out {
             self.may_sit_out = self.may_sit_out.saturating_mul(2);
-            (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
-            (self.election, self.sat_out) = (Election::default(), 0);
+            self.confirm_again(turn);
             turn.counts.bump("voter-confirms-again");
         }
     }

@@ -106,7 +106,8 @@ impl Documents {
         });
         self.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
-        self.streams.advance(fate, ids, env.now);
+        let name = self.name(doc).clone();
+        self.streams.advance(fate, &name, &change, env.now);
         let revision = self.catalog[doc].revision;
         if stranded {
             return Ok(Authored { revision, ids, dead: Some(change) });

@@ -38,6 +38,7 @@ pub mod journal;
 pub mod preview;
 mod progress;
 mod renames;
+mod samples;
 mod stability;
 mod state;
 pub mod stranded;
@@ -48,5 +49,6 @@ pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metad
 pub use changes::{Arrival, Patches};
 pub use history::Shift;
 pub use progress::Progress;
+pub use samples::Sample;
 pub use state::{Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

@@ -2,12 +2,13 @@
 //!
 //! A machine that is reverted with its memory has had no start. What the fleet says of these streams can prove that.
 
-use crate::change::Index;
+use super::samples::{Heard, Sample, Written};
+use crate::change::{Change, Index};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
-use driftline_text::{Id, Span, StreamId, Version};
+use driftline_text::{Id, StreamId, Version};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,7 @@ pub(super) enum Fate {
 #[derive(Default, Serialize, Deserialize)]
 struct Past {
     used: Version,
+    written: Written,
     /// The first checkpoint that was seen to have any of that. No earlier start can have acknowledged it.
     first_cut: Option<Index>,
 }
@@ -35,6 +37,8 @@ pub struct Streams {
     /// The next id for each [`Fate`].
     next: [Option<Id>; 2],
     past: Past,
+    /// For the neighbours, whose memories may go back too.
+    pub heard: Heard,
     last_used: Option<Time>,
     /// From outside the peer's memory, for the next stream. A machine that is reverted would draw the same one again.
     fresh_seed: u64,
@@ -54,6 +58,8 @@ impl Streams {
     /// Ends the stream that is sent if it has lost a change among `dead`, so that nothing new follows what is dead.
     pub fn abandon(&mut self, dead: &Version) {
         self.next[Fate::Sent as usize].take_if(|next| dead.has_stream(next.stream));
+        // They will be issued again, with other anchors.
+        self.past.written.forget(dead);
     }
 
     /// Ends both streams. The next change begins a new one.
@@ -87,10 +93,16 @@ impl Streams {
         self.past.used.spans().any(|ids| theirs.contains(ids.end()))
     }
 
-    /// Whether the ledger has the same, or shows that another life of `me` has acknowledged more than this one has `held`.
+    /// Whether a neighbour has had another change under an id that this memory has used.
+    pub fn is_belied_by(&self, sample: &Sample) -> bool {
+        self.past.written.differs_from(sample)
+    }
+
+    /// Whether the ledger has more of a stream too, or shows that another life of `me` has acknowledged more than this one has `held`.
     pub fn is_outrun_in(&mut self, ledger: &Ledger, me: Option<PeerId>, held: Index) -> bool {
         let row = me.map_or(Index(0), |me| ledger.row(me));
-        let Past { used, first_cut } = &mut self.past;
+        let Past { used, written, first_cut } = &mut self.past;
+        written.forget(&ledger.newest().cut);
         let checkpoints = [ledger.stable(), ledger.newest()];
         *first_cut = first_cut.or_else(|| Some(checkpoints.into_iter().find(|it| used.overlaps(&it.cut))?.index));
         row > held && first_cut.is_some_and(|first| row >= first) || self.is_outrun_by(&ledger.newest().cut)
@@ -113,7 +125,11 @@ impl Streams {
         }
     }
 
-    pub(super) fn advance(&mut self, fate: Fate, used: Span, now: Time) {
+    pub(super) fn advance(&mut self, fate: Fate, doc: &str, change: &Change, now: Time) {
+        let used = change.span();
+        if fate == Fate::Sent {
+            self.past.written.note(doc, change);
+        }
         (self.next[fate as usize], self.last_used) = (Some(used.end()), Some(now));
         self.past.used.insert(used);
     }

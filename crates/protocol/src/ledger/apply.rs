@@ -58,6 +58,7 @@ impl Ledger {
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
         assert!(position.index > self.index(), "entries are applied in order");
         let follows = self.move_to(position);
+        self.add_mark(entry.as_ref());
         let Some(Entry { leader, age, wall, record }) = entry else { return self.head.leader = None };
         (self.head.leader, self.head.age, self.head.wall) = (Some(leader), age.max(self.age()), wall);
         Transition { ledger: self, follows }.apply(leader, record);
@@ -89,6 +90,7 @@ impl Transition<'_> {
         self.drop_expired_tickets();
         match record {
             Record::Tick => {}
+            Record::ForTests => self.ledger.settings.change(self.ledger.head.position.index).is_for_tests = true,
             Record::Checkpoint(proposal) => checkpoint(self.ledger, proposal).unwrap_or_default(),
             Record::MotionBatch(batch) => self.decide(batch),
             Record::Voters(voters) => change_voters(self.ledger, voters),

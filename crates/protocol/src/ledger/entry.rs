@@ -43,6 +43,8 @@ pub(crate) enum Record {
     },
     /// These members, whom the policy has warned, say that they are catching up.
     CatchingUp(Vec<PeerId>),
+    /// The fleet's first leader runs on a test's fast clock. Only such a fleet ages faster than real time.
+    ForTests,
 }
 
 /// A checkpoint, as the leader proposes it.

@@ -3,6 +3,7 @@
 use super::checkpoint::{Checkpoint, Row};
 use super::claim::{Claim, Claimed};
 use super::epoch::{Epoch, EpochKind, WriteOff};
+use super::marks::Mark;
 use super::motion::{Decision, Denial, Motion};
 use super::policy::Policy;
 use super::position::{Age, Position};
@@ -64,6 +65,8 @@ pub(super) struct Settings {
     pub(super) pinned: Vec<PeerId>,
     pub(super) tickets: Vec<Ticket>,
     pub(super) warnings: Vec<Warning>,
+    /// See [`Record::ForTests`](super::Record::ForTests).
+    pub(super) is_for_tests: bool,
 }
 
 /// The policy has warned this member, at this age of the fleet, that it may be removed.
@@ -88,6 +91,8 @@ pub struct Ledger {
     pub(super) claims: Vec<Claimed>,
     /// See [`Trail`].
     pub(super) term_ends: Arc<Vec<Position>>,
+    /// Those of the last entries, up to the newest.
+    pub(super) marks: Arc<Vec<Mark>>,
     pub(super) voters: Dated<Vec<PeerId>>,
     pub(super) settings: Dated<Settings>,
     /// The answer to each peer's last batch.
@@ -179,7 +184,7 @@ impl Ledger {
     }
 
     pub(crate) fn trail(&self) -> Trail {
-        Trail { term_ends: self.term_ends.clone(), last: self.position() }
+        Trail { term_ends: self.term_ends.clone(), marks: self.marks.clone(), last: self.position() }
     }
 
     /// Moves on to `position`, and returns the index that it had.
@@ -188,11 +193,18 @@ impl Ledger {
         if before.term != position.term {
             Arc::make_mut(&mut self.term_ends).push(before);
         }
+        if position.index.0 != before.index.0 + 1 {
+            self.marks = Arc::default();
+        }
         before.index
     }
 
     pub(crate) fn age(&self) -> Age {
         self.head.age
+    }
+
+    pub(crate) fn is_for_tests(&self) -> bool {
+        self.settings.value.is_for_tests
     }
 
     pub(crate) fn voters_index(&self) -> Index {

@@ -362,11 +362,21 @@ fn a_restoration_counts_as_a_change_to_the_roster() {
 
 /// Only a start draws a new term, so a leader that is reverted with its memory writes other entries in the same one.
 #[test]
-#[should_panic(expected = "two histories are taken for one")]
-fn known_issue_a_leader_that_is_reverted_with_its_memory_forks_unseen() {
+fn a_leader_that_is_reverted_with_its_memory_forks_in_plain_sight() {
     let [mut ours, mut theirs] = [found(3), found(3)];
     ours.ask(0, 0, Motion::SetVoters(vec![PeerId(0)]));
     (0..3).for_each(|_| theirs.record(0, Record::Tick));
+    let learnt = ours.learn(&theirs.update_since(ours.index()));
+    assert_eq!(learnt, Err(BadUpdate::Fork), "two histories are taken for one");
+    assert!(theirs.trail().rules_out(ours.trail().bookmark()));
+}
+
+#[test]
+#[should_panic(expected = "two histories are taken for one")]
+fn known_issue_a_fork_within_a_term_is_unseen_once_its_marks_are_gone() {
+    let [mut ours, mut theirs] = [found(3), found(3)];
+    ours.ask(0, 0, Motion::SetVoters(vec![PeerId(0)]));
+    (0..5000).for_each(|_| theirs.record(0, Record::Tick));
     let learnt = ours.learn(&theirs.update_since(ours.index()));
     assert_eq!(learnt, Err(BadUpdate::Fork), "two histories are taken for one");
 }
@@ -470,6 +480,9 @@ fn a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news() {
     ship.ask(0, 0, invite(1));
     home.record(0, Record::Tick);
     home.ask(0, 0, revoke(9));
+    // The key chooses whether its entry has a mark, which makes it a fork.
+    assert_eq!(ship.hear(&home.update_since(ship.index()), passage(0, 8)), Err(BadUpdate::Fork));
+    ship.marks = Default::default();
     assert_eq!(ship.hear(&home.update_since(ship.index()), passage(0, 8)), Ok(true));
     assert!(!ship.has_ticket(&profile(77).key, TicketProof::new(TICKET, &profile(77).key)));
 }

@@ -2,23 +2,44 @@
 //!
 //! One term has one leader with one log, so a [`Position`] stands for every entry up to it. That holds even when voters
 //! have gone back to old disks: a voter moves on by a random number of terms at each start, and so does a restoration.
+//! A leader that is reverted with its memory has had no start, and there only the [`Mark`]s differ.
 
+use super::marks::{Mark, mark_at};
 use super::position::Position;
 use crate::change::Index;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// Where a ledger ends, for another to compare with its own past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub(crate) position: Position,
+    pub(crate) mark: Option<Mark>,
+}
 
 /// Every position that a ledger has passed through. It is cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Trail {
     /// The last entry of each term that is over.
     pub(super) term_ends: Arc<Vec<Position>>,
-    pub last: Position,
+    pub(super) marks: Arc<Vec<Mark>>,
+    pub(super) last: Position,
 }
 
 impl Trail {
     /// Whether a ledger that ends at `other` has another history. Only one that has read as far can tell.
-    pub fn rules_out(&self, other: Position) -> bool {
-        rules_out(&self.term_ends, self.last, other)
+    pub fn rules_out(&self, other: Bookmark) -> bool {
+        let ours = mark_at(&self.marks, self.last.index, other.position.index);
+        rules_out(&self.term_ends, self.last, other.position) || ours.zip(other.mark).is_some_and(|(a, b)| a != b)
+    }
+
+    pub fn bookmark(&self) -> Bookmark {
+        self.bookmark_at(self.last.index)
+    }
+
+    pub fn bookmark_at(&self, index: Index) -> Bookmark {
+        let position = Position { term: self.term_at(index), index };
+        Bookmark { position, mark: mark_at(&self.marks, self.last.index, index) }
     }
 
     /// The term of the entry at `index`, if this ledger has got that far.
@@ -26,9 +47,9 @@ impl Trail {
         ends_from(&self.term_ends, index).first().unwrap_or(&self.last).term
     }
 
-    /// Whether this ledger is at `position`, or once was.
-    pub fn has_passed(&self, position: Position) -> bool {
-        position.index <= self.last.index && !self.rules_out(position)
+    /// Whether this ledger is at `bookmark`, or once was.
+    pub fn has_passed(&self, bookmark: Bookmark) -> bool {
+        bookmark.position.index <= self.last.index && !self.rules_out(bookmark)
     }
 }
 

@@ -5,6 +5,7 @@
 use super::checkpoint::Checkpoint;
 use super::claim::Claimed;
 use super::epoch::{Epoch, EpochKind};
+use super::marks::{MOST_KEPT, Mark, last_marks, mark_at};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
@@ -68,6 +69,9 @@ struct Rest {
     claims: Vec<Claimed>,
     /// Those from `since` on.
     term_ends: Vec<Position>,
+    /// The same, as far as they are kept, and how many are.
+    marks: Vec<Mark>,
+    marks_kept: u64,
     voters: Option<Dated<Vec<PeerId>>>,
     settings: Option<Dated<Settings>>,
     decisions: Vec<(PeerId, Decision)>,
@@ -180,14 +184,16 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
         table: (ledger.newest.index > since).then(|| ledger.table.clone()),
         claims: ledger.claimed_after(since).to_vec(),
         term_ends: ends_from(&ledger.term_ends, since).to_vec(),
+        marks: last_marks(&ledger.marks, (ledger.index().0 + 1).saturating_sub(since.0)).to_vec(),
+        marks_kept: ledger.marks.len() as u64,
         voters: if expels { Some(ledger.voters.clone()) } else { ledger.voters.after(since) },
         settings: ledger.settings.after(since),
         decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
     }
 }
 
-/// Two ledgers agree if one is a past state of the other. Their positions decide that, unless a leader's very memory has
-/// gone back, or the sender lies. The other tests are for those.
+/// Two ledgers agree if one is a past state of the other. Their positions and marks decide that, unless those
+/// marks are no longer kept, or the sender lies. The other tests are for those cases.
 fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
     let Some((before, since)) = ledger.history.split_at_checked(rest.epoch) else { return true };
     let (ours, theirs) = (ledger.position(), rest.head.position);
@@ -197,7 +203,10 @@ fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         || update.newest.index < ledger.newest.index
         || update.stable.index < ledger.stable.index
         || !update.newest.cut.includes(&ledger.newest.cut);
+    let common = ours.index.min(theirs.index);
+    let marks = mark_at(&ledger.marks, ours.index, common).zip(mark_at(&rest.marks, theirs.index, common));
     rules_out(&ledger.term_ends, ours, theirs)
+        || marks.is_some_and(|(ours, theirs)| ours != theirs)
         || rules_out(&rest.term_ends, theirs, ours)
         || before.last().is_some_and(|epoch| epoch.seal != rest.seal)
         || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
@@ -228,6 +237,7 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         && rest.peers.is_sorted_by(|a, b| a.id < b.id)
         && position.is_sane()
         && position.term > 0
+        && rest.marks_kept <= MOST_KEPT
         && (Index(1)..=update.newest.index).contains(&update.stable.index)
         && update.newest.index <= position.index
         && rest.epoch + rest.epochs.len() > 0
@@ -265,6 +275,11 @@ fn succession<'a>(ledger: &'a Ledger, rest: &'a Rest) -> Succession<'a> {
 fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     let (read, known_epochs) = (ledger.index(), ledger.history.len() - rest.epoch);
     (ledger.fleet, ledger.head) = (rest.fleet, rest.head);
+    let unread = ledger.index().0 - read.0;
+    if (rest.marks.len() as u64) < unread {
+        ledger.marks = Arc::default();
+    }
+    ledger.extend_marks(last_marks(&rest.marks, unread), rest.marks_kept);
     (ledger.newest, ledger.stable) = (update.newest.clone(), update.stable.clone());
     rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| ledger.remember_epoch(epoch));
     rest.peers.into_iter().for_each(|peer| ledger.roster.put(peer));

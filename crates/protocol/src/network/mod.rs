@@ -42,7 +42,7 @@ pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
-use crate::ledger::{Credentials, Position, Roster, Tickets, Trail};
+use crate::ledger::{Bookmark, Credentials, Roster, Tickets, Trail};
 use crate::time::Time;
 use lag::Lag;
 use neighbours::Neighbours;
@@ -218,7 +218,7 @@ impl Network {
     }
 
     /// A link has shown that this peer has another history, and ends. If `theirs` is where its ledger ends, it is told so.
-    pub(crate) fn note_fork(&mut self, key: Key, theirs: Option<Position>) {
+    pub(crate) fn note_fork(&mut self, key: Key, theirs: Option<Bookmark>) {
         upkeep::note_fork(&mut self.neighbours, key);
         // Last, since an untrusted key is sent only one such packet in a turn.
         theirs.into_iter().for_each(|theirs| self.neighbours.send_control(key, &Control::Forked(theirs)));

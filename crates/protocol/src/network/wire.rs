@@ -6,7 +6,7 @@
 use super::offer::{Offer, Tree};
 use super::twins::Start;
 use crate::identity::PeerId;
-use crate::ledger::{Credentials, Position, TicketProof};
+use crate::ledger::{Bookmark, Credentials, TicketProof};
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -183,7 +183,7 @@ pub enum Control {
         /// Of the sender's roster.
         epoch: u64,
         /// Where its ledger ends, if it has a reason to ask for a comparison.
-        read: Option<Position>,
+        read: Option<Bookmark>,
         /// The sender's parent has fallen silent.
         orphaned: bool,
         /// From a peer that its own roster lacks.
@@ -194,7 +194,7 @@ pub enum Control {
         sent_micros: u64,
         offer: Offer,
         /// The same, if either has.
-        read: Option<Position>,
+        read: Option<Bookmark>,
         /// What the last process with the receiver's key to open a link here said of itself.
         your_last: Option<Start>,
         /// If the solicitation's join was granted.
@@ -223,7 +223,7 @@ pub enum Control {
         session: SessionId,
     },
     /// The receiver has said that its ledger ends here, and the sender's never passed that way.
-    Forked(Position),
+    Forked(Bookmark),
     /// The sender has been retired or revoked since the receiver's roster. That changes only what the receiver's status says.
     Expelled,
     /// For a solicitor that the sender's roster, of this epoch, lacks. A member says as much by its answer.

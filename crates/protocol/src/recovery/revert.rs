@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::reports::{Reports, Stub};
-use driftline_text::{Document, Edit, Renaming, Span, Version};
+use driftline_text::{Document, Edit, Id, Renaming, Span, Version};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -37,6 +37,8 @@ enum Likeness {
     Differs,
     /// Nothing speaks against it, and the fleet has this much of its text.
     Shares(String),
+    /// The same, but there the line runs on. The other life may have written a longer text that begins like this one.
+    Begins(String),
 }
 
 impl SetAside {
@@ -78,11 +80,11 @@ impl SetAside {
     /// Gives the old ids back to the part of each stream that both lives share.
     pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         let (back, mut found) = (self.renaming.inverse(), Vec::new());
-        // An edit of the other life may begin with all of one here. Only its stub shows that it was another request.
-        let ours = BTreeMap::from_iter(self.stubs.iter().map(|stub| (stub.ids.start, stub)));
+        // An edit of the other life may begin with all of one here. A stub that only one side has shows another request.
         let fleets = stubs_of(env, documents, reports, &self.docs, self.renaming.ids());
-        let other_lifes = fleets.iter().filter(|stub| ours.get(&stub.ids.start) != Some(stub));
-        let other_lifes = Version::from_iter(other_lifes.map(|stub| stub.ids));
+        let (agreed, ours_alone) = split_by(&self.stubs, &fleets);
+        let mut other_lifes = split_by(&fleets, &self.stubs).1;
+        other_lifes.merge(&ours_alone);
         for &doc in &self.docs {
             if !documents.stranded.contains(doc) {
                 continue;
@@ -91,7 +93,11 @@ impl SetAside {
             for change in stranded::changes(&mut env.store, doc).iter().filter(|it| back.ids().touches(it.span())) {
                 let copies = copies.as_ref().filter(|_| !other_lifes.touches(back.span(change.span())));
                 let likeness = copies.map(|(theirs, ours)| likeness(change, ours, &back, theirs));
-                found.push((change.span(), likeness.unwrap_or(Likeness::Differs)));
+                let likeness = match likeness.unwrap_or(Likeness::Differs) {
+                    Likeness::Begins(text) if agreed.covers(back.span(change.span())) => Likeness::Shares(text),
+                    likeness => likeness,
+                };
+                found.push((change.span(), likeness));
             }
         }
         found.sort_unstable_by_key(|(ids, _)| ids.start);
@@ -104,6 +110,16 @@ impl SetAside {
 fn stubs_of(env: &mut Env, documents: &Documents, reports: &Reports, docs: &[DocId], ids: &Version) -> Vec<Stub> {
     let of_doc = |&doc| reports.stubs.of_base(&mut env.store, documents.name(doc), |it| ids.touches(it));
     docs.iter().flat_map(of_doc).collect()
+}
+
+/// The ids of those `stubs` that the `others` have too, and of the rest.
+fn split_by(stubs: &[Stub], others: &[Stub]) -> (Version, Version) {
+    let others = BTreeMap::from_iter(others.iter().map(|stub| (stub.ids.start, stub)));
+    let ids = |is_shared| {
+        let part = stubs.iter().filter(|stub| (others.get(&stub.ids.start) == Some(stub)) == is_shared);
+        part.map(|stub| stub.ids).collect()
+    };
+    (ids(true), ids(false))
 }
 
 fn rename(env: &mut Env, documents: &mut Documents, reports: &mut Reports, renaming: &Renaming) {
@@ -119,8 +135,9 @@ fn rename(env: &mut Env, documents: &mut Documents, reports: &mut Reports, renam
 fn shared_part(stream: &[(Span, Likeness)]) -> Option<Span> {
     let (mut shared, mut has_begun_a_line) = (None, false);
     for (ids, likeness) in stream {
-        let Likeness::Shares(text) = likeness else { break };
-        if text.chars().count() > 1 || text == "\n" && has_begun_a_line {
+        let (Likeness::Shares(text) | Likeness::Begins(text)) = likeness else { break };
+        let is_whole = matches!(likeness, Likeness::Shares(_));
+        if is_whole && (text.chars().count() > 1 || text == "\n" && has_begun_a_line) {
             shared = Some(Span::new(ids.start.stream, 0..ids.end().counter));
         }
         has_begun_a_line = text.chars().last().map_or(has_begun_a_line, |last| last != '\n');
@@ -156,5 +173,12 @@ fn likeness(change: &Change, ours: &Document, back: &Renaming, theirs: &Document
             (is_done && stretches_there(edit.span()).is_empty()).then(String::new)
         }
     };
-    change.edits.iter().map(shared_text).collect::<Option<String>>().map_or(Likeness::Differs, Likeness::Shares)
+    let ids = back.span(change.span());
+    let (last, next) = (ids.start.plus(ids.len - 1), ids.end());
+    let place = |id: Id| theirs.stretches_of(id.into()).first().map(|it| it.start);
+    let runs_on = place(last).is_some_and(|at| place(next) == Some(at + 1));
+    match change.edits.iter().map(shared_text).collect::<Option<String>>() {
+        Some(text) if runs_on && !text.ends_with('\n') => Likeness::Begins(text),
+        text => text.map_or(Likeness::Differs, Likeness::Shares),
+    }
 }

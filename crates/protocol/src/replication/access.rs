@@ -116,6 +116,12 @@ impl DocAccess<'_> {
         self.reports.note_known_elsewhere(self.env, self.documents, change.span());
     }
 
+    /// Call it only if the change came from its author.
+    pub(super) fn sample(&mut self, doc: DocId, change: &Change) {
+        let name = self.documents.name(doc).clone();
+        self.documents.streams.heard.note(&name, change);
+    }
+
     pub(super) fn file_stub(&mut self, stub: Stub) {
         self.reports.file_stub(self.env, self.documents, stub);
     }

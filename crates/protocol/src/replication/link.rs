@@ -15,8 +15,9 @@ use super::trust::Trust;
 use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
 use crate::config::Config;
+use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Denial, Ledger, Position, Standing, TicketProof};
+use crate::ledger::{Bookmark, Denial, Ledger, Standing, TicketProof};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
@@ -71,7 +72,7 @@ pub struct Link {
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
     /// Where its ledger ended when it greeted this peer.
-    pub(crate) first_read: Option<Position>,
+    pub(crate) first_read: Option<Bookmark>,
     /// The stable checkpoint that it went by when it last subscribed.
     pub(super) their_stable: Index,
     /// Where in the ledger this peer was last admitted.
@@ -99,8 +100,13 @@ pub struct Link {
 }
 
 impl Link {
-    /// Greets the neighbour. `term` is that of the last entry in this peer's ledger.
-    pub fn open(NewLink { id, key, local, upward }: NewLink, term: u64, cx: &mut LinkContext) -> Link {
+    /// Greets the neighbour. `read` is how far this peer has followed its ledger.
+    pub fn open(
+        NewLink { id, key, local, upward }: NewLink,
+        read: Bookmark,
+        sample: Option<Sample>,
+        cx: &mut LinkContext,
+    ) -> Link {
         let medium = if local { Medium::Local } else { Medium::between_sites(cx.network.rate_kbit(id)) };
         let mut link = Link {
             key,
@@ -129,7 +135,7 @@ impl Link {
             common_cuts: CommonCuts::default(),
             backlog: Backlog::default(),
         };
-        link.send(&Message::Hello { read: cx.docs.progress.read(), term }, cx);
+        link.send(&Message::Hello { read, sample }, cx);
         link
     }
 
@@ -208,7 +214,7 @@ impl Link {
     fn has_not_read_of_us(&self) -> bool {
         self.trust == Trust::Member
             && self.feed.is_none()
-            && self.first_read.is_some_and(|read| read.index < self.admitted)
+            && self.first_read.is_some_and(|read| read.position.index < self.admitted)
     }
 
     /// Nothing, unless the neighbour is a member that can be heard.
@@ -229,7 +235,7 @@ impl Link {
 
     /// Why no documents pass, if one end has not read of the other or they do not fit. This peer has `read` so far.
     pub fn obstacle(&self, read: Index) -> Option<Cause> {
-        let first_read = self.first_read?.index;
+        let first_read = self.first_read?.position.index;
         if self.trust == Trust::Stranger {
             return (first_read > read).then_some(Cause::UnknownNeighbour);
         }
@@ -292,7 +298,10 @@ impl Link {
             !(self.is_out_of_step && self.trust.passes_documents()),
             "a link that cannot be decoded passes no document"
         );
-        assert!(self.first_read.map(|read| read.index) <= self.their_read, "a neighbour's ledger never goes back");
+        assert!(
+            self.first_read.map(|read| read.position.index) <= self.their_read,
+            "a neighbour's ledger never goes back"
+        );
     }
 
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {

@@ -252,10 +252,10 @@ fn copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it() {
     fleet.assert_promises_kept();
 }
 
-#[test]
-#[should_panic = "the copies have decided"]
-fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
-    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
+/// The voters are put back to before the ship's ledger, which is from before the newcomer's admission. Returns how far
+/// the ship has read.
+fn copies_and_a_newcomer(seed: u64) -> (Fleet, Option<u64>) {
+    let mut fleet = Fleet::new(Plan { seed, founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
     let [base, camp, ship, newcomer] = [0, 1, 2, 3];
     fleet.agree(base, Order::SetVoters(vec![base, camp]));
     fleet.settle();
@@ -268,6 +268,27 @@ fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of()
     fleet.settle();
 
     backups.iter().for_each(|(voter, backup)| fleet.restore_folder(*voter, backup));
+    (fleet, read)
+}
+
+#[test]
+fn copies_wait_for_a_newcomer_in_reach_that_no_other_disk_has_heard_of() {
+    for seed in 0..6 {
+        let ((mut fleet, _), [base, camp, ship, newcomer]) = (copies_and_a_newcomer(seed), [0, 1, 2, 3]);
+        fleet.run_for(Duration::from_secs(600 * (seed % 2)));
+        [base, camp, ship].into_iter().for_each(|peer| fleet.start(peer));
+        fleet.append(newcomer, ", ice");
+        fleet.settle();
+        assert_eq!(fleet.text(base), "wind 40 kn, ice", "seed {seed}");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+#[should_panic = "the copies have decided"]
+fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
+    let ((mut fleet, read), [base, camp, ship, newcomer]) = (copies_and_a_newcomer(0), [0, 1, 2, 3]);
+    fleet.isolate(&[newcomer]);
     [base, camp, ship].into_iter().for_each(|peer| fleet.start(peer));
     fleet.settle();
     assert_eq!(has_read(&mut fleet, base), read, "the copies have decided");
@@ -395,19 +416,30 @@ fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat(
     fleet.assert_promises_kept();
 }
 
-#[test]
-#[should_panic = "two of three voters decide nothing"]
-fn known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated() {
+fn goes_on_without_one_of_two_as_a_third_is_seated(is_the_leader: bool) -> bool {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
     fleet.agree(base, Order::SetVoters(vec![base, camp]));
     fleet.settle();
     fleet.order(base, Order::SetVoters(vec![base, camp, ship]));
     fleet.run_to_the_moment(|fleet| fleet.voters(ship).is_some_and(|voters| voters.len() == 3));
-    fleet.isolate(&[camp]);
+    let leads = fleet.inspect(base, |it| it.council().status().leader == it.me()).unwrap();
+    let [stays, goes] = if leads == is_the_leader { [camp, base] } else { [base, camp] };
+    fleet.isolate(&[goes]);
     fleet.run_for(Duration::from_secs(60));
-    let read = has_read(&mut fleet, base);
-    fleet.append(base, " 40 kn");
+    let read = has_read(&mut fleet, stays);
+    fleet.append(stays, " 40 kn");
     fleet.run_for(Duration::from_secs(1800));
     assert_eq!(fleet.text(ship), "wind 40 kn");
-    assert!(has_read(&mut fleet, base) > read, "two of three voters decide nothing");
+    has_read(&mut fleet, stays) > read
+}
+
+#[test]
+fn a_third_voter_is_of_use_though_the_second_goes_as_it_is_seated() {
+    assert!(goes_on_without_one_of_two_as_a_third_is_seated(false));
+}
+
+#[test]
+#[should_panic = "two of three voters decide nothing"]
+fn known_issue_a_third_voter_is_of_no_use_if_the_leader_goes_as_it_is_seated() {
+    assert!(goes_on_without_one_of_two_as_a_third_is_seated(true), "two of three voters decide nothing");
 }

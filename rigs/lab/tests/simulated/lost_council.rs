@@ -254,10 +254,9 @@ fn a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off
     assert!(has_restored(&mut fleet, operator));
 }
 
-/// Each folder is confirmed by both other voters, and then makes a majority with one of them.
+/// Each folder is confirmed by both other voters, and would then make a majority with one of them.
 #[test]
-#[should_panic = "both sides decided"]
-fn known_issue_a_voter_and_its_running_copy_can_fork_across_a_partition() {
+fn a_voter_and_its_running_copy_do_not_fork_across_a_partition() {
     let (mut fleet, _) = shore_and_two();
     let [near, voter, far] = VOTERS;
     let copy = fleet.backup(voter);

@@ -145,6 +145,26 @@ fn two_silent_under_a_short_policy() -> Fleet {
 }
 
 #[test]
+fn a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them() {
+    let hasten = |fleet: &mut Fleet| {
+        fleet.clock_scale = 5;
+        (0..4).for_each(|peer| fleet.start(peer));
+    };
+    let has_all = |fleet: &Fleet| fleet.ledger().roster().members().count() == 6;
+    let mut fleet = two_silent_under_a_short_policy();
+    hasten(&mut fleet);
+    fleet.run(HOUR * 19);
+    assert!(has_all(&fleet), "a member was removed within four real hours");
+    fleet.within(HOUR * 6, |fleet| !has_all(fleet));
+
+    let mut fleet = Fleet::found(7, &[1; 4]);
+    hasten(&mut fleet);
+    fleet.run(HOUR);
+    assert_eq!(fleet.ask(0, Motion::SetPolicy(Policy::NEVER_REMOVE)), Ok(()));
+    assert!(fleet.ledger().age().since(Default::default()) > MINUTE * 55);
+}
+
+#[test]
 fn a_return_makes_no_room_for_the_policy_to_remove_another() {
     let mut fleet = two_silent_under_a_short_policy();
     let is_member = |fleet: &Fleet, peer| fleet.ledger().roster().is_member(id(peer));

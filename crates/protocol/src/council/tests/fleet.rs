@@ -32,6 +32,8 @@ pub struct Fleet {
     /// Peers that are down still seem to be in contact.
     pub unobservant: bool,
     pub wall_error_seconds: i64,
+    /// What peers are told at their next start.
+    pub clock_scale: u32,
     pub refused_updates: Vec<BadUpdate>,
     pub rng: SmallRng,
     packets: BTreeMap<(Time, u64), (usize, usize, Vec<u8>)>,
@@ -62,6 +64,7 @@ impl Fleet {
             lag: Duration::ZERO,
             unobservant: false,
             wall_error_seconds: 0,
+            clock_scale: 1,
             refused_updates: Vec::new(),
             rng: SmallRng::seed_from_u64(seed),
             packets: BTreeMap::new(),
@@ -111,6 +114,7 @@ impl Fleet {
         let mut store = Store::open(Box::new(disk.clone())).unwrap();
         let config = Config {
             contacts: contacts.clone(),
+            clock_scale: self.clock_scale,
             secret: crate::ledger::tests::secret(peer as u16),
             ..Config::new(profile.clone())
         };
@@ -348,6 +352,9 @@ impl Fleet {
 
     fn route(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         self.peers[from].sent_bytes += bytes.len();
+        if bytes.len() > self.peers[from].longest_message {
+            return;
+        }
         let is_local = self.peers[from].profile.site == self.peers[to].profile.site;
         for _ in 0..usize::from(!self.rng.random_bool(self.loss)) + usize::from(self.rng.random_bool(self.loss / 4.0)) {
             let delay_ms = match self.rng.random_bool(self.loss / 4.0) {
@@ -356,6 +363,7 @@ impl Fleet {
                 false => self.rng.random_range(700..1000),
             };
             let late = if self.lag.is_zero() { self.lag } else { self.lag.mul_f64(self.rng.random_range(0.0..3.0)) };
+            let late = late + self.peers[from].queueing;
             self.serial += 1;
             self.packets
                 .insert((self.now + Duration::from_millis(delay_ms) + late, self.serial), (from, to, bytes.clone()));

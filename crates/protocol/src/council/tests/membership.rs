@@ -165,6 +165,23 @@ fn a_working_council_is_not_restored_while_its_refusal_is_on_its_way() {
     assert_eq!(fleet.decisions[&motion], Err(Denial::CouncilAlive));
 }
 
+/// Either nothing that the operator sends arrives, or only its questions do, perhaps long after they were asked.
+#[test]
+fn an_idle_council_is_not_restored_while_the_request_is_on_its_way() {
+    for (longest_message, minutes) in [(0, 0), (16, 0), (16, 3)] {
+        let mut fleet = Fleet::led(5, &[1; 7]);
+        fleet.run(MINUTE * 10);
+        let operator = (0..7).find(|peer| !fleet.voters().contains(peer)).unwrap();
+        fleet.peers[operator].longest_message = longest_message;
+        fleet.peers[operator].queueing = MINUTE * minutes;
+        let motion = fleet.submit(operator, operator, restore());
+        fleet.run(MINUTE * 10);
+        fleet.peers[operator].longest_message = usize::MAX;
+        fleet.run(MINUTE * 5);
+        assert_eq!(fleet.decisions[&motion], Err(Denial::CouncilAlive));
+    }
+}
+
 #[test]
 fn a_restored_council_still_waits_for_every_member() {
     let mut fleet = Fleet::led(6, &[1; 7]);

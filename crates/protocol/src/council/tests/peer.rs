@@ -60,6 +60,10 @@ pub struct Peer {
     pub sent_bytes: usize,
     /// Updates of the ledger are stuck on their way to it.
     pub awaits_updates: bool,
+    /// Its messages of more than so many bytes never arrive.
+    pub longest_message: usize,
+    /// The rest are so much later.
+    pub queueing: std::time::Duration,
 }
 
 pub struct Running {
@@ -82,6 +86,8 @@ impl Peer {
             busy_until,
             sent_bytes: 0,
             awaits_updates: false,
+            longest_message: usize::MAX,
+            queueing: Default::default(),
         }
     }
 

@@ -40,6 +40,52 @@ fn a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term() 
     }
 }
 
+/// The copy is confirmed by only three of the other four, and the original then sits with the fourth and one of those.
+#[test]
+fn a_voter_and_its_running_copy_never_both_make_a_majority() {
+    for (seed, voter) in (0..8).flat_map(|seed| (0..5).map(move |voter| (seed, voter))) {
+        let mut fleet = Fleet::led(seed, &[1; 5]);
+        assert_eq!(fleet.ask(0, Motion::SetVoters((0..5).map(id).collect())), Ok(()));
+        fleet.run(MINUTE);
+        let [unaware, aware, far] = [1, 2, 3].map(|step| (voter + step) % 5);
+        let (copy, disk) = (fleet.back_up(voter), fleet.peers[voter].disk.clone());
+        let original = fleet.peers[voter].running.take();
+        fleet.cut_off(&[unaware]);
+        fleet.restore(voter, &copy);
+        fleet.run(MINUTE * 2);
+        fleet.cut_off(&[unaware, aware]);
+        assert_eq!(fleet.ask(far, trivial()), Ok(()));
+
+        (fleet.peers[voter].running, fleet.peers[voter].disk, fleet.peers[voter].replica) = (original, disk, copy.1);
+        fleet.cut_off(&[unaware, aware, voter]);
+        let motion = fleet.submit(unaware, unaware, trivial());
+        fleet.run(MINUTE * 5);
+        assert!(!fleet.decisions.contains_key(&motion), "both sides decided");
+        fleet.cut_off(&[]);
+        fleet.within(MINUTE * 5, |fleet| fleet.decisions.contains_key(&motion));
+    }
+}
+
+/// Its first life has decided something with the voter that is now away, and the one that seated it has not heard.
+#[test]
+fn a_third_voter_is_taken_for_new_only_once() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::led(seed, &[1; 3]);
+        assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1)])), Ok(()));
+        fleet.run(MINUTE * 3);
+        let (seater, backup) = (fleet.leader(), fleet.back_up(2));
+        assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1), id(2)])), Ok(()));
+        fleet.run(MINUTE * 3);
+        fleet.cut_off(&[seater]);
+        assert_eq!(fleet.ask(2, trivial()), Ok(()));
+        fleet.cut_off(&[seater, 2]);
+        fleet.restore(2, &backup);
+        let motion = fleet.submit(seater, seater, trivial());
+        fleet.run(MINUTE * 10);
+        assert!(!fleet.decisions.contains_key(&motion));
+    }
+}
+
 #[test]
 fn an_overloaded_council_keeps_its_leader_and_makes_checkpoints() {
     let mut fleet = Fleet::led(1, &[3, 3, 3]);
@@ -260,7 +306,11 @@ fn no_one_message_takes_the_voters_to_the_last_term() {
         let (voters, term) = (fleet.voters(), crate::ledger::Position::LIMIT - 1);
         let message = match seed % 2 {
             0 => Message::ConfirmRequest(ConfirmRequest { nonce: 7, fence: Some(term) }),
-            _ => Message::Raft(RaftMessage { term, body: RaftBody::Heartbeat { commit: 0 } }, Default::default()),
+            _ => Message::Raft(
+                RaftMessage { term, body: RaftBody::Heartbeat { commit: 0 } },
+                Default::default(),
+                Default::default(),
+            ),
         };
         let bytes = crate::store::encode(&(fleet.ledger().restored(), message));
         // Each voter is told another number of times, so that they end far apart.

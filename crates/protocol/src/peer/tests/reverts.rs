@@ -113,6 +113,25 @@ fn a_revert_that_leaves_no_sign_keeps_both_texts() {
     }
 }
 
+/// The first life has acknowledged no checkpoint, and has written no more than the second does.
+#[test]
+fn a_neighbours_sample_proves_a_revert() {
+    for (second, wait) in [" SHUT", " HALF OPEN"].into_iter().flat_map(|it| [(it, Duration::ZERO), (it, MINUTE)]) {
+        let first_life = |site: &mut Site| {
+            site.append(VM, "log", " OPEN");
+            site.run_for(Duration::from_millis(500));
+            site.absent = vec![VM];
+            site.run_for(wait);
+        };
+        let mut site = Site::reverted(0, VM, day_two, first_life);
+        site.forget_links(VM);
+        site.append(VM, "log", second);
+        let text = site.agreed("log");
+        assert!(is_either(&text, "ice Day 2.", [" OPEN", second]), "{text:?}");
+    }
+}
+
+/// The others have restarted since, and so have no sample.
 #[test]
 #[should_panic(expected = "differs")]
 fn known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one() {
@@ -122,6 +141,7 @@ fn known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one() {
     };
     let mut site = Site::reverted(0, VM, day_two, first_life);
     site.forget_links(VM);
+    site.peers.iter_mut().for_each(|peer| peer.replica.documents.streams.heard = Default::default());
     site.append(VM, "log", " SHUT");
     site.agreed("log");
 }
@@ -221,8 +241,7 @@ fn an_append_that_the_other_lifes_begins_with_is_kept() {
 }
 
 #[test]
-#[should_panic(expected = "is lost")]
-fn known_issue_an_edit_without_a_stub_passes_for_the_start_of_the_other_lifes() {
+fn an_append_does_not_pass_for_the_start_of_the_other_lifes_keystrokes() {
     let first_life = |site: &mut Site| {
         site.type_at(VM, "ice Day 2.".len(), " OPEN to 100");
         site.run_for(2 * MINUTE);
@@ -231,6 +250,25 @@ fn known_issue_an_edit_without_a_stub_passes_for_the_start_of_the_other_lifes() 
     site.absent = vec![0, 1];
     site.append(VM, "log", " OPEN to 10");
     assert_eq!(site.agreed("log").matches("OPEN").count(), 2, "one is lost");
+}
+
+#[test]
+fn a_paste_with_a_base_does_not_pass_for_the_start_of_the_other_lifes() {
+    let paste = |site: &mut Site, text: &str| {
+        let base = Some(site.peers[VM].inspect().unwrap().authors("log").unwrap().0);
+        let patches = vec![Splice { position: "ice Day 2.".len(), deleted: 0, inserted: text.into() }];
+        site.ask(VM, Request::Edit { doc: "log".into(), id: text.into(), base, patches });
+    };
+    let first_life = |site: &mut Site| {
+        paste(site, " OPEN to 100");
+        site.run_for(2 * MINUTE);
+    };
+    let mut site = Site::reverted(0, VM, day_two, first_life);
+    site.absent = vec![0, 1];
+    paste(&mut site, " OPEN to 10");
+    site.run_for(Duration::from_secs(1));
+    let text = site.agreed("log");
+    assert!(is_either(&text, "ice Day 2.", [" OPEN to 100", " OPEN to 10"]), "{text:?}");
 }
 
 #[test]
@@ -277,18 +315,30 @@ fn a_crash_at_any_step_after_a_revert_loses_no_text() {
 
 #[test]
 fn the_only_voter_forks_in_plain_sight_after_a_standstill() {
+    the_only_voter_forks_in_plain_sight(Some(RevertSign::Standstill), 9, 1);
+}
+
+#[test]
+fn the_only_voter_forks_in_plain_sight_though_no_clock_shows_the_revert() {
+    for (first, second) in [(9, 1), (1, 1), (1, 40), (40, 1)] {
+        the_only_voter_forks_in_plain_sight(None, first, second);
+    }
+}
+
+/// Its two lives decide so many motions.
+fn the_only_voter_forks_in_plain_sight(sign: Option<RevertSign>, first: usize, second: usize) {
     let decide = |site: &mut Site, motion| {
         let now = site.clock_of(VM);
         site.peers[VM].submit(now, RequestId(0), motion);
         site.run_for(MINUTE);
     };
-    let first_life = |site: &mut Site| (0..9).for_each(|_| decide(site, Motion::SetPolicy(Policy::NEVER_REMOVE)));
+    let first_life = |site: &mut Site| (0..first).for_each(|_| decide(site, Motion::SetPolicy(Policy::NEVER_REMOVE)));
     let mut site = Site::reverted(0, VM, |site| decide(site, Motion::SetVoters(vec![PeerId(VM as u16)])), first_life);
     site.forget_links(VM);
     site.absent = vec![0, 1];
     let now = site.clock_of(VM);
-    site.peers[VM].guard_ids(now, 7, Some(RevertSign::Standstill));
-    decide(&mut site, Motion::SetPolicy(Policy::default()));
+    site.peers[VM].guard_ids(now, 7, sign);
+    (0..second).for_each(|_| decide(&mut site, Motion::SetPolicy(Policy::default())));
     site.absent.clear();
     site.run_for(5 * MINUTE);
     assert!([0, VM].map(|peer| site.peers[peer].inspect().unwrap().forked_from()).iter().all(Option::is_some));

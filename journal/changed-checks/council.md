@@ -1,0 +1,12 @@
+# Changed checks: reverts, copies of voters and restorations
+
+| What changed | Verdict |
+|---|---|
+| Three `known_issue_` tests are now ordinary ones, with the same assertions: the append after keystrokes, the reverted leader's ledger (which has one more), and the voter with a running copy. | |
+| `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` also takes the neighbours' samples away, as a restart would. Its old history is now in `a_neighbours_sample_proves_a_revert`, which demands both texts. | |
+| `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` now cuts the newcomer off. Its old history is in `copies_wait_for_a_newcomer_in_reach_that_no_other_disk_has_heard_of`, which demands the newcomer's edit and no fork. | |
+| `known_issue_a_member_of_a_real_fleet_can_be_run_with_fast_timers` is gone. It showed only that the flag is taken, which it still is. The new test of the council demands that nobody is removed before the policy's real time. | |
+| `the_only_voter_forks_in_plain_sight_after_a_standstill` shares its body with a new test, and is otherwise the same. | |
+| The lying peer's greeting is ported to the new wire. | |
+| `a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news` has the liar leave out its entry's mark, and then asserts the same. With the mark it demands a named fork, which a liar could already cause with a false term. | |
+| The third voter's test cut off the second voter, whether it led or not. It is now two with the same steps: an ordinary one that cuts off the follower, and a `known_issue_` one that cuts off the leader. | |

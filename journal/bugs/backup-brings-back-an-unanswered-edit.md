@@ -1,7 +1,7 @@
 # A backup brings back an unanswered edit that has been retried since
 
 - Class: wrong
-- State: cannot be mended
+- State: open
 - Found by: the fuzzer, in seeds 1509525348 and 2880106896
 - Cases: none
 - Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` in `rigs/lab/tests/simulated/old_disks.rs`
@@ -11,7 +11,7 @@ The retry was saved, with no warning. Later the backup was put back, and the tex
 
 **Cause.** Damage to a commit that only one file has looks like a torn write, so the retry must take effect. The backup has the first try, and issues it again as it would any edit that the fleet lacks.
 
-**Why no program can mend it.** There are three moments at which one could act.
+**Why no program can mend all of it.** There are three moments at which one could act.
 
 1. *At the retry.* In one history the power cut came before the edit reached the disk. In the other it reached one file, which was backed up, and that sector was then zeroed. The disk has the same bytes in both, and nothing has left the peer.
    In the first the retry must take effect, so it does in the second. A warning would have to be given for every edit after every crash, and would then tell nothing.

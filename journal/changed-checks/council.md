@@ -9,4 +9,5 @@
 | `the_only_voter_forks_in_plain_sight_after_a_standstill` shares its body with a new test, and is otherwise the same. | |
 | The lying peer's greeting is ported to the new wire. | |
 | `a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news` has the liar leave out its entry's mark, and then asserts the same. With the mark it demands a named fork, which a liar could already cause with a false term. | |
-| The third voter's test cut off the second voter, whether it led or not. It is now two with the same steps: an ordinary one that cuts off the follower, and a `known_issue_` one that cuts off the leader. | |
+| The third voter's test cut off the second voter, whether it led or not. It is now two with the same steps: both are `known_issue_` ones, and one cuts off the follower, the other the leader. | |
+| `another_format_is_named_and_left_alone` read at once after it had written `format` anew, which makes the disk a copy. Under load that read was once put off. It now waits for the first answer, and demands the same of it. | |

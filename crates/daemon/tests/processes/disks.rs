@@ -57,7 +57,8 @@ async fn another_format_is_named_and_left_alone() {
     ada.refuses("run", "has format 1, and this build reads format 7");
     fs::write(&format, ours).unwrap();
     ada.start().await;
-    assert_eq!(ada.read("log").await.unwrap().text, "one");
+    // With that file written anew the disk is a copy, and reads wait for bo.
+    assert_eq!(until("ada answers", async || ada.read("log").await.ok()).await.text, "one");
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use super::message::{ConfirmReply, ConfirmRequest, Memory, Message};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Ledger, Position};
+use crate::ledger::Position;
 use crate::time::Time;
 use crate::wait::{Cause, Reason};
 use rand::Rng;
@@ -31,27 +31,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) const FENCE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
-
-/// The third seat, as the leader that has just filled it remembers it. Among three, nobody is confirmed without this voter's
-/// answer. So the first process to ask has never voted in that seat, has nothing to forget, and needs no other answer.
-pub(super) struct NewSeat {
-    voter: PeerId,
-    voters: Index,
-    first_nonce: Option<u64>,
-}
-
-impl NewSeat {
-    /// If the newest entry has added a third voter to those `before`, in this voter's own term.
-    pub fn of(ledger: &Ledger, before: &[PeerId], term: u64) -> Option<NewSeat> {
-        let (voter, voters) = (*ledger.voters().iter().find(|it| !before.contains(it))?, ledger.voters_index());
-        let is_own = ledger.position() == Position { term, index: voters };
-        (is_own && ledger.voters().len() == 3).then_some(NewSeat { voter, voters, first_nonce: None })
-    }
-
-    pub fn is_first_to_ask(&mut self, ledger: &Ledger, from: PeerId, nonce: u64) -> bool {
-        (self.voter, self.voters) == (from, ledger.voters_index()) && *self.first_nonce.get_or_insert(nonce) == nonce
-    }
-}
 
 pub(super) struct Confirmation {
     ask: ConfirmRequest,
@@ -142,7 +121,7 @@ impl Confirmation {
         } else if may_lack_more && is_lost {
             Err(Cause::CopiedCouncil.into())
         } else if copied_at.is_some() && is_lost && !self.has_waited(turn) {
-            Err(Cause::CopiedDisks.into())
+            Err(Cause::AwaitsNewcomers.into())
         } else {
             Ok(())
         }
@@ -154,10 +133,6 @@ impl Confirmation {
             return Ok(());
         }
         let answers = others.iter().filter_map(|voter| self.answers.get(voter));
-        let is_new = answers.clone().any(|answer| answer.is_first_to_ask && answer.voters == self.voters);
-        if is_new && others.iter().all(|voter| self.answers.contains_key(voter) || !turn.reaches(*voter)) {
-            return Ok(());
-        }
         let at_least = |memory| answers.clone().filter(|answer| answer.memory >= memory).count();
         // A majority that included this voter left out at most `others - (majority - 1)` of the others.
         let overlap = others.len() + 2 - turn.majority();
@@ -248,6 +223,6 @@ pub(super) fn memory_of(turn: &Turn, log: &RaftLog) -> Memory {
 pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
     let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
     let (memory, copied_at) = (Memory::Blank, turn.copied_at);
-    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, is_first_to_ask: false, copied_at };
+    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, copied_at };
     turn.send(from, Message::ConfirmReply(answer, Fences::default()));
 }

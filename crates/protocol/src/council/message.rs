@@ -123,8 +123,6 @@ pub(super) struct ConfirmReply {
     /// Which list of voters it goes by.
     pub voters: Index,
     pub memory: Memory,
-    /// See [`NewSeat`](super::confirmation::NewSeat).
-    pub is_first_to_ask: bool,
     /// See [`Turn::copied_at`](super::turn::Turn::copied_at).
     pub copied_at: Option<Position>,
 }

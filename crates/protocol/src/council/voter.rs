@@ -4,7 +4,7 @@
 //! any message leaves.
 
 use super::checkpoints::Checkpoints;
-use super::confirmation::{Confirmation, FENCE_LEAP, NewSeat, memory_of};
+use super::confirmation::{Confirmation, FENCE_LEAP, memory_of};
 use super::consensus::Consensus;
 use super::election::Election;
 use super::fences::Fences;
@@ -50,7 +50,6 @@ pub(super) struct Voter {
     may_sit_out: u32,
     election: Election,
     leader: Option<Leader>,
-    new_seat: Option<NewSeat>,
     /// The leader's poll, until this voter has read enough to answer it.
     poll: Option<(PeerId, Poll)>,
     presence: Presence,
@@ -83,7 +82,6 @@ impl Voter {
             may_sit_out: ELECTIONS_BELOW_FLOOR,
             election: Election::default(),
             leader: None,
-            new_seat: None,
             poll: None,
             presence: Presence::new(turn),
             seen: Position::default(),
@@ -304,7 +302,7 @@ impl Voter {
 
     fn confirm_again(&mut self, turn: &mut Turn) {
         (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
-        (self.election, self.sat_out, self.new_seat) = (Election::default(), 0, None);
+        (self.election, self.sat_out) = (Election::default(), 0);
     }
 
     fn answer_confirmation(&mut self, turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
@@ -325,8 +323,7 @@ impl Voter {
             _ => memory_of(turn, log),
         };
         let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());
-        let is_first_to_ask = self.new_seat.as_mut().is_some_and(|it| it.is_first_to_ask(turn.ledger, from, ask.nonce));
-        let answer = ConfirmReply { ask, term, last, voters, memory, is_first_to_ask, copied_at: turn.copied_at };
+        let answer = ConfirmReply { ask, term, last, voters, memory, copied_at: turn.copied_at };
         turn.send(from, Message::ConfirmReply(answer, log.voters_fences()));
     }
 
@@ -347,9 +344,7 @@ impl Voter {
             }
             _ => {}
         }
-        let (led, term) = (self.leader.is_some().then(|| turn.ledger.voters().to_vec()), log.term);
         self.consensus.step(turn, from, packet);
-        self.new_seat = led.and_then(|before| NewSeat::of(turn.ledger, &before, term)).or(self.new_seat.take());
         self.note_role(turn);
     }
 

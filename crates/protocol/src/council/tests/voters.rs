@@ -68,7 +68,7 @@ fn a_voter_and_its_running_copy_never_both_make_a_majority() {
 
 /// Its first life has decided something with the voter that is now away, and the one that seated it has not heard.
 #[test]
-fn a_third_voter_is_taken_for_new_only_once() {
+fn a_third_voter_on_an_old_disk_needs_more_than_the_one_that_seated_it() {
     for seed in 0..10 {
         let mut fleet = Fleet::led(seed, &[1; 3]);
         assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1)])), Ok(()));

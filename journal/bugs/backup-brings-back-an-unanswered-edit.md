@@ -21,3 +21,5 @@ The retry was saved, with no warning. Later the backup was put back, and the tex
 
 **What is kept.** Nothing is lost. The restored peer reports the double with its text, as a loss of kind `doubled`, and [the API's manual](../../docs/api.md#documents) says that a person deletes one copy.
 Back up a peer after a clean stop, when no edit is unanswered. The fuzzer's checker has no excuse for such a history, and would fail it.
+
+**Independent reading.** The proof holds where the restored peer reaches only those who have neither try. It does not cover the test's own history, in which its neighbour has the retry's stub and nobody else has the first try. Holding that back until the stubs have come has not been tried.

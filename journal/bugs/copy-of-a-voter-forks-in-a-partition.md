@@ -16,3 +16,5 @@ A process with an earlier fence is ignored and told so. It must be confirmed ane
 
 **Cost.** About six bytes for each voter in each message of Raft. An original that wakes after its copy has run must be confirmed, as after a start.
 A machine that is cloned with its memory has one fence for both, and is as [one that is reverted](reverted-leader-keeps-its-term.md).
+
+**Independent reading.** On real peers the partition forked the older program, and now only one side decided. Beside a running copy, 112 motions were each decided within a second, with about twice as many elections. In four fleets of six, through 176 kills, pauses, emptied and restored disks, zeroed sectors, removals and changes of voters, no voter was superseded, and each of 11,044 appends stood once.

@@ -13,3 +13,5 @@
 **Fix.** A fleet is for tests only if its very first leader ran with the flag, which the ledger records. In any other, a peer divides its clock by its scale to count the fleet's age.
 
 **Cost.** A byte in the ledger's settings. Such a leader's other timers are still fast, so on slow links it holds more elections.
+
+**Independent reading.** On real peers, a fleet that was begun in real time ran for 100 s at thirty times the speed, under a policy of 15 minutes. The older program removed the silent member. This one did not, and a ticket for 10 minutes still joined.

@@ -18,3 +18,5 @@ And while a quorum is in contact, a round counts only if a majority has answered
 
 **Tried.** With a first form of this fix the case still failed, after 990 s on an overloaded machine. Old questions, asked before the last entry, made no leader prove itself, and their answers counted.
 An answer now says whether its sender has read further than the question had. The case has not been run since.
+
+**Independent reading.** On real peers, a restoration that was needed still went through for a removed operator beside three copies, and beside two voters whose disks took no writes.

@@ -28,3 +28,5 @@ What is kept: no peer that any disk in reach knows of is passed over, nor one th
 
 **Independent reading.** The cases hold, and the test of `roster_index` fails without its fix. Empty disks that got their seats back only with a second ledger passed for new voters, and skipped a removed peer.
 Now a seat that is found while the disk is behind its own row, or not yet confirmed since, counts as lost (`empty_disks_that_regain_their_seats_with_a_second_ledger_wait_for_a_removed_peer`).
+
+**A later reading.** With the minute's wait, the four cases hold. The proof holds for a program that must go on by itself. An operator may know of the newcomer, so always waiting for one would be safer, at a cost in availability.

@@ -32,3 +32,5 @@ A preview carries only its receiver's stubs if there are over 256, so a shipmate
 **Independent reading.** It found that [another edit could pass for a retry](another-edit-passed-for-a-retry.md), and that [a day's stubs filled the memory](a-days-stubs-filled-the-memory.md).
 Both are mended. Two copies on one ship each got their stub back among 400 others. Renames, write-offs and damaged stubs were left to 2,000 fresh seeds of the fuzzer, which passed.
 A second reader showed on real peers that taking a copy out could lose both.
+
+**A later reading.** The proof for a retry that comes before its first try is back holds, by reading.

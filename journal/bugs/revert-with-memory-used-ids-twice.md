@@ -30,3 +30,5 @@ and cut, which a base cannot give once its markers are gone. Or each edit would 
 **Independent reading.** The comparison [lost text](two-lives-lost-the-keystrokes-they-shared.md), which is mended. No sound peer was taken for reverted in 5,300 fresh fuzz seeds, which now demand that, and none
 took back an acknowledgement. Two fleets of real peers saved 19,642 appends through 102 steps of their wall clocks and 71 standstills: each stood once, with no report. No machine was really suspended.
 A kill after the proof lost nothing, twice on real peers and at 40 moments in `a_crash_at_any_step_after_a_revert_loses_no_text`.
+
+**A later reading.** The samples took no sound peer for reverted, in 176 random faults on real peers that were typing. A process that was put back after one append kept both texts, as it did before the samples.

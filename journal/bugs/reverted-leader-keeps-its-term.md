@@ -25,3 +25,5 @@ The longer ledger needs its mark at the place where the other ends. It keeps 32,
 
 **Independent reading.** By reading, `is_sound` drops no more of a sound leader's messages than an append that the ledger has overtaken, which a lost packet would cost too.
 On real peers, with one voter and with three, cleanup went on after some fifty steps of the clocks and thirty standstills. No leader was reverted.
+
+**A later reading.** The marks named no false fork on real peers, in 176 random faults, nor when peers that were 90 entries and a restoration behind came back and took the seats. A lone voter that was put back with its memory forked in plain sight, as it did before the marks, so that run does not test them.

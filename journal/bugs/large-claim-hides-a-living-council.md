@@ -17,6 +17,6 @@ And while a quorum is in contact, a round counts only if a majority has answered
 **Cost.** An entry every 10 s until the refusal comes. Voters that stay in contact and answer nothing, as only a changed program would, put a restoration off until they are cut off.
 
 **Tried.** With a first form of this fix the case still failed, after 990 s on an overloaded machine. Old questions, asked before the last entry, made no leader prove itself, and their answers counted.
-An answer now says whether its sender has read further than the question had. The case has not been run since.
+An answer now says whether its sender has read further than the question had.
 
-**Independent reading.** On real peers, a restoration that was needed still went through for a removed operator beside three copies, and beside two voters whose disks took no writes.
+**Independent reading.** With that, the case has now held, in one run. On real peers, a restoration that was needed still went through for a removed operator beside three copies, and beside two voters whose disks took no writes.

@@ -10,4 +10,4 @@
 | The lying peer's greeting is ported to the new wire. | As strict, by reading: it still feigns index 0, and a mark or term there is never compared. The liar's cases were not run. |
 | `a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news` has the liar leave out its entry's mark, and then asserts the same. With the mark it demands a named fork, which a liar could already cause with a false term. | As strict for an entry without a mark. With one, the ship now forks where it took the revocation, which gives a liar nothing new. |
 | The third voter's test cut off the second voter, whether it led or not. It is now two with the same steps: both are `known_issue_` ones, and one cuts off the follower, the other the leader. | As strict: both choices of voter are run, with the old assertions. But the test of the shortcut, since taken out, missed a voter that is seated again without noticing, which forked real peers at c92bcefc. |
-| `another_format_is_named_and_left_alone` read at once after it had written `format` anew, which makes the disk a copy. Under load that read was once put off. It now waits for the first answer, and demands the same of it. | |
+| `another_format_is_named_and_left_alone` read at once after it had written `format` anew, which makes the disk a copy. Under load that read was once put off. It now waits for the first answer, and demands the same of it. | As strict on the text, by reading: the first answer must be right. It no longer demands one at once, which a copy must not give while a member in contact may have more. |

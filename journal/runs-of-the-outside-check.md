@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](../docs/promises.md) describes: 7,523 runs and 74,062,544 saved edits, of which 148 runs failed.
+All on real processes, as [promises.md](../docs/promises.md) describes: 7,583 runs and 74,611,664 saved edits, of which 151 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -74,6 +74,7 @@ The runs of batch 61 are not among those: we deleted their folders by mistake wh
 | 65 | `3f6ffeb` | 67049–67999, every 50th | 20 | 269,452 | 0 |
 | 66 | `3f6ffeb` | 66021–66025 | 5 | 314,823 | 0 |
 | 67 | `3f6ffeb` | 50021 | 1 | 68,918 | 0 |
+| 68 | `88f13e35` | 0–59 | 60 | 549,120 | 3 |
 
 In batch 18, and from 21 on, the check has searches and more stories, so a seed draws other faults than before. Seed 4229
 failed in batch 23, and was run once more to see its bug again, and once after the fix. Seeds in the 5000s were picked for
@@ -309,6 +310,12 @@ The numbers are those of [the bugs](bugs-found-from-outside.md). Each verdict is
 | 61 | 70005, 70019 | `comes-back`, `runs-at-all`, `stays-up` | not Driftline: their folders were deleted under them, by mistake |
 | 61 | 70006 | `one-order`, `runs-at-all`, `stays-up` | not Driftline: their folders were deleted under them, by mistake |
 | 61 | 70008, 70015, 70017 | `runs-at-all`, `stays-up` | not Driftline: their folders were deleted under them, by mistake |
+| 68 | 1 | `between-neighbours`, `one-order` | [a deleted edit followed a move](bugs/deleted-edit-followed-a-move-unreported.md) |
+| 68 | 46 | `comes-back` | [a starved voter](bugs/starved-voter-stalls-a-council-of-two.md) |
+| 68 | 53 | `one-order` | [old copies differed in their order](bugs/members-edits-change-sides-in-old-copies.md) |
+
+Batch 68 was a tester's, under a load of up to 240 on 32 cores. It also ran the twelve tries of the planted bugs, twice. **The first run failed**: under that load all three controls broke `comes-back` or `waits-show`,
+and `missing-report` and `copy-unnoticed` were not caught. The second, two at a time, gave all twelve verdicts as expected.
 
 ## What struck and what was checked, at `3f6ffeb`
 
@@ -547,3 +554,5 @@ As `seed:saved edits`, with ✗ if it failed.
 **66.** 66021:55948 66022:62798 66023:42574 66024:77512 66025:75991
 
 **67.** 50021:68918
+
+**68.** 0:9380 1:5782✗ 2:5259 3:6990 4:8913 5:6813 6:7923 7:11409 8:11518 9:7433 10:9210 11:12062 12:8523 13:5314 14:9694 15:8454 16:7771 17:12968 18:8276 19:9092 20:11478 21:10762 22:5646 23:8651 24:10074 25:8742 26:6718 27:8444 28:10641 29:8555 30:9856 31:8135 32:17263 33:8150 34:8335 35:9763 36:7620 37:7865 38:7066 39:7487 40:10990 41:7022 42:7091 43:13037 44:13351 45:5937 46:8581✗ 47:10428 48:8453 49:7049 50:5467 51:11448 52:9885 53:7187✗ 54:8183 55:20625 56:8365 57:13188 58:5281 59:13517

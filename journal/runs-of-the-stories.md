@@ -652,3 +652,71 @@ The four newer stories, from `rigs/stories`, with its own judge:
 | 1050396209 | 5,960 | passed |
 | 1050396210 | 10,190 | passed |
 | 1050396211 | 16,186 | passed |
+
+## At 88f13e35, by another tester
+
+Release builds, on a machine whose load was up to 240 on 32 cores. With the frozen check, **5 of the 30 runs failed, and 5 promises were broken**: S2, S6, T3, T4 and F2. There were 55,827 saved edits, and none was lost.
+
+- `lost_cut`: [all the disks that had some text were lost together](bugs/old-disk-passed-for-current.md).
+- `comings_and_goings`: an `exact` edit changed sides on a third laptop, as in [this open bug](bugs/concurrent-edits-change-sides.md). It was not traced further.
+- `comings_and_a_lost_disk`: [an emptied laptop was confirmed without its crew's stranded text](bugs/confirmed-without-a-neighbours-stranded-text.md).
+- `newcomer`: [the newcomer and the ship](bugs/no-proof-of-admission.md) lacked each other's edits.
+- `old_disk`: [a second claim withdrew a member's edits](bugs/needless-claim-killed-what-had-come-home.md).
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 254048803 | `worse_damage` | 595 | passed |  |
+| 254048804 | `lone_voter_damage` | 296 | passed |  |
+| 254048805 | `lone_voter_copy` | 622 | passed |  |
+| 254048806 | `many_restarts` | 4,061 | passed |  |
+| 254048807 | `steady_churn` | 2,004 | passed |  |
+| 254048808 | `thin_churn` | 1,923 | passed |  |
+| 254048809 | `ten_thousand` | 11,298 | passed |  |
+| 254048810 | `retirement` | 647 | passed |  |
+| 254048811 | `revocation` | 536 | passed |  |
+| 254048812 | `lost_council` | 736 | passed |  |
+| 254048813 | `policy` | 2,265 | passed |  |
+| 254048814 | `each_other` | 2,727 | passed |  |
+| 254048815 | `lost_cut` | 2,102 | **failed** | F2 |
+| 254048816 | `comings_and_goings` | 3,824 | **failed** | T3 |
+| 254048817 | `comings_and_a_lost_disk` | 3,909 | **failed** | F2 |
+| 254048818 | `failing_disk` | 1,187 | passed |  |
+| 254048819 | `commands` | 271 | passed |  |
+| 254048820 | `storm` | 1,258 | passed |  |
+| 254048821 | `removal` | 1,269 | passed |  |
+| 254048822 | `removed_again` | 2,534 | passed |  |
+| 254048823 | `good_standing` | 1,239 | passed |  |
+| 254048824 | `handed_in` | 1,050 | passed |  |
+| 254048825 | `no_council` | 488 | passed |  |
+| 254048826 | `half_a_crew` | 718 | passed |  |
+| 254048827 | `newcomer` | 2,420 | **failed** | S2, S6 |
+| 254048828 | `preview_drop` | 1,534 | passed |  |
+| 254048829 | `old_disk` | 1,314 | **failed** | T4 |
+| 254048830 | `empty_disk` | 1,254 | passed |  |
+| 254048831 | `retry_on_lost_disk` | 516 | passed |  |
+| 254048832 | `one_sector` | 1,230 | passed |  |
+
+The tester also wrote 19 stories of its own, which are not in `rigs/stories`, and judged 90 runs of them with a copy of that judge: **40 failed**. Of these it reported only F3 in `x_olddarker`, which is the bug of `comings_and_a_lost_disk` above.
+T4 is by the judge's own word [beside a dead edit](bugs/bystander-waits-for-a-claim.md). The other failures were not traced for this entry, and some may be the stories' own. A script of its own showed that [a wrong clock ends tickets](bugs/wrong-clock-ends-open-tickets.md).
+
+| Story | Runs | Saved edits | Failed seeds, and their broken promises |
+|---|--:|--:|---|
+| `x_big` | 2 | 1,819 |  |
+| `x_expel` | 4 | 8,777 | 9003 M9; 9006 M9; 9009 M9 |
+| `x_full` | 3 | 6,508 |  |
+| `x_graphs` | 3 | 9,295 | 9010 T4; 9019 T4 |
+| `x_harm` | 4 | 10,036 |  |
+| `x_jumps` | 7 | 30,766 | 9000 C2, F1, S2, S7, T1; 9003 C2, F1, S2, S7, T1 |
+| `x_many` | 4 | 7,210 |  |
+| `x_moves` | 3 | 8,270 |  |
+| `x_olddark` | 12 | 13,598 | 9007 T4 |
+| `x_olddarker` | 12 | 18,853 | 9000 T4; 9001 F3, T4; 9002 F3, T4; 9004 T4; 9005 T4; 9006 T4; 9007 T4; 9008 T4; 9009 T4; 9010 T4; 9011 T4 |
+| `x_policy` | 2 | 8,938 | 9007 F11, M4, T4; 9016 M4, T4 |
+| `x_roll` | 16 | 5,558 | 9000 F1; 9001 F1; 9003 F1; 9004 F1; 9007 F1; 9008 F1; 9009 F1; 9010 F1; 9012 F1; 9013 F1; 9015 F1 |
+| `x_shed` | 2 | 6,060 |  |
+| `x_silent` | 4 | 18,306 | 9008 T3; 9011 T4 |
+| `x_sites` | 2 | 5,844 | 9017 S7 |
+| `x_sleeps` | 3 | 7,828 |  |
+| `x_small` | 3 | 5,875 | 9013 S7; 9022 S7 |
+| `x_snapshots` | 2 | 7,326 | 9002 F2; 9005 F2 |
+| `x_voters` | 2 | 6,399 | 9003 T4 |

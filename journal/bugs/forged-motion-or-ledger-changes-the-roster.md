@@ -21,7 +21,7 @@ longer on a thin link, and still begins again with each contact. No edit, row or
 
 [What a liar can still do](ledger-is-not-signed.md).
 
-**Runs**, at 9379d75d. The simulated and process tests pass, and 30 runs of the story `newcomer`. So do 1,500 fuzz seeds and 300 of backups, from 969514854. Of 300 voyages, 969515118 fails as `APART BESIDE A PREVIEW`, and is not traced.
+**Runs**, at 9379d75d. The simulated and process tests pass, and 30 runs of the story `newcomer`. So do 1,500 fuzz seeds and 300 of backups, from 969514854. Of 300 voyages, 969515118 fails as `APART BESIDE A PREVIEW`, which is [an open bug](shipmates-write-apart-on-a-preview.md).
 Two seeds had failed with an earlier form, and signing had no part in either: one was [the checker's fault](../changed-checks/signing.md), and the other [a known issue](concurrent-edits-change-sides.md).
 
 **Independent attack**, at 31db95fe. Both cases hold, and break if signatures go unchecked. No way was found, by reading, to admit, appoint, retire or revoke without a warrant, but a revocation can be [undone on one peer](forged-ledger-dated-ahead.md).

@@ -19,6 +19,7 @@ So no preview is made for a laptop while a member of its site is out of contact 
 
 **Tried.** The shore cannot know what a shipmate saw after its last acknowledgement. If that one typed beside such text, and the shore did too, the two still write apart: a guess could show a wrong order, and was not built.
 To refuse a preview whenever any shipmate is off would take it from most ships. Stranded edits do not pass to or from a preview either, nor do changes pass through a peer whose preview its neighbours refuse (voyage 7312617).
+Voyage 969515118 at 9379d75d is the same: one of three laptops took a preview, the other two refused it, the link dropped, and the tree joined those two only through the first.
 
 **Independent reading.** `with_markers_of` was read against the rule for the scan, and no wrong order was found. On real peers with three laptops aboard, [the third could be left out](third-shipmate-gets-no-lent-markers.md).
 The rule that withholds a preview is the reader's own, and has had no reading.

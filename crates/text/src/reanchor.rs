@@ -130,19 +130,7 @@ impl Document {
 
     /// The characters that have changed sides with another since `old`, among those that are live in both.
     pub fn reordered(&self, old: &Document) -> Version {
-        let live = |document: &Document| {
-            document.outline().pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span)
-        };
-        let ranks = SpanMap::counting(live(old));
-        let parts: Vec<_> = live(self).flat_map(|span| ranks.parts(span)).collect();
-        let (mut reordered, mut highest, mut lowest) = (Vec::new(), 0, u64::MAX);
-        for (&(early, early_rank), &(late, late_rank)) in parts.iter().zip(parts.iter().rev()) {
-            reordered.extend(
-                (early_rank < highest).then_some(early).into_iter().chain((late_rank > lowest).then_some(late)),
-            );
-            (highest, lowest) = (highest.max(early_rank), lowest.min(late_rank));
-        }
-        Version::from(reordered)
+        reordered_with(old, self, &Version::default())
     }
 
     /// The live characters that stand before one of `dead`, with none of `settled` in between. Their place in the text
@@ -165,6 +153,26 @@ impl Document {
         }
         Version::from(leaning)
     }
+}
+
+/// As [`Document::reordered`], but those among `markers` count though they are deleted.
+pub fn reordered_with(old: &Document, new: &Document, markers: &Version) -> Version {
+    let counted = |document: &Document| {
+        let pieces = document.outline().pieces.drain();
+        pieces.flat_map(|mut rest| {
+            let parts = std::iter::from_fn(move || (rest.span.len > 0).then(|| rest.take_alike(markers)));
+            parts.filter(|(part, counts)| *counts || part.is_live()).map(|(part, _)| part.span)
+        })
+    };
+    let ranks = SpanMap::counting(counted(old));
+    let parts: Vec<_> = counted(new).flat_map(|span| ranks.parts(span)).collect();
+    let (mut reordered, mut highest, mut lowest) = (Vec::new(), 0, u64::MAX);
+    for (&(early, early_rank), &(late, late_rank)) in parts.iter().zip(parts.iter().rev()) {
+        reordered
+            .extend((early_rank < highest).then_some(early).into_iter().chain((late_rank > lowest).then_some(late)));
+        (highest, lowest) = (highest.max(early_rank), lowest.min(late_rank));
+    }
+    Version::from(reordered)
 }
 
 /// The `carried` characters of `old` whose passage has lost its footing in `new`: some text is gone between them and the

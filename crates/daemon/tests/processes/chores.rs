@@ -162,3 +162,15 @@ async fn a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads() {
     let said = all[0].says("status");
     assert!(said.contains("Reads wait"), "{said}");
 }
+
+/// A folder in a log's place cannot be opened for writing, even by root. The other log has all.
+#[tokio::test]
+#[should_panic(expected = "it serves no reads")]
+async fn known_issue_a_peer_that_starts_on_a_disk_it_cannot_write_serves_no_reads() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let log = ada.path("peer/data/other-log");
+    fs::remove_file(&log).and_then(|()| fs::create_dir(&log)).unwrap();
+    ada.start().await;
+    assert!(ada.read("log").await.is_ok(), "it serves no reads");
+}

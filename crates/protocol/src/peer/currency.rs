@@ -7,6 +7,7 @@ use super::replica::Replica;
 use crate::change::{DocId, Index};
 use crate::council::{Council, CouncilStatus};
 use crate::identity::PeerSet;
+use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Replication, Witness};
 use crate::time::Time;
@@ -41,6 +42,8 @@ pub(super) struct Currency {
     company_grew: Time,
     /// With nobody in contact since, it is alone from then on.
     alone_from: Time,
+    /// One that waits for its admission may lose its link for a moment, when this peer is admitted first.
+    awaits_shipmate_until: Time,
 }
 
 /// The parts of a peer that bear on it.
@@ -85,9 +88,12 @@ impl Currency {
             self.met.merge(it.network.contact());
             self.company_grew = now;
         }
+        if it.links.has_unheard_shipmate(it.network) {
+            self.awaits_shipmate_until = now + LINGER;
+        }
         let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
         let has_all = it.has_caught_up() && it.is_vouched_for() || is_alone;
-        self.vouches = has_all && !it.knows_it_is_behind() && !shows_old_copy;
+        self.vouches = has_all && !it.knows_it_is_behind() && !shows_old_copy && !self.is_kept_from(now, None, it);
         if self.vouches {
             (self.was_confirmed, self.company, self.met) = (true, Company::Nobody, PeerSet::default());
         }
@@ -113,9 +119,16 @@ impl Currency {
         }
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
         let is_current = it.links.vouchers(it.network).any(has_come)
+            && !self.is_kept_from(now, doc, it)
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
         is_arriving || !is_current && is_patient
+    }
+
+    /// A neighbour shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
+    fn is_kept_from(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
+        let awaits_shipmate = || now < self.awaits_shipmate_until || it.links.is_behind_a_shipmate(it.network);
+        it.links.withhold(doc, it.network) || it.may_be_old() && awaits_shipmate()
     }
 
     fn meets_another(&self, it: &Situation) -> bool {
@@ -128,10 +141,12 @@ fn has_come(freshness: &Freshness, doc: Option<DocId>) -> bool {
 }
 
 impl Situation<'_> {
-    /// Its own row shows that its disk is older than it once was.
+    /// Its own row shows that its disk is older than it once was. A removed peer loses its row, but has seldom held nothing.
     pub fn is_behind_its_row(&self) -> bool {
-        let documents = &self.replica.documents;
-        self.council.ledger().zip(documents.me()).is_some_and(|(it, me)| documents.progress.held().index < it.row(me))
+        let Some((ledger, me)) = self.council.ledger().zip(self.replica.documents.me()) else { return false };
+        let held = self.replica.documents.progress.held().index;
+        let removes_it = |epoch: &Epoch| epoch.event == EpochKind::Removed && epoch.peers.contains(&me);
+        held < ledger.row(me) || held == Index(0) && ledger.history().iter().any(removes_it)
     }
 
     /// The neighbour whose word counts has nothing more to send.

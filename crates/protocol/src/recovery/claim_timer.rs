@@ -75,6 +75,10 @@ impl ClaimTimer {
         self.stage = ClaimStage::Submitted;
     }
 
+    pub(super) fn is_submitted(&self) -> bool {
+        matches!(self.stage, ClaimStage::Submitted)
+    }
+
     pub(super) fn note_granted(&mut self) {
         (self.stage, self.locked_out_until) = Default::default();
     }
@@ -88,6 +92,10 @@ impl ClaimTimer {
             Denial::LockedOut { wait } => now + wait + Duration::from_millis(RETRY_WAIT_MILLIS.end),
             _ => now,
         };
+        self.try_again_later(now, rng);
+    }
+
+    pub(super) fn try_again_later(&mut self, now: Time, rng: &mut impl Rng) {
         self.stage =
             ClaimStage::Waiting { since: now, wait: Duration::from_millis(rng.random_range(RETRY_WAIT_MILLIS)) };
     }

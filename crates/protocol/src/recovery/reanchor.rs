@@ -5,7 +5,7 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Outcome, Version, unmoored};
+use driftline_text::{Carrying, Document, Outcome, Version, reordered_with, unmoored};
 
 /// Stranded changes, as they were applied to a newer copy.
 #[derive(Default)]
@@ -59,7 +59,9 @@ pub(super) fn reanchor(
         if provenance.must_show || documents.has_stranded_own(doc) { copy.reordered(&old) } else { Version::default() };
     let mut in_place = Version::default();
     if is_true && !provenance.moved.is_empty() && documents.has_stranded_own(doc) {
-        in_place = provenance.moved.without(&unmoored(&old, copy, &documents.stranded[doc].ids)).without(&reordered);
+        // What was typed on from a character goes where that goes, even if both have been deleted since.
+        let shifted = reordered_with(&old, copy, &provenance.moved);
+        in_place = provenance.moved.without(&unmoored(&old, copy, &documents.stranded[doc].ids)).without(&shifted);
     }
     let mut applied = applied.into_iter();
     let regroup = |change: &Change| {

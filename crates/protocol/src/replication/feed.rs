@@ -11,6 +11,7 @@ use super::low_priority::Place;
 use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use super::their_parts::BasesInFlight;
+use super::withheld::Withheld;
 use super::witness::Witness;
 use crate::catch_up::{Form, NetChange, Remnant, Remnants, cost};
 use crate::change::{DocId, Index};
@@ -79,6 +80,7 @@ pub struct ProgressSent {
     pub owed: Option<(u32, bool, Vec<DocId>)>,
     /// What this peer could vouch for when it last looked.
     pub witness: Option<Witness>,
+    pub withheld: Withheld,
     pub progress_at: Time,
     /// Something was owed when it last looked, here or further up.
     pub was_in_debt: bool,
@@ -129,6 +131,7 @@ pub struct FeedContext<'a, 'b> {
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,
     pub witness: &'a Witness,
+    pub withheld: &'a Withheld,
 }
 
 impl FeedContext<'_, '_> {

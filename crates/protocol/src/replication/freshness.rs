@@ -1,5 +1,6 @@
 //! How far this peer is behind a neighbour.
 
+use super::withheld::Withheld;
 use super::witness::Witness;
 use crate::change::DocId;
 use std::collections::BTreeSet;
@@ -14,12 +15,14 @@ pub struct Freshness {
     is_stuck: bool,
     fresh: BTreeSet<DocId>,
     pub(super) witness: Option<Witness>,
+    /// It outlasts [`Freshness::forget`], since a claim makes feeds start over just before its changes come.
+    pub(super) withheld: Withheld,
 }
 
 impl Freshness {
     pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
         let most_owed = if owed == 0 { 0 } else { self.most_owed.max(owed) };
-        *self = Freshness { owed: Some(owed), most_owed, is_stuck: false, fresh, witness: None };
+        *self = Freshness { owed: Some(owed), most_owed, fresh, ..Freshness::default() };
     }
 
     pub fn note_stuck(&mut self) {

@@ -76,9 +76,10 @@ impl Feed {
         let debt = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
         // This word overtakes bulk, so a debt counts until what paid it has arrived.
         let queue = &turn.batcher.low_priority;
-        let vouches_anew = self.told.witness.as_ref() != Some(turn.witness);
+        let vouches_anew = self.told.witness.as_ref() != Some(turn.witness) || self.told.withheld != *turn.withheld;
         if vouches_anew {
             (self.told.witness, self.told.owed) = (Some(turn.witness.clone()), None);
+            self.told.withheld.clone_from(turn.withheld);
         }
         if std::mem::replace(&mut self.told.was_in_debt, debt > 0) || debt > 0 || vouches_anew {
             self.told.paid_at = queue.end();
@@ -103,7 +104,8 @@ impl Feed {
             count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
         if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
-            turn.send(&Message::Owed { count, is_stuck, fresh: names, witness: turn.witness.clone() });
+            let (withheld, witness) = (turn.withheld.names(&turn.cx.docs), turn.witness.clone());
+            turn.send(&Message::Owed { count, is_stuck, fresh: names, withheld, witness });
             self.told.owed = Some((count, is_stuck, fresh));
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
 use driftline_rules::Rule;
@@ -855,4 +855,198 @@ fn known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_be
     assert_eq!(fleet.text(base).matches(" Ice, hail").count(), lines.len());
     fleet.assert_promises_kept();
     assert!(!has_waited, "it waits for as long as the deletes go on");
+}
+
+/// Fails if the peer lacks the ice, and says that its text is confirmed, or fresh if it `is_told` of the ice. Gives the first.
+fn assert_unsure_without_the_ice(fleet: &mut Fleet, peer: usize, is_told: bool) -> bool {
+    let Some(reading) = fleet.read(peer, Fleet::LOG) else { return false };
+    let is_fresh = is_told && fleet.inspect(peer, |it| it.is_fresh(Fleet::LOG)) == Some(true);
+    assert!(reading.text.contains(" Ice.") || !reading.confirmed && !is_fresh, "it vouches for {:?}", reading.text);
+    reading.confirmed
+}
+
+#[test]
+fn a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows() {
+    let (mut fleet, [_, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.isolate(&[ship, mate, camp]);
+    for peer in [mate, camp] {
+        fleet.crash(peer, Crash::Kill);
+        fleet.start(peer);
+    }
+    for _ in 0..2_000 {
+        fleet.run_for(Duration::from_millis(50));
+        [mate, camp].into_iter().for_each(|peer| _ = assert_unsure_without_the_ice(&mut fleet, peer, true));
+    }
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| assert_unsure_without_the_ice(fleet, mate, true));
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+/// Only the emptied one reaches the shore, so it is the first to be admitted.
+#[test]
+fn an_emptied_laptop_is_not_confirmed_without_what_a_returning_shipmate_has() {
+    for emptied in [3, 4] {
+        let (mut fleet, [base, ship, mate, _]) = a_ship_that_cannot_claim();
+        fleet.isolate(&[ship, mate]);
+        fleet.agree(base, Order::Remove(vec![ship, mate]));
+        fleet.settle();
+        fleet.restore(emptied, &Backup::default());
+        fleet.start(emptied);
+        call_ashore(&mut fleet, emptied);
+        fleet.run_to_the_moment(|fleet| assert_unsure_without_the_ice(fleet, emptied, false));
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}
+
+/// The ship's ice has lost its anchor. It is a member again, and each of the three is alone.
+fn a_moved_passage_waits() -> (Fleet, [usize; 4]) {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog. Calm.");
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "Fog", " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    [ship, mate, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    (fleet, [base, ship, mate, camp])
+}
+
+fn meet(fleet: &mut Fleet, peers: [usize; 2]) {
+    fleet.connect(&peers);
+    fleet.run_for(10 * A_MOMENT);
+    peers.into_iter().for_each(|peer| fleet.isolate(&[peer]));
+}
+
+/// The camp has the ice before its sun, and the mate, which carries it, has no sun.
+#[test]
+fn an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_its_anchor() {
+    let (mut fleet, [base, ship, mate, camp]) = a_moved_passage_waits();
+    meet(&mut fleet, [ship, mate]);
+    fleet.insert_after(camp, "Day 1.", " Sun.");
+    meet(&mut fleet, [ship, camp]);
+    assert_eq!(fleet.text(camp), "Day 1. Ice. Sun. Calm.");
+    fleet.insert_after(camp, " Ic", "y");
+    fleet.delete(camp, "cy");
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Sun. Ie. Calm.");
+    assert_eq!(outcomes(&mut fleet, camp), [("y".into(), Outcome::Moved)], "it has passed the sun");
+    fleet.assert_promises_kept();
+}
+
+/// Two laptops type at one place. Only the camp sees both before the council is back.
+#[test]
+#[should_panic(expected = "changed sides at the camp")]
+fn known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer() {
+    for (first, second) in [(3, 4), (4, 3)] {
+        let (mut fleet, [_, ship, mate, camp]) = a_moved_passage_waits();
+        [mate, camp].into_iter().for_each(|peer| meet(&mut fleet, [ship, peer]));
+        for peer in [ship, mate] {
+            fleet.connect(&[peer, camp]);
+        }
+        fleet.settle();
+        fleet.insert_after(ship, " Ic", "<ship>");
+        fleet.insert_after(mate, " Ic", "<mate>");
+        fleet.run_to_the_moment(|fleet| fleet.text(camp).matches('<').count() == 2);
+        [ship, mate, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+        let seen = fleet.text(camp);
+        for peer in [first, second] {
+            call_ashore(&mut fleet, peer);
+            fleet.settle();
+        }
+        fleet.heal();
+        fleet.settle();
+        let told = [ship, mate].map(|peer| outcomes(&mut fleet, peer)).concat();
+        let is_told = told.iter().any(|(text, outcome)| text.contains('<') && *outcome == Outcome::Moved);
+        assert!(is_told || fleet.text(camp) == seen, "they changed sides at the camp");
+    }
+}
+
+/// The mate has the ice stranded too. The ship has issued it again, and lost contact before it could send that.
+fn the_ship_has_issued_the_ice() -> (Fleet, [usize; 4]) {
+    let (mut fleet, [base, ship, mate, camp]) = a_moved_passage_waits();
+    meet(&mut fleet, [ship, mate]);
+    call_ashore(&mut fleet, ship);
+    let newest_claim = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().unwrap().newest_claim());
+    let before = newest_claim(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| newest_claim(fleet, ship) > before);
+    fleet.isolate(&[ship]);
+    (fleet, [base, ship, mate, camp])
+}
+
+#[test]
+fn a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come() {
+    let (mut fleet, [base, ship, mate, camp]) = the_ship_has_issued_the_ice();
+    // It is denied for the ship's sake, and then claims again with no council in reach.
+    call_ashore(&mut fleet, mate);
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("claim denied"));
+    fleet.isolate(&[mate]);
+    meet(&mut fleet, [mate, camp]);
+    fleet.connect(&[ship, mate, camp]);
+    fleet.settle();
+    assert_eq!([mate, camp].map(|peer| stranded(&mut fleet, peer)), [0, 0]);
+    fleet.insert_after(camp, " Ice", ", hail");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice, hail. Calm.");
+    assert_eq!(outcomes(&mut fleet, camp), []);
+    fleet.assert_promises_kept();
+}
+
+/// The ship's new version gets no further than the camp, so the mate claims the ice again.
+#[test]
+#[should_panic(expected = "it was never removed")]
+fn known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice() {
+    let (mut fleet, [base, ship, mate, camp]) = the_ship_has_issued_the_ice();
+    meet(&mut fleet, [ship, camp]);
+    assert_eq!(stranded(&mut fleet, camp), 0);
+    fleet.insert_after(camp, " Ice", ", hail");
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice, hail. Calm.");
+    assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
+}
+
+/// The only voter has removed all the others. It is unheard for a while just as it seats a second, and all go on typing.
+#[test]
+fn the_council_grows_again_from_one_voter_through_a_one_way_partition() {
+    for seed in 0..6 {
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 0, 0, 1, 1, 2, 3], "Day 1.") });
+        let (ship, others) = (0, Vec::from_iter(1..7));
+        fleet.settle();
+        fleet.agree(ship, Order::SetVoters(vec![ship]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        others.iter().for_each(|&peer| fleet.append(peer, " Ice."));
+        remove_and_outrun(&mut fleet, &others);
+        fleet.agree(ship, Order::SetVoters(Vec::new()));
+        fleet.connect(&[0, 1, 2, 3]);
+        fleet.run_to_the_moment(|fleet| fleet.voters(ship).is_some_and(|voters| voters.len() == 2));
+        fleet.run_for(Duration::from_millis(400 * seed));
+        fleet.heal();
+        others.iter().for_each(|&peer| fleet.cut(ship, peer));
+        for second in 0..400 {
+            if second == 80 {
+                fleet.heal();
+            }
+            fleet.append(second % 7, "!");
+            fleet.run_for(Duration::from_secs(1));
+        }
+        assert!(fleet.voters(ship).unwrap().len() >= 3, "seed {seed}");
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
 }

@@ -107,3 +107,17 @@ fn a_founder_that_is_put_back_to_before_anyone_joined_is_found_by_its_fleet() {
     assert!(deliver_to_each_other(&mut fleet, &[base, ship]));
     fleet.assert_promises_kept();
 }
+
+#[test]
+#[should_panic(expected = "its ticket has days to run")]
+fn known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets() {
+    let (mut fleet, [base, newcomer]) = (Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1], "wind") }), [0, 1]);
+    fleet.agree(base, Order::Invite(newcomer));
+    for off_by_days in [400, 0] {
+        fleet.set_clock(base, off_by_days * 86_400);
+        fleet.append(base, ".");
+        fleet.settle();
+    }
+    fleet.start(newcomer);
+    assert!(fleet.run_until(|fleet| fleet.standing(base, newcomer).is_some()), "its ticket has days to run");
+}

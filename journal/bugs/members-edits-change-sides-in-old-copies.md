@@ -1,0 +1,15 @@
+# Members' edits beside stranded text change sides on a third laptop, unreported
+
+- Class: promise
+- State: open
+- Found by: the check from outside, seed 53 at 88f13e35
+- Cases: none
+- Test: `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` in `rigs/lab/tests/simulated/crews.rs`
+
+**How it showed.** As `one-order`. With the council away, two pairs of members typed at the start of a document, beside a ship's stranded text. The ship's three laptops showed one pair first, and later the other, as all the authors did.
+Each edit stands between the neighbours that its author saw, and no text was lost.
+
+**Cause.** Old copies are no replicas. Concurrent stranded passages stand in the order in which a peer merged them, until the root's order or the carrier's comes. No author saw the first order, so none can report it.
+It is the stranded kin of [this bug](concurrent-edits-change-sides.md).
+
+**Tried.** Nothing in code. Every merge and every carrier would have to put concurrent passages in one order, by their ids say, also against those that are live again already and have new keys. That changes where each reissued edit goes.

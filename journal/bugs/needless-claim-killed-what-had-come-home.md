@@ -17,3 +17,5 @@ depended on them. The record has no claims, but this is what a second claim does
 
 **Tried.** A claim that the leader already has may still be granted. And a holder that the first versions never reach must claim, or the text would wait for a ship that may never return. A member's edit on those versions is then
 withdrawn with them. To keep its report quiet would only hide that, and the checker rightly forbids it.
+
+**Runs after the fix.** 254048829 passed, once. Its timing is not seeded.

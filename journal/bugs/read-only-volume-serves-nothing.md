@@ -1,13 +1,18 @@
-# A peer that is started on a read-only volume serves no reads
+# A peer that was started on a read-only volume served no reads
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: a tester, at 88f13e35
 - Cases: none
-- Test: `known_issue_a_peer_that_starts_on_a_disk_it_cannot_write_serves_no_reads` in `crates/daemon/tests/processes/chores.rs`
+- Test: `a_peer_that_starts_on_a_read_only_volume_serves_reads` in `crates/daemon/tests/processes/chores.rs`
 
-**How it showed.** It answers 503 until the volume can be written again (F9). One that was already running goes on serving reads.
+**How it showed.** It answered 503 until the volume could be written again (F9). One that was already running went on serving reads.
 
-**Cause.** A start opens the logs for writing and syncs them before it shows anything. A volume goes read-only after errors, when the kernel may still hold writes that never reached the disk. To show those could show text that the next boot takes back (S4).
+**Cause.** A start syncs the logs before it shows anything, and opened them for writing to do so.
 
-**Tried.** Nothing in code. It would take a second way to run, which reads past the kernel's cache and speaks to nobody. `driftline doctor --salvage` writes all the text to another disk.
+**Fix.** On a read-only volume it syncs them through descriptors for reading.
+
+**Cost.** None.
+
+**Tried.** If that sync fails too, as it should on a volume that errors have made read-only, it still serves nothing. The kernel may hold writes that never reached the disk, and to show those could show text that the next boot takes back (S4).
+Only a read-only mount was tested, and no such volume.

@@ -163,14 +163,27 @@ async fn a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads() {
     assert!(said.contains("Reads wait"), "{said}");
 }
 
-/// A folder in a log's place cannot be opened for writing, even by root. The other log has all.
+/// It is skipped where a process may not mount a volume.
 #[tokio::test]
-#[should_panic(expected = "it serves no reads")]
-async fn known_issue_a_peer_that_starts_on_a_disk_it_cannot_write_serves_no_reads() {
+async fn a_peer_that_starts_on_a_read_only_volume_serves_reads() {
     let [mut ada] = fleet(["ada"], "one").await;
-    ada.stop();
-    let log = ada.path("peer/data/other-log");
-    fs::remove_file(&log).and_then(|()| fs::create_dir(&log)).unwrap();
-    ada.start().await;
-    assert!(ada.read("log").await.is_ok(), "it serves no reads");
+    ada.append("2", " two").await.unwrap();
+    ada.kill();
+    let mount = format!("mount --bind {0} {0} && mount -o remount,bind,ro {0}", ada.folder.path().display());
+    let on_it = |then: &str| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c"]).arg(format!("{mount} && {then}"));
+        unshare
+    };
+    if !on_it("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: cannot mount a file system");
+    }
+    ada.start_with(|command| {
+        let mut confined = on_it(r#"exec "$0" "$@""#);
+        confined.arg(command.get_program()).args(command.get_args());
+        *command = confined;
+    })
+    .await;
+    assert_eq!(ada.read("log").await.unwrap().text, "one two");
+    assert_eq!(code(ada.append("3", " three").await), Code::DiskFailed);
 }

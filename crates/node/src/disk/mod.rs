@@ -136,9 +136,14 @@ fn write_empty_files(draft: &Path) -> Result<(), DiskError> {
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
 pub fn can_sync(data: &Path) -> bool {
     let sync = |mut log: Log| log.sync().and_then(|()| log.sync_copy());
-    is_data_folder(data)
-        && LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(sync).is_ok())
-        && File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok()
+    let syncs = |path: &Path| File::open(path).and_then(|file| file.sync_data()).is_ok();
+    let opened = File::options().write(true).open(data.join(BLOBS));
+    // A volume that errors have made read-only refuses to sync. One that was mounted so has nothing to lose.
+    let logs_sync = || match opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem) {
+        true => log_files(data).iter().all(|path| syncs(path)),
+        false => LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(sync).is_ok()),
+    };
+    is_data_folder(data) && logs_sync() && syncs(&data.join(BLOBS))
 }
 
 /// If it has to be made, that is durable.

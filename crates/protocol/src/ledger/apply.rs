@@ -8,11 +8,12 @@ use super::checkpoint::Checkpoint;
 use super::claim::Claim;
 use super::entry::{CheckpointProposal, Entry, Record, StableCut};
 use super::epoch::EpochKind;
+use super::marks::{FEWEST_KEPT, MOST_KEPT, extended};
 use super::motion::Motion;
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::Founder;
-use super::state::{Dated, Head, Ledger, Settings, Warning, is_council};
+use super::state::{Dated, Head, Ledger, Settings, Warning, is_council, site_with_majority};
 use super::table::AckTable;
 use super::transition::Transition;
 use super::voters::{Attendance, choose_voters};
@@ -20,6 +21,7 @@ use super::warrant::SignedMotion;
 use crate::change::Index;
 use crate::codec::decode_version;
 use crate::identity::{PeerId, PeerSet};
+use crate::store::encode;
 use crate::time::Wall;
 use driftline_rules::Rule;
 use driftline_text::Version;
@@ -58,7 +60,7 @@ impl Ledger {
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
         assert!(position.index > self.index(), "entries are applied in order");
         let follows = self.move_to(position);
-        self.add_mark(entry.as_ref());
+        add_mark(self, entry.as_ref());
         let Some(Entry { leader, age, wall, record }) = entry else { return self.head.leader = None };
         (self.head.leader, self.head.age, self.head.wall) = (Some(leader), age.max(self.age()), wall);
         Transition { ledger: self, follows }.apply(leader, record);
@@ -83,6 +85,15 @@ impl Ledger {
         // Nobody takes edits from a peer that has not read the newest claim, and a forked peer cannot read this one.
         restoring.record_claim(Claim::of_nothing(by, leap, follows));
     }
+}
+
+/// For the entry that the ledger has just moved to.
+fn add_mark(ledger: &mut Ledger, entry: Option<&Entry>) {
+    let hash = blake3::hash(&encode(&(ledger.marks.last(), entry)));
+    let has_decided_alone = ledger.voters().len() == 1 || ledger.head.cut_alone >= ledger.stable.index;
+    let kept = if has_decided_alone { ledger.index().0 - ledger.stable.index.0 + 1 } else { 0 };
+    let mark = *hash.as_bytes().first_chunk().expect("a hash is longer");
+    ledger.marks = extended(&ledger.marks, &[mark], kept.clamp(FEWEST_KEPT, MOST_KEPT));
 }
 
 impl Transition<'_> {
@@ -178,7 +189,7 @@ fn checkpoint(ledger: &mut Ledger, proposal: CheckpointProposal) -> Option<()> {
     if grew && ledger.voters().len() == 1 {
         ledger.head.cut_alone = index;
     }
-    if grew && ledger.site_with_majority().is_some() {
+    if grew && site_with_majority(ledger).is_some() {
         ledger.head.cut_at_one_site = index;
     }
     ledger.table = ledger.table.next(&rows, (grew || ledger.epoch_is_new()).then_some(index), ledger.age());

@@ -254,13 +254,7 @@ impl Ledger {
     pub(crate) fn is_cut_beyond(&self, site: &str) -> bool {
         let elsewhere = self.roster.members().filter(|member| member.profile.site != site);
         let doubtful = self.head.cut_at_one_site.min(self.voters_index());
-        self.site_with_majority() != Some(site)
-            && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
-    }
-
-    pub(super) fn site_with_majority(&self) -> Option<&str> {
-        let sites = || self.voters().iter().filter_map(|&voter| Some(self.roster.get(voter)?.profile.site.as_str()));
-        sites().find(|&site| 2 * sites().filter(|&other| other == site).count() > self.voters().len())
+        site_with_majority(self) != Some(site) && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
     }
 
     /// Every peer's row, by number.
@@ -380,6 +374,11 @@ impl Keys for Ledger {
     fn key_of(&self, peer: PeerId) -> Option<Key> {
         Some(self.roster.get(peer)?.profile.key)
     }
+}
+
+pub(super) fn site_with_majority(ledger: &Ledger) -> Option<&str> {
+    let sites = || ledger.voters().iter().filter_map(|&voter| Some(ledger.roster.get(voter)?.profile.site.as_str()));
+    sites().find(|&site| 2 * sites().filter(|&other| other == site).count() > ledger.voters().len())
 }
 
 /// Whether the council may yet decide the order, or the ledger has it as a ticket. If not, it was carried out, refused or

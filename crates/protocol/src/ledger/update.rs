@@ -5,7 +5,7 @@
 use super::checkpoint::Checkpoint;
 use super::claim::Claimed;
 use super::epoch::{Epoch, EpochKind};
-use super::marks::{MOST_KEPT, Mark, last_marks, mark_at};
+use super::marks::{MOST_KEPT, Mark, extended, last_marks, mark_at};
 use super::motion::Decision;
 use super::position::Position;
 use super::roster::{Member, Standing};
@@ -279,7 +279,7 @@ fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     if (rest.marks.len() as u64) < unread {
         ledger.marks = Arc::default();
     }
-    ledger.extend_marks(last_marks(&rest.marks, unread), rest.marks_kept);
+    ledger.marks = extended(&ledger.marks, last_marks(&rest.marks, unread), rest.marks_kept);
     (ledger.newest, ledger.stable) = (update.newest.clone(), update.stable.clone());
     rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| ledger.remember_epoch(epoch));
     rest.peers.into_iter().for_each(|peer| ledger.roster.put(peer));

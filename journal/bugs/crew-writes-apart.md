@@ -21,3 +21,5 @@ linked through shipmates that had [only previews](shipmates-write-apart-on-a-pre
 Of 15 more seeds that another reader found, 12 pass now: see also [two orders](old-copies-keep-two-orders.md) and [a refused preview](refused-preview-silences-a-shipmate.md). 771208591 is beside a preview.
 771208272 and 6640850 came from [a revoked peer's edit that the fleet had](revoked-peers-delivered-edit-keeps-shipmates-apart.md). 771204684 was the checker's fault: the edit that a preview no longer showed was a revoked peer's, in no cut.
 Nor was 6640850, the one `APART` in 1,200 seeds from 6640000, which shows two orders and also fails at 9b56c23.
+
+Voyage 316954542, on the commit that [retracts needless claims](needless-claim-killed-what-had-come-home.md) before it was rebased, fails as `APART`, 1 of 100. Two removed shipmates differ, and one counts `unfit base` 22 times. No claim was retracted in it. It is not traced.

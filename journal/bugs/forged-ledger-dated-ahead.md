@@ -15,6 +15,4 @@ A row that lay ahead would acknowledge all later checkpoints, and three indices 
 
 **Cost.** None.
 
-**Independent attack**, at 31db95fe. A line of the roster can still be dated *back*. Its reader takes it, and then neither passes it on nor saves it. On real peers, with one liar:
-the founder's neighbours all named it as a forger, and advised revoking it; a ship that had heard of a revocation had that key as a member again after a restart;
-and after `restore-council`, nobody could join, and the founder dropped its ledger at its next start. With the true date, none of the three happens.
+**Independent attack**, at 31db95fe. A line of the roster could still be [dated back](forged-ledger-dated-back.md).

@@ -16,4 +16,4 @@ as a fork, since the reader may be the one that was misled. So `Forged` rests on
 
 **Cost.** A removal's news carries the list of voters, about ten bytes. A ship from which a liar has taken an open ticket forks when it next hears of that ticket. The liar could have forked it anyway.
 
-**Independent attack**, at 31db95fe. No way was found, by reading, to revive a signature. But an honest peer can earn `Forged`, by passing on [a line that was dated back](forged-ledger-dated-ahead.md).
+**Independent attack**, at 31db95fe. No way was found, by reading, to revive a signature. But an honest peer could earn `Forged`, by passing on [a line that was dated back](forged-ledger-dated-back.md).

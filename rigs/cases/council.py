@@ -289,6 +289,21 @@ def revocation_by_an_old_roster(replaced=True):
         expect(asking.returncode or soon(is_out, 10), f"the operator is told “{said}”, and bo is still a {line_of(a, key)['standing']}")
 
 
+def thiefs_guest_invites_another(deep=True):
+    """The ordinary program. As operating.md says, the operator finds them all in the history, and revokes them at once."""
+    with fleet("a", "op", voters=("a",), operators=("op",)) as peers:
+        a, guest = peers
+        for name in ("one", "two")[:1 + deep]:
+            host, guest = guest, another(peers, name)
+            guest.set_up("join", host.cli("invite", "--operator"), kbit=100_000)
+            until("it joins", guest.text)
+        stolen = ["op"]
+        for epoch in sorted(a.call("/v1/fleet")["history"], key=lambda it: it["epoch"]):
+            stolen += epoch["names"] if epoch["event"] == "joined" and epoch["by"] in stolen else []
+        a.cli("revoke", *stolen)
+        expect(not agrees(guest, "revoke", "a", "--wait", "20s"), "one that the thief's guest invited has revoked the founder")
+
+
 def ticket_parts(ticket):
     """Its bytes before the invitation, the invitation, and those after it."""
     body = ticket[len("driftline4"):].upper()
@@ -679,6 +694,134 @@ def operator_takes_back_a_seized_council(lies=True):
         expect(is_cleaned_up(a, b, c, ship), "cleanup does not go on")
 
 
+def named_as_forgers(*peers):
+    return {name for peer in peers for wait in peer.status()["waits"] if wait["remedy"] == "revoke" for name in wait["whom"]}
+
+
+def restart_dating_back(liar, line):
+    """From now on it sends that line of the roster with every ledger. See `BACKDATE` in council-liar.patch."""
+    stop(liar)
+    os.environ["BACKDATE"] = line or ""
+    start(liar)
+    del os.environ["BACKDATE"]
+
+
+def liar_frames_an_honest_peer(backdates=True):
+    """It removes the ship and admits it again, and dates the ship's line back."""
+    with with_liar() as (*honest, liar):
+        restart_dating_back(liar, backdates and "ship,1")
+        time.sleep(3)
+        epoch = honest[0].status()["epoch"]
+        until("it lies", lambda: lie(liar, "ledger,blink-ship,0") or True)
+        until("someone takes or refuses it", lambda: named_as_forgers(*honest) or any(it.status()["epoch"] > epoch for it in honest))
+        stop(liar)
+        expect(not soon(lambda: named_as_forgers(*honest) - {"liar"}, 20), f"status names {named_as_forgers(*honest)}")
+        honest[0].write("log", "Day 2.\n")
+        expect(soon(lambda: all("Day 2" in it.text() for it in honest), 60), "the founder's edit does not reach everyone")
+
+
+def revoked_key_returns_after_a_restart(backdates=True):
+    """Two stolen laptops are revoked. One brings a ship the true news of the other, with that one's line dated back."""
+    with fleet(*SHORE, "ship", "x", "liar", voters=SHORE, programs={"liar": LIAR}) as (a, b, c, ship, x, liar):
+        clean_up(a, b, c, ship, x, liar)
+        stop(ship)
+        a.cli("policy", "--remove-after", "9d")
+        time.sleep(2)
+        stop(x)
+        a.cli("revoke", "x")
+        until("the liar hears", lambda: liar.standing("x") == "revoked")
+        stop(liar)
+        a.cli("revoke", "liar")
+        time.sleep(2)
+        stop(a, b, c)
+        start(ship, x)  # The first save after a start is whole, so the ship must have read something since.
+        time.sleep(8)
+        stop(x)
+        restart_dating_back(liar, backdates and "x,1")
+        until("the ship takes or refuses it", lambda: ship.standing("x") == "revoked" or named_as_forgers(ship))
+        stop(liar)
+        start(a, b, c)
+        until("the ship hears of both from home", lambda: ship.standing("liar") == "revoked")
+        stop(ship)
+        start(ship)
+        a.write("log", "Day 2.\n")
+        until("the ship is in step with home", lambda: "Day 2" in ship.text())
+        expect(ship.standing("x") == "revoked", f"the ship has the revoked key as {ship.standing('x')}")
+
+
+def liar_destroys_the_ledger(backdates=True):
+    """It seizes the council, and dates an old line back to zero. The operator does as operating.md says."""
+    with fleet("a", "old", "liar", voters=("a",), programs={"liar": LIAR}) as peers:
+        a, old, liar = peers
+        stop(old)
+        a.cli("revoke", "old")
+        clean_up(a, liar)
+        restart_dating_back(liar, backdates and "old,0")
+        time.sleep(3)
+        until("it lies", lambda: lie(liar, "ledger,seize,0") or True)
+        until("it is the council", lambda: a.voters() == ["liar"])
+        stop(liar)
+        a.cli("restore-council", "--reason", "theft", "--yes")
+        a.cli("revoke", "liar")
+        new = another(peers, "new")
+        new.set_up("join", a.cli("invite"), kbit=100_000)
+        expect(soon(lambda: new.status()["state"] == "member", 30), "nobody can join")
+        for _ in range(2):
+            stop(a)
+            start(a)
+            soon(lambda: a.write("log", "x") or True, 5)
+            time.sleep(3)
+        expect(a.status()["state"] == "member", "the founder has dropped its ledger")
+
+
+def liar_bloats_the_ledger(bloats=True):
+    """With one epoch whose reason has 1.8 MB. It has been done with 30."""
+    with with_liar() as (*honest, liar):
+        epoch = honest[0].status()["epoch"]
+        until("it lies", lambda: lie(liar, f"ledger,blink-ship,{3 * bloats}") or True)
+        until("it is refused, or all take it", lambda: named_as_forgers(*honest) or all(it.status()["epoch"] > epoch for it in honest))
+        stop(liar)
+        honest[0].cli("revoke", "liar")
+        size = max(len(json.dumps(it.call("/v1/fleet"))) for it in honest)
+        expect(size < 1e6, f"after the revocation the history has {size} bytes, for good")
+
+
+def thief_seats_an_absent_ship(lies=True):
+    """The operator does as status and restore-council advise."""
+    with with_liar() as (a, b, c, ship, liar):
+        stop(ship)
+        if lies:
+            until("it lies", lambda: lie(liar, "ledger,seat-ship,0") or True)
+            until("all take it", lambda: all(it.voters() == ["ship"] for it in (a, b, c)))
+        stop(liar)
+        if not agrees(a, "revoke", "liar", "--wait", "15s"):
+            expect(soon(lambda: "thief has changed the voters" in a.cli("status", check=False), 60), "status only advises to wait for the ship")
+            expect("revoke" in a.cli("restore-council", "--reason", "theft", "--yes"), "restore-council only advises to retire")
+            a.cli("revoke", "liar")
+        start(ship)
+        expect(soon(lambda: all(it.standing("liar") == "revoked" for it in (b, c, ship)), 60), "the news does not reach everyone")
+
+
+def thief_keeps_writing(goes_on=True):
+    """It is the only voter, and cannot be cut off. The operator restores the council off the network, and the others fork."""
+    with with_liar() as (a, b, c, ship, liar):
+        lie(liar, "ledger,pin")
+        until("it is the council", lambda: all(it.voters() == ["liar"] for it in (a, b, c, ship)))
+        stop(a)
+        if goes_on:
+            before = b.status()["checkpoint"]
+            lie(liar, "ledger,pin")
+            until("the others take more", lambda: all(it.status()["checkpoint"] > before for it in (b, c, ship)))
+        stop(b, c, ship, liar)
+        start(a)
+        a.cli("restore-council", "--reason", "theft", "--yes")
+        a.cli("revoke", "liar")
+        start(b, c, ship)
+        until("they hear, or fork", lambda: has_forked(b) or b.standing("liar") == "revoked")
+        advice = [wait["advice"] for peer in (a, b) for wait in peer.status()["waits"] if wait["remedy"] == "abandon-one-side"]
+        expect(all("has revoked the thief" in it for it in advice), f"the thief's side is the larger, yet the advice is {advice}")
+
+
 def member_blocks_typing(lies=True):
     """It sends one insert whose clock is the highest that is allowed, to a ship that has no council in reach."""
     with with_liar() as (a, b, c, ship, liar):
@@ -698,10 +841,12 @@ HONEST = (restored_voters_lose_saved_edits, restored_voters_split_the_text, rest
           revoked_operator_captures_a_ship, revoked_key_follows_the_roster, expired_ticket_comes_back,
           expired_ticket_writes_the_ledger, restarting_voter_stops_cleanup, forked_stations_lose_each_other,
           ship_outlives_its_contacts, fork_advice_leaves_no_operator, policy_outruns_a_catch_up,
-          old_refusal_haunts_a_member, sleep_counts_as_silence)
+          old_refusal_haunts_a_member, sleep_counts_as_silence, thiefs_guest_invites_another)
 LYING = (revoked_key_takes_over, retired_key_takes_over, revoked_key_writes_as_another, removed_key_takes_over,
          member_forges_a_motion, member_forges_acknowledgements, member_stops_the_council, member_seizes_the_council,
-         operator_takes_back_a_seized_council, member_blocks_typing)
+         operator_takes_back_a_seized_council, member_blocks_typing, liar_frames_an_honest_peer,
+         revoked_key_returns_after_a_restart, liar_destroys_the_ledger, liar_bloats_the_ledger, thief_seats_an_absent_ship,
+         thief_keeps_writing)
 
 if __name__ == "__main__":
     main(*HONEST, *(LYING if LIAR else ()))

@@ -213,7 +213,10 @@ pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> R
     let absent = if missing.is_empty() {
         String::new()
     } else {
-        format!("Out of contact among the voters: {}. If they are only cut off, wait. ", list(&missing))
+        format!(
+            "Out of contact among the voters: {}. If they are only cut off, wait, unless a thief has seated them. ",
+            list(&missing)
+        )
     };
     ensure!(
         yes,
@@ -225,6 +228,7 @@ pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> R
     if !history.iter().any(|epoch| epoch.epoch > fleet.epoch && epoch.event == EpochKind::Restored) {
         return say("The council works, and has given up the edits that no peer in contact holds. Nobody was removed.");
     }
-    let next = (!missing.is_empty()).then(|| format!(" Next, retire those that are lost: {}.", list(&missing)));
+    let next = (!missing.is_empty())
+        .then(|| format!(" Next, retire those that are lost, but revoke any that may be stolen: {}.", list(&missing)));
     say(format!("This peer has begun a new council. Nobody was removed.{}", next.unwrap_or_default()))
 }

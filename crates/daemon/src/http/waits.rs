@@ -171,7 +171,10 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::Connect => format!("{connect}. If there should be, check the link, and that Driftline runs there."),
         Remedy::ConnectOrRemove => format!("{connect}. To stop waiting, an operator can run `driftline remove`."),
         Remedy::ConnectOrRestore => {
-            format!("{connect}. Only if that can never be, an operator should run `driftline restore-council`.")
+            format!(
+                "{connect}. Only if that can never be, or a thief has changed the voters, an operator should run \
+                 `driftline restore-council`."
+            )
         }
         Remedy::ConnectOrVouch => format!(
             "{connect}. If that can never be, or if the data was only moved, an operator can run `driftline restore-council`."
@@ -201,8 +204,9 @@ fn advice(remedy: Remedy, them: &str) -> String {
         }
         Remedy::Revoke => format!("An operator should run `driftline revoke` on {them} at once."),
         Remedy::AbandonOneSide => {
-            "Keep a side that has an operator, the larger if both have. If it has no council, run `driftline restore-council` \
-             there. Export the other's documents, stop and retire its peers, and join them anew with empty folders."
+            "Keep a side that has an operator, the larger if both have. But after a theft, keep the side that has revoked \
+             the thief, however small. If it has no council, run `driftline restore-council` there. \
+             Export the other's documents, stop and retire its peers, and join them anew with empty folders."
                 .into()
         }
     }
@@ -215,5 +219,11 @@ mod tests {
     #[test]
     fn the_advice_for_a_fork_keeps_an_operator() {
         assert!(advice(Remedy::AbandonOneSide, "bo").starts_with("Keep a side that has an operator"));
+    }
+
+    #[test]
+    fn no_advice_leaves_the_fleet_to_a_thief() {
+        assert!(advice(Remedy::AbandonOneSide, "bo").contains("keep the side that has revoked the thief"));
+        assert!(advice(Remedy::ConnectOrRestore, "bo").contains("or a thief has changed the voters"));
     }
 }

@@ -11,7 +11,7 @@ use crate::change::is_valid_name;
 use crate::identity::{PeerId, Profile, looks_like_a_key, misspelt_site};
 
 const MAX_NAME_BYTES: usize = 255;
-const MAX_REASON_BYTES: usize = 1024;
+pub(super) const MAX_REASON_BYTES: usize = 1024;
 const MAX_PINNED_VOTERS: usize = 7;
 
 impl Ledger {

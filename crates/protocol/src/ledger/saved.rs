@@ -81,8 +81,8 @@ impl SavedLedger {
 
     fn line(&self, ledger: &Ledger) -> Vec<u8> {
         let code = |checkpoint: Checkpoint| match checkpoint.index {
-            index if index == self.newest.index => (index, SavedCut::Newest),
-            index if index == self.stable.index => (index, SavedCut::Stable),
+            index if checkpoint == self.newest => (index, SavedCut::Newest),
+            index if checkpoint == self.stable => (index, SavedCut::Stable),
             index => (index, SavedCut::AgainstNewest(encode_version(&checkpoint.cut, &self.newest.cut))),
         };
         let Update { newest, stable, rest } = ledger.update_since(self.index);

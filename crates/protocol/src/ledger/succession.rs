@@ -9,10 +9,12 @@
 
 use super::epoch::{Epoch, EpochKind};
 use super::motion::Motion;
+use super::permission::MAX_REASON_BYTES;
 use super::position::Position;
 use super::roster::{Member, Standing};
 use super::state::{Ledger, warrants_of};
 use super::warrant::Keys;
+use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +65,7 @@ impl Succession<'_> {
         };
         self.lines.keys().chain(standings.keys()).all(follows_epochs)
             && self.lines.values().copied().all(is_the_same_peer)
+            && self.lines.values().all(|line| self.admission_of(line.id) == Some(line.admitted))
             && self.voters.iter().all(|&voter| self.line(voter).is_some_and(Member::is_member))
             && (self.expels(reader) || !self.lines.values().any(|line| line.is_withheld()))
     }
@@ -82,6 +85,8 @@ impl Succession<'_> {
             let is_next = epoch.number == before.map_or(1, |before| before.number + 1)
                 && (epoch.event == EpochKind::Founded) == before.is_none()
                 && before.is_none_or(|before| before.index <= epoch.index)
+                && epoch.follows < epoch.index
+                && epoch.reason.len() <= MAX_REASON_BYTES
                 && (!sees_all || epoch.seal == epoch.seal_after(before.map_or(self.fleet, |it| it.seal), &lines))
                 && (!sees_all || self.is_warranted(at, &lines, &standings));
             before = Some(is_next.then_some(epoch)?);
@@ -89,6 +94,8 @@ impl Succession<'_> {
             for line in lines {
                 let old = standings.insert(line.id, (standing, epoch.number)).or(self.standing_before(line.id));
                 epoch.event.changes(old.map(|(standing, _)| standing)).then_some(())?;
+                // Or the epoch could be passed on without the line.
+                (line.changed >= epoch.index).then_some(())?;
                 sees_all &= !(standing.is_final() && line.profile.key == *reader);
             }
         }
@@ -142,6 +149,12 @@ impl Succession<'_> {
     /// Those before the new epoch at that place.
     fn restorations(&self, at: usize) -> impl Iterator<Item = &Epoch> {
         self.ledger.history.iter().chain(&self.epochs[..at]).filter(|epoch| epoch.event == EpochKind::Restored)
+    }
+
+    fn admission_of(&self, peer: PeerId) -> Option<Index> {
+        let admits = |epoch: &&Epoch| epoch.event.standing() == Some(Standing::Member) && epoch.peers.contains(&peer);
+        let newest = self.epochs.iter().rfind(admits).map(|epoch| epoch.index);
+        newest.or_else(|| Some(self.ledger.roster.get(peer)?.admitted))
     }
 
     fn standing_before(&self, peer: PeerId) -> Option<(Standing, u64)> {

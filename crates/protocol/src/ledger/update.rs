@@ -114,7 +114,7 @@ impl Ledger {
 
     /// The same for one that has a `passage` behind it, and so may be made up.
     pub(crate) fn hear(&mut self, update: &Update, passage: Option<Passage>) -> Result<bool, BadUpdate> {
-        let rest: Rest = postcard::from_bytes(&update.rest).map_err(|_| BadUpdate::Malformed)?;
+        let mut rest: Rest = postcard::from_bytes(&update.rest).map_err(|_| BadUpdate::Malformed)?;
         if rest.fleet != self.fleet && !self.history.is_empty() {
             return Err(BadUpdate::OtherFleet);
         }
@@ -127,6 +127,7 @@ impl Ledger {
         if rest.head.position.index <= self.index() {
             return Ok(false);
         }
+        keep_only_news(self, update, &mut rest);
         if !is_sound(self, update, &rest) {
             return Err(BadUpdate::Malformed);
         }
@@ -171,8 +172,7 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
     let peers = ledger.roster.iter().take(if ledger.roster_index() > since { usize::MAX } else { 0 });
     let decisions = ledger.decisions.value.iter().take(if ledger.decisions.changed > since { usize::MAX } else { 0 });
     let decisions = decisions.filter(|(_, decision)| decision.index > since);
-    // The news that a member has left brings the voters, over any that a liar has made up for a ship meanwhile.
-    let expels = ledger.history[epoch..].iter().any(|it| it.event.standing().is_some_and(|it| it != Standing::Member));
+    let brings_voters = ledger.history[epoch..].iter().any(brings_the_voters);
     Rest {
         fleet: ledger.fleet,
         since,
@@ -186,10 +186,27 @@ fn rest_since(ledger: &Ledger, since: Index) -> Rest {
         term_ends: ends_from(&ledger.term_ends, since).to_vec(),
         marks: last_marks(&ledger.marks, (ledger.index().0 + 1).saturating_sub(since.0)).to_vec(),
         marks_kept: ledger.marks.len() as u64,
-        voters: if expels { Some(ledger.voters.clone()) } else { ledger.voters.after(since) },
+        voters: if brings_voters { Some(ledger.voters.clone()) } else { ledger.voters.after(since) },
         settings: ledger.settings.after(since),
         decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
     }
+}
+
+/// The news that a member has left does, over any that a liar has made up for a ship meanwhile.
+fn brings_the_voters(epoch: &Epoch) -> bool {
+    epoch.event.standing().is_some_and(|standing| standing != Standing::Member)
+}
+
+/// Leaves out what is dated within what the ledger has read. If that is true, the ledger has it. If not, it would be neither
+/// saved nor passed on, since both go by the dates.
+fn keep_only_news(ledger: &Ledger, update: &Update, rest: &mut Rest) {
+    let read = ledger.index();
+    let brings_voters = rest.epochs.iter().skip(ledger.history.len() - rest.epoch).any(brings_the_voters);
+    rest.peers.retain(|line| line.changed > read);
+    rest.decisions.retain(|(_, decision)| decision.index > read);
+    rest.table.take_if(|_| update.newest.index <= read);
+    rest.voters.take_if(|voters| voters.changed <= read && !brings_voters);
+    rest.settings.take_if(|settings| settings.changed <= read);
 }
 
 /// Two ledgers agree if one is a past state of the other. Their positions and marks decide that, unless those
@@ -200,7 +217,7 @@ fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
     let they_missed = since.get(rest.epochs.len()).is_some_and(|epoch| theirs.index > epoch.follows);
     let we_missed = rest.epochs.get(since.len()).is_some_and(|epoch| ours.index > epoch.follows);
     let goes_back = theirs.term < ours.term
-        || update.newest.index < ledger.newest.index
+        || (update.newest.index <= ours.index && update.newest != ledger.newest)
         || update.stable.index < ledger.stable.index
         || !update.newest.cut.includes(&ledger.newest.cut);
     let common = ours.index.min(theirs.index);

@@ -3,7 +3,6 @@
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
 use driftline_protocol::api::{Observation, Output, State};
-use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Inspector, Transcript};
@@ -197,9 +196,9 @@ impl Fleet {
                     };
                     // A retired peer withdraws its own living edits. A damaged base leaves it no copy to show them in, and
                     // nor does a give-up that it has read in the same poll.
-                    let is_damaged = self.machines[peer].is_damaged;
+                    let (is_damaged, before) = (self.machines[peer].is_damaged, self.machines[peer].host.record.read());
                     let is_excused = self.machines[peer].host.inspect(|it| {
-                        let mut claims = it.ledger().into_iter().flat_map(|ledger| ledger.claims_after(Index(0)));
+                        let mut claims = it.ledger().into_iter().flat_map(|ledger| ledger.claims_after(before));
                         it.state() == State::Retired
                             && (is_damaged || claims.any(|(_, claim)| claim.given_up.as_deref() == Some(&**doc)))
                     }) == Some(true);

@@ -130,7 +130,7 @@ fn laptops_that_keep_restarting_do_not_take_the_council_from_the_bases() {
 fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
     let scenario = include_str!("../../../../scenarios/two-lost-disks.toml");
     // At 24 kbit/s the first to lose its disk may catch up before the second does, and then no cut is lost.
-    let thinner = scenario.replace("kbit = 24", "kbit = 12").replace(r#"settle = "15m""#, r#"settle = "45m""#);
+    let thinner = scenario.replace("kbit = 24", "kbit = 12").replace(r#"settle = "15m""#, r#"settle = "30m""#);
     let [as_written, thinner] = [scenario, &thinner].map(|text| run(text, 1));
     for report in [&as_written, &thinner] {
         assert!(report.passed && report.figures.rejected < 3000, "{report}");
@@ -146,7 +146,7 @@ fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
         if from >= 1800.0 && markers > 0.0 && (after - before) / (to - from) < 1200.0 { to - from } else { 0.0 }
     });
     let (slack_seconds, bytes) = (slack.sum::<f64>(), series[series.len() - 1][1]);
-    assert!(slack_seconds < 300.0 && bytes < 6e6, "{slack_seconds} s of slack, {bytes} bytes");
+    assert!(slack_seconds < 300.0 && bytes < 4.5e6, "{slack_seconds} s of slack, {bytes} bytes");
 }
 
 /// Three bases, and twenty stations of which four may be told a wrong rate.

@@ -1,5 +1,6 @@
 //! What a member with a changed program can make of its own key, and of all the signatures that it has seen.
 
+use super::super::motion::Decision;
 use super::super::transition::Transition;
 use super::super::warrant::{Ticket, Warrant};
 use super::*;
@@ -407,4 +408,82 @@ fn a_restoration_is_not_taken_twice() {
     let mut forgery = ledger.clone();
     restore(&mut forgery, order);
     assert_eq!(ledger.hear(&forgery.update_since(ledger.index()), passage(LIAR, 1)), Err(BadUpdate::Forged));
+}
+
+/// Removes a peer and admits it again, for which no warrant is needed.
+fn blink(it: &mut Transition, reason: String) {
+    it.begin_epoch(EpochKind::Removed, vec![PeerId(6)], None, reason);
+    it.readmit(PeerId(6));
+}
+
+#[test]
+fn no_forged_ledger_dates_an_epoch_or_its_lines_back() {
+    let forgeries: [fn(&mut Transition); 4] = [
+        |it| _ = it.ledger.roster.change(PeerId(6), Index(1)),
+        // Later than what the reader has read, but not than what its neighbour may have.
+        |it| _ = it.ledger.roster.change(PeerId(6), Index(it.follows.0 + 1)),
+        |it| it.ledger.roster.change(PeerId(6), it.ledger.head.position.index).admitted = Index(1),
+        |it| {
+            it.follows = it.ledger.index();
+            blink(it, String::new());
+        },
+    ];
+    let hear = |forge: fn(&mut Transition)| {
+        let (mut reader, mut forgery) = (home(), home());
+        (0..2).for_each(|_| forgery.record(0, Record::Tick));
+        let it = &mut Transition { ledger: &mut forgery, follows: reader.index() };
+        blink(it, String::new());
+        forge(it);
+        reader.hear(&forgery.update_since(Index(0)), passage(LIAR, 1))
+    };
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        assert_eq!(hear(forge), Err(BadUpdate::Forged), "forgery {number}");
+    }
+    assert_eq!(hear(|_| {}), Ok(true));
+}
+
+/// A peer saves and passes on only what is dated after the last that it did, so it must take nothing else.
+#[test]
+fn whatever_a_peer_takes_of_a_ledger_that_is_dated_back_it_can_pass_on() {
+    let forgeries: [fn(&mut Ledger); 7] = [
+        |it| it.roster.change(PeerId(9), Index(1)).profile.name = "other".into(),
+        |it| *it.voters.change(Index(1)) = vec![PeerId(LIAR)],
+        |it| it.settings.change(Index(1)).tickets.clear(),
+        |it| _ = it.decisions.change(Index(2)).insert(PeerId(5), Decision { index: Index(2), results: Vec::new() }),
+        |it| it.table = it.table.next(&[Index(0); 11], None, it.age()),
+        |it| (it.newest.index, it.table) = (Index(2), it.table.next(&[Index(2); 11], None, it.age())),
+        |it| it.newest.cut = Version::from_iter([Span::new(PeerId(LIAR).stream(0), 0..9)]).into(),
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        let [mut reader, mut neighbour, mut forgery] = [home(), home(), home()];
+        forgery.record(0, Record::Tick);
+        forge(&mut forgery);
+        let heard = reader.hear(&forgery.update_since(Index(0)), passage(LIAR, 1));
+        assert_eq!(heard, if number < 5 { Ok(true) } else { Err(BadUpdate::Fork) }, "forgery {number}");
+        assert!(neighbour.hear(&reader.update_since(neighbour.index()), passage(1, 2)).is_ok(), "forgery {number}");
+        assert!(neighbour == reader, "forgery {number}");
+    }
+}
+
+#[test]
+fn a_ledger_whose_stable_cut_a_liar_has_changed_is_saved_as_it_is() {
+    let (mut store, mut saved) = (Store::open(Box::new(MemoryDisk::new())).unwrap(), SavedLedger::default());
+    saved.save(&mut store, &home());
+    let cut = Version::from_iter([Span::new(PeerId(LIAR).stream(0), 0..9)]);
+    let ledger = misled(&home(), |it| it.stable.cut = cut.into());
+    saved.save(&mut store, &ledger);
+    assert!(SavedLedger::open(&mut store).1 == Some(ledger));
+}
+
+#[test]
+fn no_forged_epoch_has_a_longer_reason_than_an_operator_may_give() {
+    assert_eq!(heard(&home(), |it| blink(it, "x".repeat(1024))), [Ok(true); 2]);
+    assert_eq!(heard(&home(), |it| blink(it, "x".repeat(1025))), [Err(BadUpdate::Forged); 2]);
+}
+
+#[test]
+#[should_panic(expected = "the ledger has grown for good")]
+fn known_issue_a_forged_ledger_can_have_any_number_of_epochs() {
+    let heard = heard(&home(), |it| (0..1000).for_each(|_| blink(it, "x".repeat(1024))));
+    assert!(heard[0].is_err(), "the ledger has grown for good");
 }

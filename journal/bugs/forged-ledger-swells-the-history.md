@@ -1,0 +1,18 @@
+# A forged ledger can swell every peer's ledger for good
+
+- Class: security
+- State: partly mended
+- Found by: an independent attack on the signed epochs
+- Cases: `liar_bloats_the_ledger`
+- Test: `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give`, `known_issue_a_forged_ledger_can_have_any_number_of_epochs` in `crates/protocol/src/ledger/tests/forgeries.rs`
+
+**How it showed.** A member with a changed program sent a removal whose reason had 30 MB. It was sealed into every ledger, and each ship and newcomer had to fetch it, also after the revocation.
+
+**Cause.** Only the council checked the length of a reason, in a motion.
+
+**Fix.** Every reader does, for each new epoch, and names the sender of a longer one.
+
+**Cost.** None.
+
+**Tried.** Only on paper. A liar can reach the same size with many epochs or claims, or with long lists and names in the other unsigned parts. A limit on one update would shut out a ship that has been away for long,
+and the liar would send many small ones. A limit on the whole ledger would let it stop every true epoch, its own revocation included. Only entries that the voters sign would close this.

@@ -3,8 +3,8 @@
 - Class: wrong
 - State: partly mended
 - Found by: an independent tester of the disk fixes, in the simulator
-- Cases: none
-- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author`, `an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_away` and `a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off` in `rigs/lab/tests/simulated/mending.rs`
+- Cases: `giving_up.py sound_author_is_not_told_of_a_move`
+- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author`, `an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_away`, `a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off`, `a_sound_author_is_told_of_a_move_though_the_writer_of_the_lost_text_has_other_text_there` and `known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** Every base that had some text was damaged, past parity. A member's later edit was anchored in that text. The leader pieced the document together and anchored the edit anew.
 Its author reports [a loss in that document](write-off-went-unreported.md), but not that this edit has moved. Its text is kept.
@@ -26,3 +26,4 @@ To send the outcomes with the write-off was not built: the leader has them only 
 **Independent reading.** On real peers, a damaged author had typed 1,500 keystrokes after the lost text. It had one `moved` report for each, the same after a kill, and every peer had them all. That run gave no `unchecked`, so a flood of those was not seen. Nothing was found.
 
 **Second reading.** On real peers a sound author that was away had `moved` for an edit in its journal. At 38578867 it had no report for one of 90 kB in its base: the pieced base still counted the lost ids as taken.
+A delta does that for every stream that has anything in the document (`through_cut`). The author now asks whether the character itself is in the new base. So one that was deleted and purged meanwhile also gives `unchecked`.

@@ -529,62 +529,12 @@ def large_claim_hides_a_living_council(is_large=True):
                 raise Broken("the council was restored while all three voters ran, and were in contact")
 
 
-def late_give_up_doubles_its_text(is_apart=True):
-    """A give-up is agreed after its command has ended. A colleague puts the text back too, and is out of reach when the peer looks."""
-    def send(how, *peers):
-        for peer in peers:
-            peer.process.send_signal(how)
-
-    def is_damaged(peer):
-        soon(peer.text, 0.05)
-        return bool(peer.status()["damaged"])
-
-    with fleet(*SHORE, "office", "camp", voters=SHORE, operators=["office"]) as (a, b, c, office, camp):
-        a.write("log", lost := os.urandom(16).hex())
-        clean_up(*(peers := (a, b, c, office)), camp)
-        stop(camp)
-        a.write("log", line := "Sound entry.\n")
-        until("it spreads", lambda: all(line in peer.text() for peer in peers))
-        stop(*peers)
-        start(*peers)
-        for peer in peers:
-            flip_past_parity(peer, lost)
-        start(*peers)
-        until("the damage shows", lambda: all([is_damaged(peer) for peer in peers]))
-        a.cli("invite")
-        time.sleep(4)
-        send(signal.SIGSTOP, a, b, c)
-        office.cli("give-up", "log", "--wait", "1s", check=False)
-        send(signal.SIGSTOP, office)
-        send(signal.SIGCONT, a, b, c)
-        if not soon(lambda: not any(map(is_damaged, (a, b, c))), 20):
-            # It was never put to the council. This leaves the document as an agreement would whose answer came too late.
-            send(signal.SIGCONT, office)
-            until("it is given up", lambda: office.call("/v1/docs/log/give-up", method="POST") is not None)
-            send(signal.SIGSTOP, office)
-        until("it is agreed", lambda: not any(map(is_damaged, (a, b, c))), 20)
-        if is_apart:
-            stop(c)
-            send(signal.SIGSTOP, a, b)
-            start(c)
-        c.write("log", line)
-        time.sleep(2)
-        stop(c)
-        send(signal.SIGCONT, a, b, office)
-        time.sleep(12)
-        start(c)
-        until("they agree", lambda: c.status()["confirmed"] and line in c.text() == office.text())
-        office.cli("give-up", "log", check=False)
-        time.sleep(2)
-        expect(c.text() == line, f"everyone reads {c.text()!r}")
-
-
 CASES = [one_bit_after_a_power_cut, one_sector_after_a_power_cut, export_from_an_old_disk, import_on_an_old_disk,
          lone_voter_cannot_be_mended, write_off_on_a_damaged_member,
          exact_after_a_second_removal, exact_after_a_shipmate_came_first,
          exact_on_a_retired_laptop, exact_on_a_revoked_laptop, late_edit_lands_on_a_look_alike, same_correction_imported_twice,
          retry_doubles_its_edit, crew_of_which_one_is_back, members_edits_wait_for_the_council, table_asks_for_four_gib,
-         command_waits_for_ever, every_start_stays_in_memory, large_claim_hides_a_living_council, late_give_up_doubles_its_text]
+         command_waits_for_ever, every_start_stays_in_memory, large_claim_hides_a_living_council]
 
 
 def without_its_trigger(case):

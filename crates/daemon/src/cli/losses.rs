@@ -59,27 +59,37 @@ pub struct GiveUp {
     wait: Wait,
 }
 
+/// A refusal does not stop the rest, so that the same command can be run again when only some are done.
 pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()> {
-    for doc in docs {
-        let path = document_path(&doc);
-        let agreed = peer.post::<Agreed>(&format!("{path}/give-up?keep=true&wait={}", wait.wait), &()).await;
-        agreed.map_err(|error| match Problem::code_of(&error) {
-            Some(Code::Undecided) => error.context(format!(
-                "run this again once the council answers: if {doc} is given up meanwhile, it is empty until then, and `driftline losses` has its text"
-            )),
-            _ => error.context(format!("cannot give up {doc}")),
-        })?;
-        let losses: Vec<Loss> = peer.get("/v1/losses").await?;
-        let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
-        // Of the last give-up's, the first is the text that could be read. Any others have edits that it did not show.
-        let all = Vec::from_iter(losses.into_iter().filter(is_it));
-        let mut texts = all.chunk_by(|first, next| first.at == next.at).last().into_iter().flatten();
-        let Loss { text, .. } = texts.next().context("its text was dismissed meanwhile")?;
-        let kept = count(text.chars().count(), "character");
-        say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
-        if texts.next().is_some() {
-            say("This disk had more of it, which could not be shown. That is in `driftline losses`.")?;
+    let mut faults = Vec::new();
+    for (done, doc) in docs.iter().enumerate() {
+        let Err(error) = give_up_one(peer, doc, &wait).await else { continue };
+        if Problem::code_of(&error) == Some(Code::Undecided) {
+            faults.push(format!(
+                "run this again for {} once the council answers: if {doc} is given up meanwhile, it is empty until then, \
+                 and `driftline losses` has its text: {error:#}",
+                list(&docs[done..])
+            ));
+            break;
         }
+        faults.push(format!("cannot give up {doc}: {error:#}"));
+    }
+    ensure!(faults.is_empty(), "{}", faults.join("; "));
+    Ok(())
+}
+
+async fn give_up_one(peer: &Client, doc: &str, wait: &Wait) -> Result<()> {
+    peer.post::<Agreed>(&format!("{}/give-up?keep=true&wait={}", document_path(doc), wait.wait), &()).await?;
+    let losses: Vec<Loss> = peer.get("/v1/losses").await?;
+    let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_deref() == Some(doc);
+    // Of the last give-up's, the first is the text that could be read. Any others have edits that it did not show.
+    let all = Vec::from_iter(losses.into_iter().filter(is_it));
+    let mut texts = all.chunk_by(|first, next| first.at == next.at).last().into_iter().flatten();
+    let Loss { text, .. } = texts.next().context("its text was dismissed meanwhile")?;
+    let kept = count(text.chars().count(), "character");
+    say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
+    if texts.next().is_some() {
+        say("This disk had more of it, which could not be shown. That is in `driftline losses`.")?;
     }
     Ok(())
 }

@@ -38,41 +38,49 @@ pub(super) async fn give_up(
     Query(wait): Query<Wait>,
     Query(Keep { keep }): Query<Keep>,
 ) -> Answer<Agreed> {
-    // It goes on if the client leaves, for as long as that would have waited.
-    let task = tokio::spawn(async move {
-        let _turn = app.giving_up.lock().await;
-        let before = next_step(&app, name.clone(), keep).await?;
-        catch_up(&app, wait).await?;
+    // A client that leaves drops all of this, and so retracts the motion and gives up its turn.
+    let before = next_step(&app, name.clone(), keep).await?;
+    catch_up(&app, wait).await?;
+    let decision = async {
+        let turn = app.giving_up.clone().lock_owned().await;
         match (before, next_step(&app, name.clone(), keep).await?) {
             (Step::GiveUp(read), Step::GiveUp(_)) => {
-                let decision = app.engine.submit(Motion::GiveUp { doc: name.to_string(), read });
-                let _ = ask(&app, wait, decision, "though it may still agree").await?;
+                app.engine.submit(Motion::GiveUp { doc: name.to_string(), read }).await?;
             }
             (_, Step::PutBack) => {}
             (Step::PutBack, Step::GiveUp(_)) => return Err(Code::Denied.because("it has been damaged again meanwhile")),
         }
-        if keep { put_the_text_back(&app, name).await } else { Ok(()) }
-    });
-    task.await.expect("a give-up does not panic").map(|()| Json(Agreed {}))
+        Ok(turn)
+    };
+    let turn = ask(&app, wait, decision, "though it may still agree").await?;
+    if keep {
+        // Only this goes on without the client, since half of the text could not be finished later.
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            put_the_text_back(&app, name).await
+        });
+        task.await.expect("putting text back does not panic")?;
+    }
+    Ok(Json(Agreed {}))
 }
 
 enum Step {
     /// It is damaged, as of this place in the ledger.
     GiveUp(Index),
-    /// This peer was the last to have it given up, and it is empty.
+    /// This peer was the last to have it given up, and nobody has written in it since.
     PutBack,
 }
 
 async fn next_step(app: &App, doc: Arc<str>, keep: bool) -> Result<Step, Problem> {
     let look = app.engine.inspect(move |node| {
         // Damage is only known once the document has been read.
-        let is_empty = node.peer.peek(&doc).is_ok_and(|text| text.is_empty());
+        let is_unwritten = node.peer.is_unwritten(&doc).is_ok_and(|it| it);
         if node.peer.health().damaged.contains(&doc) {
             return Ok(Step::GiveUp(node.ledger()?.index()));
         }
         let mut claims = node.ledger()?.claims_after(Index(0));
         let last = claims.rfind(|(_, claim)| claim.given_up.as_deref() == Some(&doc));
-        if !(keep && is_empty && last.is_some_and(|(_, claim)| Some(claim.by) == node.peer.me())) {
+        if !(keep && is_unwritten && last.is_some_and(|(_, claim)| Some(claim.by) == node.peer.me())) {
             Err(Code::Denied.because("that document is not damaged on this peer"))
         } else if !node.peer.is_fresh(&doc) {
             Err(Code::Denied.because("it is given up, and this peer has yet to hear what was written since; ask again"))

@@ -31,20 +31,20 @@ pub(super) struct Wait {
 pub struct Agreed {}
 
 pub(super) async fn submit(app: &App, wait: Wait, motion: Motion) -> Answer<Agreed> {
-    ask(app, wait, app.engine.submit(motion), "though it may still agree").await
+    ask(app, wait, app.engine.submit(motion), "though it may still agree").await.map(|()| Json(Agreed {}))
 }
 
 /// The `outlook` is what it means for the operator if no answer comes.
-pub(super) async fn ask(
+pub(super) async fn ask<T>(
     app: &App,
     Wait { wait }: Wait,
-    decision: impl Future<Output = Result<(), Problem>>,
+    decision: impl Future<Output = Result<T, Problem>>,
     outlook: &str,
-) -> Answer<Agreed> {
+) -> Result<T, Problem> {
     let seconds = wait.unwrap_or(WAIT_SECONDS);
     let mut decision = std::pin::pin!(decision);
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
-        return decision.map(|()| Json(Agreed {}));
+        return decision;
     }
     let waits = app.engine.inspect(|node| Ok(waits(node))).await.unwrap_or_default();
     let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
@@ -55,7 +55,7 @@ pub(super) async fn ask(
 /// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
 pub(super) async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
     let nothing = app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() });
-    ask(app, wait, nothing, "so nothing is changed, and you must ask again").await.map(drop)
+    ask(app, wait, nothing, "so nothing is changed, and you must ask again").await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

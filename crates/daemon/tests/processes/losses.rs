@@ -7,6 +7,8 @@ use crate::files::{copy, keep_a_copy, write};
 use crate::station::{Station, fleet, until};
 use driftline_node::{hex, random};
 use driftline_protocol::api::Reach;
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
 use std::fs;
 
 /// Stops the peer, and damages this text beyond repair.
@@ -106,9 +108,8 @@ async fn a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_b
     until("it is given up", async || ada.output("give-up log", "").status.success().then_some(())).await;
 }
 
-#[tokio::test]
-async fn a_give_up_that_finds_no_council_changes_nothing() {
-    use rustix::process::{Signal, kill_process};
+/// Two voters on which the log is damaged, and a camp that is off.
+async fn a_damaged_council() -> [Station; 3] {
     let [mut ada, mut shore, mut camp] = fleet(["ada", "shore", "camp"], "Day 1. ").await;
     ada.says("voters ada shore");
     hears_of(&ada, &["ada", "shore"]).await;
@@ -121,6 +122,12 @@ async fn a_give_up_that_finds_no_council_changes_nothing() {
     shore.start().await;
     until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;
     ada.reaches("it is damaged", |status| !status.damaged.is_empty()).await;
+    [ada, shore, camp]
+}
+
+#[tokio::test]
+async fn a_give_up_that_finds_no_council_changes_nothing() {
+    let [ada, shore, _camp] = a_damaged_council().await;
     kill_process(shore.pid(), Signal::STOP).unwrap();
     ada.refuses("give-up log --wait 1s", "nothing is changed");
     kill_process(shore.pid(), Signal::CONT).unwrap();
@@ -130,11 +137,51 @@ async fn a_give_up_that_finds_no_council_changes_nothing() {
     shore.shows("Day 1. ").await;
 }
 
+#[tokio::test]
+async fn a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other() {
+    let [ada, shore, _camp] = a_damaged_council().await;
+    kill_process(shore.pid(), Signal::STOP).unwrap();
+    let mut first = ada.command("give-up log --wait 2m").spawn().unwrap();
+    ada.refuses("give-up log --wait 1s", "nothing is changed");
+    first.kill().unwrap();
+    assert_eq!(first.wait().unwrap().code(), None, "the second waited for the first");
+    ada.refuses("give-up log --wait 1s", "nothing is changed");
+    kill_process(shore.pid(), Signal::CONT).unwrap();
+    // A give-up that had gone on would take two round trips.
+    for _ in 0..3 {
+        until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;
+    }
+    assert_eq!(ada.status().await.damaged, ["log"]);
+}
+
+#[tokio::test]
+async fn a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since() {
+    let mut ada = alone_and_damaged().await;
+    ada.says("give-up log");
+    let delete = json!({ "id": "delete", "patches": [[0, "Day 1. ".len(), ""]] });
+    ada.client().post::<Value>("/v1/docs/log/edits", &delete).await.unwrap();
+    ada.refuses("give-up log", "not damaged");
+    ada.reaches("it is cleaned up", |status| status.markers == 0).await;
+    ada.stop();
+    ada.start().await;
+    ada.shows("").await;
+    ada.refuses("give-up log", "not damaged");
+}
+
+#[tokio::test]
+async fn a_give_up_goes_on_past_a_document_that_needs_none() {
+    let ada = alone_and_damaged().await;
+    ada.client().post::<Value>("/v1/docs/log/give-up", &()).await.unwrap();
+    write(&ada, "ice", "3/10").await;
+    ada.refuses("give-up ice log", "cannot give up ice");
+    ada.shows("Day 1. ").await;
+}
+
 /// Without `keep` it is left as by an agreement that comes too late.
 #[tokio::test]
 async fn a_give_up_that_was_cut_short_is_finished_by_running_it_again_even_after_a_restart() {
     let mut ada = alone_and_damaged().await;
-    ada.client().post::<serde_json::Value>("/v1/docs/log/give-up", &()).await.unwrap();
+    ada.client().post::<Value>("/v1/docs/log/give-up", &()).await.unwrap();
     ada.stop();
     ada.start().await;
     ada.shows("").await;

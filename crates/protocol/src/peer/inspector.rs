@@ -160,6 +160,12 @@ impl Inspector<'_> {
         read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, Document::text)
     }
 
+    /// Whether it has had no text since it began, or began anew. Its clock tells, which no delete or purge sets back.
+    pub fn is_unwritten(&mut self, doc: &str) -> Result<bool, Rejection> {
+        let doc = self.0.readable(doc)?;
+        read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |document| document.clock() == 0)
+    }
+
     /// Like [`Inspector::peek`], but leaves most of the work to the caller.
     pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
         let doc = self.0.readable(doc)?;

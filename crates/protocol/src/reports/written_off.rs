@@ -53,12 +53,11 @@ impl Reports {
             let is_kept = documents.is_ours(span) && doubtful.covers(span) && !base.stretches_of(span).is_empty();
             is_kept && !self.log.is_settled(documents, span) && met.insert(span.start)
         });
+        let is_gone = |ids: Span| doubtful.covers(ids) && base.position_of(ids.start).is_none();
         // No purge takes an anchor for a delete that came after the edit, unless it covers the edit too.
         let is_adrift = |change: &&Change| {
             let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
-            let mut anchors = inserts.flat_map(Edit::names);
-            !purged.touches(change.span())
-                && anchors.any(|it| doubtful.covers(it) && base.position_of(it.start).is_none())
+            !purged.touches(change.span()) && inserts.flat_map(Edit::names).any(is_gone)
         };
         let mut moved = changes.iter().filter(is_adrift).map(Change::span).collect();
         add_followers(&mut moved, &changes);
@@ -67,7 +66,7 @@ impl Reports {
             let follows_lost_text = |span| {
                 let mut left =
                     copy.stretches_of(span).into_iter().flat_map(|it| copy.runs(it.start.saturating_sub(1)..it.start));
-                left.any(|it| doubtful.covers(it) && is_lost(it))
+                left.any(is_gone)
             };
             changes
                 .retain(|it| moved.touches(it.span()) || !readable.touches(it.span()) && follows_lost_text(it.span()));

@@ -4,7 +4,7 @@ use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, 
 use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::api::{Lost, Outcome, Request, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region, Room};
@@ -799,6 +799,103 @@ fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written
         }
     }
     assert!(outcomes.contains(&Outcome::Unchecked) && !outcomes.contains(&Outcome::Exact), "{outcomes:?}");
+}
+
+/// The only voter is peer 0. It has written "Ice." too, which the ship had before it was switched off.
+fn with_a_ship_that_has_an_older_copy(seed: u64) -> (Fleet, [usize; 3]) {
+    let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
+    let peers @ [ada, _, ship] = [0, 1, 2];
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.append(ada, "Ice.");
+    fleet.settle();
+    fleet.stop(ship);
+    (fleet, peers)
+}
+
+/// The voter's base is damaged, and an operator will not wait for peer 1.
+fn write_off_without_the_author(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) {
+    fleet.stop(bo);
+    fleet.flip_a_bit(ada, "Day 1");
+    [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(600));
+    for _ in 0..2 {
+        fleet.read(ada, Fleet::LOG);
+        if !fleet.damaged(ada).is_empty() {
+            fleet.agree(ada, Order::RestoreCouncil);
+            fleet.run_for(Duration::from_secs(600));
+        }
+    }
+    come_home(fleet, bo);
+}
+
+/// The author runs for so long after the edit that will be moved.
+fn assert_that_a_sound_author_is_told_of_a_move(after: Duration) {
+    let (mut moves, entry) = (0, "Day 3.".repeat(100));
+    for seed in 0..8 {
+        let (mut fleet, peers @ [ada, bo, _]) = with_a_ship_that_has_an_older_copy(seed);
+        fleet.append(ada, &"Day 2.".repeat(100));
+        fleet.settle();
+        fleet.append(bo, &entry);
+        let have = fleet.inspect(bo, |it| it.have().clone()).unwrap();
+        fleet.run_to_the_moment(|fleet| {
+            fleet.inspect(bo, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+        });
+        fleet.stop(ada);
+        fleet.run_for(after);
+        // An idle peer drops no receipts.
+        fleet.read(bo, Fleet::LOG);
+        fleet.run_for(Duration::from_secs(3600));
+        write_off_without_the_author(&mut fleet, peers);
+        if fleet.text(bo) == format!("Day 1.Ice.{entry}") {
+            assert_ne!(fleet.reports(bo).first().expect("it is not told").outcome, Outcome::Exact);
+            moves += 1;
+        }
+    }
+    assert!(moves > 0);
+}
+
+/// A base that crosses as a delta counts all that its cut has of that writer's stream as taken, lost or not.
+#[test]
+fn a_sound_author_is_told_of_a_move_though_the_writer_of_the_lost_text_has_other_text_there() {
+    assert_that_a_sound_author_is_told_of_a_move(Duration::from_secs(600));
+}
+
+#[test]
+#[should_panic(expected = "it is not told")]
+fn known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired() {
+    assert_that_a_sound_author_is_told_of_a_move(Duration::from_secs(2 * 86_400));
+}
+
+fn assert_that_a_retry_after_a_write_off_is_answered_truly(is_damaged: bool) {
+    for seed in 0..8 {
+        let (mut fleet, peers @ [_, bo, ship]) = with_a_ship_that_has_an_older_copy(seed);
+        fleet.start(ship);
+        fleet.append(bo, "Fog.");
+        fleet.settle();
+        fleet.stop(ship);
+        let patches = vec![Splice { position: 6, deleted: 4, inserted: "Day 2.".repeat(100).into() }];
+        let request = Request::Edit { doc: Fleet::LOG.into(), id: "day-2".into(), base: None, patches };
+        assert!(matches!(fleet.ask(bo, &request), Some(Ok(_))));
+        fleet.settle();
+        if is_damaged {
+            fleet.flip_a_bit(bo, "Day 1");
+        }
+        write_off_without_the_author(&mut fleet, peers);
+        let is_saved = matches!(fleet.ask(bo, &request), Some(Ok(_)));
+        assert!(!is_saved || fleet.text(bo).contains("Day 2."), "it is called saved");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is called saved")]
+fn known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_sound_peer() {
+    assert_that_a_retry_after_a_write_off_is_answered_truly(false);
+}
+
+#[test]
+#[should_panic(expected = "it is called saved")]
+fn known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_damaged_peer() {
+    assert_that_a_retry_after_a_write_off_is_answered_truly(true);
 }
 
 #[test]

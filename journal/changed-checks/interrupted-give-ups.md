@@ -1,0 +1,6 @@
+# Changed checks: interrupted give-ups
+
+| What changed | Why it is as strict |
+|---|---|
+| `late_give_up_doubles_its_text` has moved from `known.py` to `giving_up.py`, and is built as [its verdict](rivals.md) asks. It begins as before, and if that is never agreed it pauses the voters between the two round trips. It has no last `give-up`. | The agreement is truly late, for a request with `keep`, or the case is an `ERROR`. The same colleague is out of reach, and the text must stand once. `late_give_up_cannot_be_finished` demands that nothing is put back unasked, and that a second run finishes it. |
+| The set-up of `a_give_up_that_finds_no_council_changes_nothing` is a function of its own. | No step or assertion has changed. |

@@ -18,3 +18,5 @@ A line that has only grown is the same line, and blank lines do not count toward
 If a form was really replaced by its look-alike, or the other of two equal lines was meant, a change or a delete goes to the wrong line, as at 88f13e35, but is named. The file is the same either way.
 
 **Independent test.** Of 2,923 fresh random merges of changes to different lines, none that 88f13e35 had right is wrong, and 81 have a new warning. But a form whose heading has changed is named only if the document has a second one like it. Otherwise the change goes in unnamed, as at 88f13e35.
+
+**Since then** [it is named](import-filled-in-another-form.md), unless only a number has changed.

@@ -17,3 +17,5 @@ Wherever else both sides have put the same words, and none of the old ones, in t
 corrected alike, which is promised to stand once. So it does, with the warning: that is what stays open of [the dropped entry](import-dropped-an-entry.md).
 
 **Independent test.** At 14990764 any last line in brackets passes for a stub. If both sides correct "(see page 4)" to "(see page 4).", it stands twice, and is named. At 88f13e35 it stood once.
+
+**Since then** [it stands once again](import-doubled-a-correction-in-brackets.md).

@@ -18,3 +18,5 @@ After the merge, each addition is named that has lost both the line above it and
 
 **Independent test.** Of 1,500 random merges in which both sides add at the ends of sections, none has a line under another heading unnamed, where 88f13e35 had 423. But the fix at 2e79e843 brought a fault: if a colleague's addition goes on with the section,
 and has an empty line or a `#` further down, the file's lines go before all of it, with no warning. That put 11:00 before 10:00, and a colleague's indented note under the file's new item. As at 88f13e35, the file's indented note can also end up under a colleague's new item.
+
+**Since then** [that fault](import-jumped-ahead-of-a-colleagues-lines.md) and [the note](import-put-a-note-under-another-item.md) have been mended.

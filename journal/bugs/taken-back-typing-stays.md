@@ -24,3 +24,4 @@ would have to guess how the other had cut the draft into edits.
 **Since then** a tab that knows of a takeover [lists its typing, and sends none of it](woken-tab-went-on-with-shared-typing.md).
 
 **Independent test.** What was found by reading is real in Chromium, as at 88f13e35. Backspaces that wait behind a long task take back typing that another tab has saved. It stays, and is not listed.
+That has [since been mended](woken-tab-wiped-out-the-news-of-a-takeover.md).

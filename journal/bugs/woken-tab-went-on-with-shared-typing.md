@@ -21,3 +21,5 @@ By reading only: a tab that writes before the other's write has got to it does n
 **Independent test.** In Chromium, a tab was held up by a dialog or a long task, and woke to keys, Backspaces, a colleague's delete, a dropped socket or a restarted peer. Its editor always ended with the peer's text.
 What is left above is real, and as at 88f13e35: keys that wait behind a long task come before the other's write. If they make "Day 2!" of "Day 2.", a colleague has deleted the saved words, and the socket drops at the edit, "!" is neither saved nor listed.
 Also as before, the cursor of a tab that has listed its typing ends up in front of what the other saved.
+
+**Since then** [the waiting keys](woken-tab-wiped-out-the-news-of-a-takeover.md) and [the cursor](woken-tab-typed-before-its-own-words.md) have been mended.

@@ -2,7 +2,14 @@
 
 import { historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
-import { type ChangeDesc, Compartment, EditorSelection, EditorState, Transaction } from "@codemirror/state";
+import {
+  type ChangeDesc,
+  type ChangeSet,
+  Compartment,
+  EditorSelection,
+  EditorState,
+  Transaction,
+} from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import type { Range } from "../sync/runs";
 import type { Session } from "../sync/session";
@@ -66,12 +73,26 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     },
   });
   const held = new HeldChanges(view, ({ changes, author }) =>
-    view.dispatch(fromPeer(changes), { annotations: writtenBy.of(author) }),
+    view.dispatch(
+      { ...fromPeer(changes), selection: behindOwnTyping(view, session, changes) },
+      { annotations: writtenBy.of(author) },
+    ),
   );
   session.onChanges = (changes, author) => {
     if (!changes.empty) held.receive({ changes, author });
   };
   return view;
+}
+
+/** The cursor stays in front of what others insert at it, but not of typing that another tab has saved for this one. */
+function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet): EditorSelection | undefined {
+  const { empty, head } = view.state.selection.main;
+  let selection: EditorSelection | undefined;
+  changes.iterChanges((from, _to, _fromAfter, end, inserted) => {
+    if (empty && from === head && session.isTypingThatReturns(inserted.toString()))
+      selection = EditorSelection.single(end);
+  });
+  return selection;
 }
 
 export function makeReadOnly(view: EditorView): void {

@@ -1,6 +1,8 @@
 // Locks that a tab holds until it closes or crashes, by which other tabs know that it lives.
 
 export interface Locks {
+  /** They never take a living tab for dead. */
+  readonly areSure?: boolean;
   /** For a name that nobody else can have. */
   hold(name: string): void;
   /** False if another tab holds it, as one that was taken for dead may again. */
@@ -14,6 +16,7 @@ const forever = () => new Promise<never>(() => {});
 
 /** A browser that stores nothing refuses locks too. It has no drafts to guard. */
 class WebLocks implements Locks {
+  readonly areSure = true;
   private readonly taken = new Set<string>();
 
   hold(name: string): void {

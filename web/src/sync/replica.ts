@@ -102,6 +102,11 @@ export class Replica {
     return size;
   }
 
+  /** Whether its ids go on from this one. They do until it gives up its pending typing. */
+  stillCountsFrom(id: string): boolean {
+    return this.nextId.startsWith(id.replace(/\d+$/, ""));
+  }
+
   /** All the pending typing, if `typed` would delete any of it. That leaves nothing to send, and nothing to list. */
   takenBackBy(typed: ChangeSet): Hunk[] {
     return deletesFrom(this.pending, typed) ? this.hunks() : [];

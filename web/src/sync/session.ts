@@ -61,6 +61,8 @@ export class Session {
   private isLeft = false;
   /** The unanswered edit may have got to the peer before. */
   private isRetry = false;
+  /** Shared typing that has left the editor, and may come back with the next text. */
+  private listed: Typing[] = [];
 
   constructor(
     readonly doc: string,
@@ -86,6 +88,11 @@ export class Session {
     this.replica.type(changes);
     if (isShared) this.listShared();
     else this.flush();
+  }
+
+  /** Whether this text, which is just coming from the peer, is the user's own, as another tab has saved it. */
+  isTypingThatReturns(text: string): boolean {
+    return text !== "" && this.listed.some((typing) => typing.text.startsWith(text));
   }
 
   /** The session goes on until its typing is saved. */
@@ -123,6 +130,7 @@ export class Session {
   private listShared(): void {
     this.answer = undefined;
     this.reconnect(0);
+    this.listed.push(...this.replica.hunks());
     this.show(this.replica.giveUp(true), null, "unknown");
     this.flush();
   }
@@ -235,7 +243,7 @@ export class Session {
       answer = "forgotten";
     }
     this.show(replica.reset(text, answer), null, answer === "forgotten" ? "unknown" : "no-place");
-    [this.isLive, this.answer] = [true, undefined];
+    [this.isLive, this.answer, this.listed] = [true, undefined, []];
   }
 
   private show({ changes, unplaced }: Effect, author: string | null, reason: Reason): void {

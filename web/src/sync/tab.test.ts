@@ -50,7 +50,7 @@ function openTab(store: Profile) {
 
 /** "Day 2." waits in one tab, whose peer is down, and another has taken it over.
  * If that `isUnseen`, the other's writes do not get to the first, as for a moment after it wakes. */
-async function shared({ isUnseen = false } = {}) {
+async function shared({ isUnseen = false, typed = "Day 2." } = {}) {
   const store = new Profile();
   const heirs = isUnseen ? new Profile() : store;
   const [owner, heir] = [openTab(store), openTab(heirs)];
@@ -62,10 +62,16 @@ async function shared({ isUnseen = false } = {}) {
   const socket = owner.connect();
   socket.tell("Log: ", "a:0:5");
   socket.onclose!();
-  type("Day 2.");
+  type(typed);
   heirs.setItem(store.key(0), store.getItem(store.key(0))!);
   await heir.tab.adoptDrafts();
-  return { store, owner, heir, session, type };
+  /** The other's writes get to the first, but for those that its own have replaced. */
+  const catchUp = () => {
+    const keys = Array.from({ length: heirs.length }, (_, index) => heirs.key(index));
+    for (const key of keys) if (!key.includes("draft")) store.setItem(key, heirs.getItem(key)!);
+    owner.tab.refresh();
+  };
+  return { store, owner, heir, session, type, catchUp };
 }
 
 function saveDay2(socket: Socket) {
@@ -204,6 +210,54 @@ test("typing that a paused tab takes back is deleted or listed, though another h
   const socket = owner.connect();
   socket.tell("Log: Day 2.", "a:0:11");
   expect([...socket.edits, ...owner.listed()]).toEqual([["taken-back", "Day 2."]]);
+});
+
+test("and though the keys come before the other's writes", async () => {
+  const { owner, heir, session, catchUp } = await shared({ isUnseen: true });
+  saveDay2(heir.connect());
+  session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
+  catchUp();
+  expect(owner.listed()).toEqual([["taken-back", "Day 2."]]);
+});
+
+test("a correction that comes before the other's writes is listed, and not sent under the id that it used", async () => {
+  const { owner, heir, session, catchUp } = await shared({ isUnseen: true });
+  saveDay2(heir.connect());
+  session.type(ChangeSet.of({ from: 10, to: 11, insert: "!" }, 11));
+  catchUp();
+  const socket = owner.connect();
+  socket.tell("Log: ", "a:0:5");
+  expect(socket.edits).toEqual([]);
+  expect(owner.listed()).toContainEqual(["unknown", "Day 2!"]);
+});
+
+test("a mark that comes after the typing was listed lists nothing more", async () => {
+  const { store, owner, heir, type, catchUp } = await shared({ isUnseen: true });
+  saveDay2(heir.connect());
+  store.removeItem(store.key(0));
+  owner.tab.refresh();
+  type("Crevasse.");
+  catchUp();
+  expect(owner.listed()).toEqual([["unknown", "Day 2."]]);
+});
+
+test.fails(
+  "known issue: Backspaces that come before the other's writes are listed, however long the draft",
+  async () => {
+    const { owner, heir, session, catchUp } = await shared({ isUnseen: true, typed: "Day 2.".repeat(10_000) });
+    heir.connect().tell("Log: ", "a:0:5");
+    session.type(ChangeSet.of({ from: 5, to: 60_005 }, 60_005));
+    catchUp();
+    expect(owner.listed()).toHaveLength(1);
+  },
+);
+
+test("the mark for a tab that never wakes is cleared away", async () => {
+  const { store, heir } = await shared();
+  saveDay2(heir.connect());
+  vi.setSystemTime(Date.now() + DAY_MS);
+  await heir.tab.adoptDrafts();
+  expect(store.length).toBe(0);
 });
 
 test("it is listed once, however many keys follow, and not as taken back for a key that deletes other text", async () => {

@@ -4,11 +4,13 @@
 // a lock on that name for as long as it lives. Another tab that gets the lock goes on with the drafts, each in a
 // session that has no editor. Where locks are only asked about, a tab that was merely paused can be taken for dead. So no
 // tab writes a draft without looking whether another has written it since, and one that finds so sends none of that
-// typing any more.
+// typing any more. A tab that wakes to waiting keys can write before the other's write has got to it, and so wipe that
+// out. So the other also leaves a mark, under a key that the first does not write.
 
 import { computed, signal } from "@preact/signals";
 import { freshId } from "../peer/api";
 import { Shelf, type Store } from "../storage";
+import type { Typing } from "./hunks";
 import type { Locks } from "./locks";
 import { type Draft, Replica } from "./replica";
 import { type Claim, Session } from "./session";
@@ -16,6 +18,9 @@ import { UnsavedList } from "./unsaved";
 
 /** Browsers store about five million units. A draft that cannot fit is not worth making at every keystroke. */
 const MOST_STORED = { places: 20_000, units: 5_000_000 };
+
+/** Most marks are for tabs that are really gone, so they must take little room, and not for long. */
+const MARK = { mostUnits: 50_000, keptMs: 3600 * 1000 };
 
 export interface Browser {
   store: Store;
@@ -32,6 +37,13 @@ interface StoredDraft extends Draft {
   peerKey: string | undefined;
 }
 
+/** That another tab has gone on with a draft. */
+interface Mark {
+  at: number;
+  nextId: string;
+  typing: Typing[];
+}
+
 export class Tab {
   readonly unsaved: UnsavedList;
   private readonly sessions = signal(new Map<string, Session>());
@@ -44,6 +56,7 @@ export class Tab {
 
   private readonly name = freshId();
   private readonly drafts: Shelf<StoredDraft>;
+  private readonly marks: Shelf<Mark>;
   /** Each session's draft, as this tab last read or wrote it. */
   private readonly known = new Map<string, string | null>();
   private readonly overflowing = new Set<string>();
@@ -52,6 +65,7 @@ export class Tab {
   constructor(private readonly browser: Browser) {
     this.unsaved = new UnsavedList(browser.store);
     this.drafts = new Shelf(browser.store, "driftline.draft.");
+    this.marks = new Shelf(browser.store, "driftline.taken.");
     browser.locks.hold(this.name);
     this.refresh();
   }
@@ -67,7 +81,7 @@ export class Tab {
 
   /** Takes in what other tabs have stored. */
   refresh(): void {
-    for (const [key, session] of this.sessions.peek()) if (this.isOverwritten(key)) session.flush();
+    for (const [key, session] of this.sessions.peek()) if (this.isOverwritten(key) || this.markOn(key)) session.flush();
     this.unsaved.refresh();
     this.draftsElsewhere.value = this.keysElsewhere().length;
   }
@@ -75,6 +89,8 @@ export class Tab {
   /** Goes on with the drafts of tabs that are gone. */
   async adoptDrafts(): Promise<void> {
     const peerKey = this.browser.peerKey();
+    const isOld = (key: string) => this.browser.now() - (this.marks.get(key)?.at ?? 0) > MARK.keptMs;
+    for (const key of this.marks.keys().filter(isOld)) this.marks.remove(key);
     for (const name of new Set(peerKey === undefined ? [] : this.keysElsewhere().map(tabOf))) {
       if (!(await this.browser.locks.tryHold(name))) continue;
       for (const key of this.keysElsewhere().filter((key) => tabOf(key) === name)) {
@@ -98,13 +114,21 @@ export class Tab {
   private start(key: string, doc: string, replica: Replica): Session {
     const { browser } = this;
     const peerKey = browser.peerKey();
-    this.known.set(key, this.drafts.json(key));
+    const found = this.drafts.json(key);
+    this.known.set(key, found);
+    let needsMark = found !== null && !browser.locks.areSure;
     const session = new Session(doc, replica, {
       openSocket: browser.openSocket,
       now: browser.now,
       noteSaved: browser.noteSaved,
-      heed: () => this.heed(key),
-      keep: () => this.keep(key, { doc, peerKey }, replica),
+      heed: () => this.heed(key, doc, replica),
+      keep: () => {
+        this.keep(key, { doc, peerKey }, replica);
+        if (!needsMark || this.known.get(key) === found) return;
+        needsMark = false;
+        const { nextId, hunks }: Draft = JSON.parse(found!);
+        this.marks.put(key, { at: browser.now(), nextId, typing: found!.length <= MARK.mostUnits ? hunks : [] });
+      },
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
         this.drafts.remove(key);
@@ -125,8 +149,24 @@ export class Tab {
     return this.drafts.json(key) !== this.known.get(key);
   }
 
-  private heed(key: string): Claim {
-    if (!this.isOverwritten(key)) return "ours";
+  private markOn(key: string): Mark | undefined {
+    return tabOf(key) === this.name ? this.marks.get(key) : undefined;
+  }
+
+  /** Lists what the other tab went on with, if that is no longer pending here. False if the mark is no news. */
+  private takeMark(key: string, doc: string, replica: Replica): boolean {
+    const mark = this.markOn(key);
+    if (!mark) return false;
+    const isNews = replica.stillCountsFrom(mark.nextId);
+    const pending = replica.hunks();
+    const takenBack = mark.typing.filter((piece) => !pending.some((hunk) => includes(hunk, piece)));
+    if (isNews && takenBack.length > 0) this.unsaved.add(doc, this.browser.now(), "taken-back", takenBack);
+    this.marks.remove(key);
+    return isNews;
+  }
+
+  private heed(key: string, doc: string, replica: Replica): Claim {
+    if (!this.takeMark(key, doc, replica) && !this.isOverwritten(key)) return "ours";
     if (tabOf(key) !== this.name) return "theirs";
     this.known.set(key, this.drafts.json(key));
     return "shared";
@@ -152,4 +192,8 @@ export class Tab {
 
 function tabOf(key: string): string {
   return key.split(".")[0];
+}
+
+function includes(typing: Typing, part: Typing): boolean {
+  return typing.text.includes(part.text) && typing.deleted.includes(part.deleted);
 }

@@ -20,11 +20,11 @@ use super::lines::{Line, has_time, lines};
 use super::placing::{patches, retyped_lines};
 use driftline_node::ids::Patch;
 use gone::Gone;
-use rewrites::is_replaced;
+use rewrites::{are_alike, is_replaced};
 use side::Side;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
-use strays::{strays, would_join};
+use strays::{joins_after, may_go_on, strays};
 
 pub struct Merged {
     /// From their text to the merged one. They leave alone every line that we did not change.
@@ -137,8 +137,11 @@ impl<'a> Merger<'a> {
         // An addition that goes on with a section stays above the other side's new one.
         let (above, are_two) =
             (ours.base.get(at.wrapping_sub(1)), !is_same && !their_added.is_empty() && !our_added.is_empty());
-        let ours_go_on = are_two && would_join(above, their_added, our_added);
-        let theirs_go_on = are_two && would_join(above, our_added, their_added);
+        let lead = joins_after(above, their_added, our_added).filter(|_| are_two);
+        let (ours_go_on, lead) = (lead.is_some(), lead.unwrap_or(0));
+        let their_rest = &their_added[lead..];
+        let theirs_go_on = are_two && joins_after(above, our_added, their_rest).is_some()
+            || ours_go_on && may_go_on(their_rest, our_added);
         // Otherwise it stays beside a line that its side has changed, for the two may be one new passage. A log has its order.
         let is_log = at == ours.base.len()
             || [their_added, our_added].iter().all(|it| it.iter().any(|line| has_time(line.text)));
@@ -146,14 +149,15 @@ impl<'a> Merger<'a> {
         let ours_go_first = ours_go_on || may_cling && (theirs.has_changed(at) || ours.has_changed(at.wrapping_sub(1)));
         let theirs_go_first =
             theirs_go_on || may_cling && (ours.has_changed(at) || theirs.has_changed(at.wrapping_sub(1)));
-        let is_order_unsure = ours_go_first && (theirs_go_first || !ours_go_on);
-        let their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
+        let is_order_unsure = ours_go_first && (theirs_go_first || !ours_go_on || lead > 0);
+        let mut their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
         let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
         self.draft.begin(clashes || is_order_unsure);
         // What stands before a line comes before what replaces it, and their lines come before ours.
         match is_rewrite {
             [true, false] => self.draft.lines.extend(our_lines.chain(their_lines)),
             [false, false] if ours_go_first && !theirs_go_first => {
+                self.draft.lines.extend(their_lines.by_ref().take(lead));
                 self.draft.lines.extend(our_lines.chain(their_lines))
             }
             [false, false] => self.draft.lines.extend(their_lines.chain(our_lines)),
@@ -178,9 +182,11 @@ impl<'a> Merger<'a> {
                 let is_same = theirs.text == ours.text;
                 // What looks like the same change may be another line of theirs, or a second entry in the same words.
                 let is_twice = is_same && ours.text != base.text && self.sent != Sent::Perhaps;
-                let is_entry = is_twice && is_replaced(&[base], &[Line { text: &ours.text, ..base }]);
+                let our_line = Line { text: &ours.text, ..base };
+                let is_entry = is_twice && is_replaced(&[base], &[our_line]);
+                let replaces_the_stub = is_entry && self.ours.is_stub(at) && !are_alike(base, our_line);
                 let merged = match (&*theirs.text, &*ours.text) {
-                    _ if is_entry && self.sent == Sent::NorByACopy && self.ours.is_stub(at) => None,
+                    _ if replaces_the_stub && self.sent == Sent::NorByACopy => None,
                     (their_text, our_text) if our_text == their_text => Some(theirs.text.clone()),
                     (_, our_text) if self.theirs.may_be_another(at) && our_text != base.text => None,
                     (their_text, _) if self.ours.may_be_another(at) && their_text != base.text => None,

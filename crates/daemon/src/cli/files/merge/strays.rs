@@ -1,15 +1,37 @@
 //! Added lines that would pass for part of another section than the one that they were added to.
 
-use super::super::lines::Line;
+use super::super::lines::{Line, has_time, words};
 use super::side::Side;
 use std::collections::HashSet;
 
-/// Whether the `later` lines, which were added below `above`, would pass for part of the `earlier` if put after them.
-pub fn would_join(above: Option<&Line>, earlier: &[Line], later: &[Line]) -> bool {
-    let Some(first) = later.iter().position(|line| !line.is_blank()) else { return false };
+/// If the `later` lines, which were added below `above`, would pass for part of a section or an item that the `earlier`
+/// begin: how many of those come before it.
+pub fn joins_after(above: Option<&Line>, earlier: &[Line], later: &[Line]) -> Option<usize> {
+    let first = later.iter().position(|line| !line.is_blank())?;
     let goes_on = first == 0 && depth(&later[0]) == PLAIN && above.is_some_and(|line| !line.is_blank());
-    let begins_a_paragraph = earlier.windows(2).any(|two| two[0].is_blank() && !two[1].is_blank());
-    goes_on && begins_a_paragraph || earlier.iter().any(|line| depth(line) < depth(&later[first]))
+    let (its_indent, its_depth) = (indent(&later[first]), depth(&later[first]));
+    let begins_another = |at: usize| {
+        let begins_a_paragraph = at > 0 && earlier[at - 1].is_blank();
+        goes_on && (begins_a_paragraph || indent(&earlier[at]) < its_indent) || depth(&earlier[at]) < its_depth
+    };
+    let start = (0..earlier.len()).find(|&at| !earlier[at].is_blank() && begins_another(at))?;
+    Some(earlier[..start].iter().rposition(|line| !line.is_blank()).map_or(0, |at| at + 1))
+}
+
+/// Whether the `earlier` lines may only seem to begin something new: with a "#tag", or as rows of one log or table.
+pub fn may_go_on(earlier: &[Line], later: &[Line]) -> bool {
+    let is_a_tag = |line: &Line| depth(line) != PLAIN && !line.text[depth(line)..].starts_with(' ');
+    let is_a_padded_number =
+        |line: &Line| indent(line) > 0 && words(line.text).next().is_some_and(|it| it.starts_with(char::is_numeric));
+    earlier.iter().find(|line| !line.is_blank()).is_some_and(|first| {
+        is_a_tag(first)
+            || has_time(first.text) && later.iter().any(|line| has_time(line.text))
+            || !earlier[0].is_blank() && depth(first) == PLAIN && later.first().is_some_and(is_a_padded_number)
+    })
+}
+
+fn indent(line: &Line) -> usize {
+    line.text.len() - line.text.trim_start().len()
 }
 
 /// The additions of `side` that have lost the line above them, and their heading or paragraph too, as indexes of `merged`.

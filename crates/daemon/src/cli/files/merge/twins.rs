@@ -60,11 +60,18 @@ pub fn under_another_heading(old: &[Line], new: &[Line], pairs: &[Pair]) -> Hash
         section = heading.or(section);
         shared.extend((*first_sections.entry(form(at)).or_insert(section) != section).then(|| form(at)));
     }
+    // Another number in a title is mostly a new date.
+    let has_another_name = |heading: usize, new_heading: Option<usize>| {
+        let is_kept = |word| new_heading.is_some_and(|it| words(new[it].text).any(|other| other == word));
+        words(old[heading].text).any(|word| !word.starts_with(char::is_numeric) && !is_kept(word))
+    };
     let is_unsure = |&&(at, partner): &&Pair| {
         // Without a "#", the heading may be just the first of many changed rows.
         let is_marked = headings[at].is_some_and(|it| old[it].text.starts_with('#'));
-        let says_nothing = shared.contains(form(at)) || is_marked && old[at].text != new[partner].text;
-        is_adrift[at] && headings[at] != Some(at) && !old[at].text.is_empty() && says_nothing
+        let is_renamed = || headings[at].is_some_and(|it| has_another_name(it, new_headings[partner]));
+        let says_nothing =
+            || shared.contains(form(at)) || is_marked && (old[at].text != new[partner].text || is_renamed());
+        is_adrift[at] && headings[at] != Some(at) && !old[at].text.is_empty() && says_nothing()
     };
     pairs.iter().filter(is_unsure).map(|pair| pair.0).collect()
 }

@@ -156,6 +156,28 @@ fn a_change_to_a_form_whose_heading_is_new_is_made_and_named() {
 }
 
 #[test]
+fn so_is_a_change_to_the_only_form() {
+    let form = |name, fuel| format!("## {name}\nfuel: {fuel}\noil: ok\n");
+    let [base, theirs, ours] = [form("Boat", "ok"), form("Crane", "ok"), form("Boat", "LEAK")];
+    assert_eq!(merged(&base, &theirs, &ours), (form("Crane", "LEAK"), vec![2]));
+}
+
+#[test]
+#[should_panic(expected = "is not named")]
+fn known_issue_the_only_form_is_not_named_if_just_its_number_has_changed() {
+    let form = |number, fuel| format!("## Tank {number}\nfuel: {fuel}\noil: ok\n");
+    let (text, conflicts) = merged(&form(1, "ok"), &form(2, "ok"), &form(1, "LEAK"));
+    assert!(!conflicts.is_empty(), "{text} is not named");
+}
+
+#[test]
+fn the_same_correction_of_a_last_line_in_brackets_counts_once() {
+    for text in ["Pump\n(see page 4).\n", "Pump\nsee page 4\n"] {
+        assert_eq!(both("Pump\n(see page 4)\n", text).0, text);
+    }
+}
+
+#[test]
 fn lines_that_have_only_grown_are_no_new_passage() {
     let grown = |between| format!("hose: ok but for a kink\n{between}pump: ok since it was oiled\n");
     assert_eq!(merged("hose: ok\npump: ok\n", &grown(""), "hose: ok\nsaw: low\npump: ok\n").0, grown("saw: low\n"));

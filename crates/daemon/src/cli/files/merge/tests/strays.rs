@@ -65,3 +65,32 @@ fn a_correction_beside_two_additions_changes_neither_their_headings_nor_the_orde
     let both = "09:00 Boat is out\n10:00 Fog\n11:00 Boat back\n\n";
     assert_eq!(merged(base, theirs, "09:00 Boat is out\n11:00 Boat back\n\n"), (both.into(), vec![]));
 }
+
+/// Each side adds its lines at the end.
+fn appended(base: &str, theirs: &str, ours: &str) -> (String, Vec<usize>) {
+    let (text, conflicts) = merged(base, &format!("{base}{theirs}"), &format!("{base}{ours}"));
+    (text.strip_prefix(base).unwrap().into(), conflicts)
+}
+
+#[test]
+fn a_colleagues_lines_that_go_on_with_the_section_stay_first() {
+    for (base, lead, rest, ours) in [
+        ("09:00 Mast up\n", "10:00 Boat out\n\n10:30 Snow\n", "", "11:00 Boat back\n"),
+        ("09:00 Mast up\n", "\n10:00 Boat out\n", "", "11:00 Boat back\n"),
+        ("09:00 Mast up\n", "10:00 Boat out\n#urgent\n", "", "11:00 Boat back\n"),
+        ("09:00 Mast up\n", "10:00 Boat out\n", "\n## Tuesday\n", "11:00 Boat back\n"),
+        ("- Boat\n", "  DO NOT USE\n", "\nChecked by Ada\n", "- Crane\n"),
+        ("## Boat\n", "- Oars\n", "\n## Crane\n- Passed\n", "- DO NOT USE\n\n## Hut\n- Shut\n"),
+    ] {
+        let (text, conflicts) = appended(base, &format!("{lead}{rest}"), ours);
+        assert_eq!((text, conflicts.first()), (format!("{lead}{ours}{rest}"), Some(&2)));
+    }
+}
+
+#[test]
+fn an_indented_note_stays_under_its_item() {
+    let both = "  DO NOT USE\n- Crane\n";
+    assert_eq!(appended("- Boat\n", "- Crane\n", "  DO NOT USE\n"), (both.into(), vec![]));
+    assert_eq!(appended("- Boat\n", "  DO NOT USE\n", "- Crane\n"), (both.into(), vec![]));
+    assert_eq!(appended("-11.0\n", "-10.5\n", " -9.5\n"), ("-10.5\n -9.5\n".into(), vec![2]));
+}

@@ -1,0 +1,15 @@
+# `import` put an indented note under a colleague's new item
+
+- Class: wrong
+- State: mended
+- Found by: an independent tester of the page and of import's merge
+- Cases: none
+- Test: `an_indented_note_stays_under_its_item` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+
+**How it showed.** The file added an indented "DO NOT USE" under "- Boat", and a colleague added "- Crane". The note ended up under Crane, with no warning.
+
+**Cause.** Only a `#` or an empty line counted as the start of something new.
+
+**Fix.** So does a line that is indented less than the other side's first. An indented number may only be padded, so it keeps its order, and is named.
+
+**Cost.** If both sides add a note and then an item, or the order of two times is at stake, a note can still stand under the other side's item. It is named.

@@ -1,0 +1,17 @@
+# Keys that waited behind a long task hid a takeover, and were lost in silence
+
+- Class: lost
+- State: partly mended
+- Found by: an independent tester of the page and of import's merge
+- Cases: none
+- Test: `and though the keys come before the other's writes` in `web/src/sync/tab.test.ts`, `a correction that comes before the other's writes is listed, and not sent under the id that it used` in `web/src/sync/tab.test.ts`, `known issue: Backspaces that come before the other's writes are listed, however long the draft` in `web/src/sync/tab.test.ts`
+
+**How it showed.** Over plain HTTP, a tab was held up by a long task, and another saved its "Day 2.". Six Backspaces that had waited left it in the text, unlisted.
+Keys that made it "Day 2!" were neither saved nor listed, if a colleague had deleted those words and the socket dropped at the edit.
+
+**Cause.** Chromium gave the tab those keys before the other's write to the draft. Its own write replaced that one, so it never learnt of the takeover, and used the same id.
+
+**Fix.** A tab that goes on with a draft also leaves a mark under another key, with the typing that it found. The first tab then [lists what is pending](woken-tab-went-on-with-shared-typing.md), and whatever of the mark's it has taken back.
+
+**Cost.** Where the browser has no locks, a mark stays for an hour, or until the page is next open after that. That of a draft of over 50,000 characters has no typing, so what is taken back in that moment is not listed.
+A full storage takes no mark. Typing that was only changed in its middle is listed as taken back too.

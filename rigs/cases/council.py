@@ -835,8 +835,41 @@ def member_blocks_typing(lies=True):
         expect(soon(lambda: ship.write("log", "Day 3.\n") or True, 20), "every insert into that document is refused as too large")
 
 
+def reseated_voter_forks(is_unaware=True):
+    """A voter stands still while it is unseated and seated again. Later its disk is lost."""
+    with fleet(*SHORE, voters=SHORE, operators=SHORE, scale=3) as peers:
+        clean_up(*peers)
+        time.sleep(12)
+        leader = next(peer for peer in peers if peer.name == peers[0].call("/v1/fleet")["council"]["leader"])
+        other, third = [peer for peer in peers if peer is not leader]
+        if is_unaware:
+            third.process.send_signal(signal.SIGSTOP)
+        leader.cli("voters", leader.name, other.name)
+        until("two sit", lambda: len((leader if is_unaware else third).voters()) == 2, 20)
+        leader.cli("voters", *SHORE)
+        soon(lambda: len(leader.voters()) == 3, 10)
+        third.process.send_signal(signal.SIGCONT)
+        until("three sit", lambda: len(leader.voters()) == 3, 60)
+        time.sleep(3)
+        clean_up(*peers)
+        leader.process.send_signal(signal.SIGSTOP)
+        until("two decide", lambda: agrees(other, "invite"))
+        for _ in range(3):
+            other.cli("invite")
+        other.process.send_signal(signal.SIGSTOP)
+        third.stop(signal.SIGKILL)
+        shutil.rmtree(third.dir / "data")
+        time.sleep(3)
+        leader.process.send_signal(signal.SIGCONT)
+        time.sleep(1)
+        start(third)
+        agrees(leader, "invite", "--wait", "50s")
+        other.process.send_signal(signal.SIGCONT)
+        expect(not soon(lambda: has_forked(*peers), 30), "one lost disk has forked the fleet")
+
+
 HONEST = (restored_voters_lose_saved_edits, restored_voters_split_the_text, restore_in_place_loses_saved_edits,
-          emptied_voters_go_by_an_old_roster, restored_voters_forget_a_newcomer,
+          emptied_voters_go_by_an_old_roster, restored_voters_forget_a_newcomer, reseated_voter_forks,
           thief_renames_the_laptop, thief_takes_a_key_for_its_name, revocation_by_an_old_roster, stolen_voter_has_the_ticket,
           revoked_operator_captures_a_ship, revoked_key_follows_the_roster, expired_ticket_comes_back,
           expired_ticket_writes_the_ledger, restarting_voter_stops_cleanup, forked_stations_lose_each_other,

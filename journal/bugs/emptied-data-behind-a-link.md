@@ -15,4 +15,4 @@
 **Cost.** There, a crash between two of those moves passes for damage to an empty disk.
 
 **Independent reading.** On real peers, an empty link and an empty mount point were filled again, and the second also came through a full volume.
-But an empty `lost+found` in it, as on any new ext4 volume, passes for damage: the peer fetches everything, and reports a loss that there was not. It did so before.
+But an empty `lost+found` in it, as on any new ext4 volume, passed for damage. That is [mended too](lost-and-found-passed-for-damage.md).

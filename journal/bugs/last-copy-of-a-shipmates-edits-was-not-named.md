@@ -10,10 +10,10 @@
 
 **Cause.** Both spoke only of the peer's own edits.
 
-**Fix.** `carries_for` names the absent shipmates and the retired peers whose edits this peer holds, and does not know to have reached another site. `status` says to keep the disk, and the metric counts them. The page does not show it.
+**Fix.** `carries_for` names the absent and the retired peers whose edits this peer holds, and does not know to have reached another site. `status` says to keep the disk, and the metric counts them. The page does not show it.
 
 **Cost.** It errs towards warning: a shipmate that is merely shut counts too. Each status looks at the ids that the peer holds.
 
 **Independent reading.** On real peers, the warning stayed until the edits were ashore and then went, with the author removed or retired, and with the carrier removed too.
-It is missing, with `driftline_unsent 0`, if the carrier is at another site than the author, has since changed its site, or is retired.
-If both are retired, the edits also leave the carrier's text and export, with no report, and only `doctor --salvage` has them. That was so before.
+It was missing if the carrier [was at another site than the author, or had moved](last-copy-at-another-site-was-not-named.md), or [was retired](retired-laptop-dropped-its-shipmates-log.md).
+Those are mended too. The page still does not show it.

@@ -127,6 +127,115 @@ def last_copy_of_a_shipmates_log_is_called_sent():
         expect(not TRIGGER or mate.status()["carries_for"] == ["dead"], "it does not say whose entries it has")
 
 
+def at_sea(peers, mates_site="ship"):
+    """With the shore out of reach, one laptop hands its log to another, and dies."""
+    shore, dead, mate = peers[:3], join(peers, "dead", "ship"), join(peers, "mate", mates_site)
+    time.sleep(3)
+    stop(*shore)
+    dead.write("log", "Weeks of log.\n")
+    until("the other has it", lambda: "Weeks" in mate.text())
+    dead.stop(signal.SIGKILL)
+    return shore, mate
+
+
+def expect_a_warning(carrier):
+    said = carrier.cli("status")
+    expect("only copy of edits by dead" in said, said)
+
+
+def carrier_moves_site():
+    """The laptop that has a dead shipmate's entries goes to a camp, still cut off. In the control it stays aboard."""
+    with fleet("a", "b", "c", voters="abc") as peers:
+        _, mate = at_sea(peers)
+        time.sleep(5)
+        stop(mate)
+        if TRIGGER:
+            settings = mate.dir / "config.toml"
+            settings.write_text(settings.read_text().replace('site = "ship"', 'site = "camp"'))
+        mate.start()
+        time.sleep(6)
+        expect_a_warning(mate)
+
+
+def carrier_at_another_site():
+    """The only laptop that has a dead one's entries is on a tender. In the control it is on the same ship."""
+    with fleet("a", "b", "c", voters="abc") as peers:
+        _, mate = at_sea(peers, "tender" if TRIGGER else "ship")
+        time.sleep(10)
+        expect_a_warning(mate)
+
+
+def retired_carrier_drops_its_mates_log():
+    """A ship is given up for lost, and both laptops are retired. One turns up with the other's log. The control only removes that one."""
+    with fleet("a", "b", "c", voters="abc") as peers:
+        shore, mate = at_sea(peers)
+        a = shore[0]
+        stop(mate)
+        start(*shore)
+        if TRIGGER:
+            a.cli("retire", "--site", "ship")
+        else:
+            a.cli("retire", "dead")
+            a.cli("remove", "mate")
+        mate.start()
+        time.sleep(25)
+        mate.cli("export", a.root / "export", check=False)
+        exported = (a.root / "export/log").read_text()
+        expect("Weeks" in mate.text() and "Weeks" in exported, f"it shows {mate.text()!r}, and exports {exported!r}")
+        if TRIGGER:
+            expect_a_warning(mate)
+
+
+def emptied_volume_with_lost_and_found():
+    """`data` is a link to a new volume. In the control that has no `lost+found`."""
+    with fleet("a", "b", "c", "d", voters="abc") as (a, b, c, d):
+        stop(d)
+        shutil.rmtree(d.dir / "data")
+        (volume := d.root / "volume").mkdir()
+        (d.dir / "data").symlink_to(volume)
+        if TRIGGER:
+            (volume / "lost+found").mkdir()
+        d.start()
+        expect(soon(lambda: d.text() == "Day 1.\n" and d.status()["confirmed"], 30), "it is not filled again")
+        expect(not d.status()["problem"], d.status()["problem"])
+
+
+def lost_commit_takes_a_report():
+    """A removed ship returns while a camp is silent, and has its final reports. The commit with them is spoilt in log and copy."""
+    with fleet("a", "b", "c", "camp", "ship", voters="abc", scale=4) as (a, b, c, camp, ship):
+        a.write("v", "Tank 3: OPEN. Rest. Gone.\n")
+        until("all have it", lambda: a.status()["reach"] == "everyone")
+        stop(a, b, c, camp)
+        for id, patch in [("gone", [20, 5, ""]), ("exact", [16, 0, "EX"]), ("moved", [8, 0, "NOT "])]:
+            ship.call(path("v") + "/edits", {"id": id + "-edit-id", "patches": [patch]})
+        ship.stop(signal.SIGKILL)
+        start(a, b, c)
+        a.cli("remove", "ship")
+        a.edit("v", [20, 5, ""], [0, 8, ""])
+        time.sleep(5)
+        reports = lambda: {it["id"][:-8]: it["outcome"] + "?" * it["provisional"] for it in ship.call("/v1/reports")}
+        ship.start()
+        until("final reports", lambda: len(reports()) == 3 and "?" not in str(reports()))
+        before = reports()
+        time.sleep(1)
+        ship.stop(signal.SIGKILL)
+        for name in ("log", "other-log") * TRIGGER:
+            at = (ship.dir / "data" / name).read_bytes().rfind(b"moved-edit-id")
+            for file in (ship.dir / "data").glob(name + "*") if at > 0 else ():
+                with file.open("r+b") as it:
+                    it.seek(at)
+                    it.write(b"\xff\xfe")
+        camp.start()
+        a.cli("remove", "ship")
+        a.write("log", "x")
+        until("cleanup", lambda: a.status()["reach"] == "everyone" and not a.status()["markers"])
+        ship.start()
+        expect(soon(lambda: reports().keys() == before.keys(), 30), f"{before} became {reports()}")
+        expect(reports()["exact"] == "exact", f"{before} became {reports()}")
+
+
 if __name__ == "__main__":
     main(rsync_of_a_snapshot_passes_for_a_restart, rsync_of_the_voters_snapshots_forks_the_fleet,
-         chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent)
+         chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent,
+         carrier_moves_site, carrier_at_another_site, retired_carrier_drops_its_mates_log, emptied_volume_with_lost_and_found,
+         lost_commit_takes_a_report)

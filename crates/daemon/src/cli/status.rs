@@ -95,9 +95,13 @@ fn warnings(status: &Status) -> Vec<String> {
     }
     if !status.carries_for.is_empty() {
         let authors = list(&status.carries_for);
-        warnings.push(format!(
-            "This disk may have the only copy of edits by {authors}. Keep it until they have reached another site."
-        ));
+        let advice = match status.state {
+            State::Retired | State::Revoked => {
+                "It cannot send them, so `driftline export` the documents and keep those"
+            }
+            _ => "Keep it until they have reached another site",
+        };
+        warnings.push(format!("This disk may have the only copy of edits by {authors}. {advice}."));
     }
     if status.reads_wait {
         warnings.push(
@@ -126,7 +130,7 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
         Reach::ThisPeer => "The newest have not reached another site yet, and will go by themselves".into(),
         Reach::AnotherSite => "They have reached another site; not every member has confirmed them yet".into(),
         Reach::Everyone if !status.carries_for.is_empty() => {
-            "Yours have left, but others' that it carries have not".into()
+            "Yours have left, but others' that it carries may not have".into()
         }
         Reach::Everyone => "Every member has them".into(),
     };

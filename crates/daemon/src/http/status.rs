@@ -44,7 +44,7 @@ pub struct Status {
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
     #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
-    /// The absent shipmates and the retired peers of whose edits this disk may have the last copy.
+    /// The absent and the retired peers of whose edits this disk may have the last copy.
     pub carries_for: Vec<String>,
     /// Edits that wait to be issued again.
     pub stranded: usize,

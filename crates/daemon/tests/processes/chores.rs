@@ -145,6 +145,23 @@ async fn an_emptied_data_folder_behind_a_link_is_filled_again() {
 }
 
 #[tokio::test]
+async fn a_volume_with_only_its_lost_and_found_is_empty() {
+    let mut ada = Station::new("ada");
+    let lost_and_found = ada.folder.data().join("lost+found");
+    fs::create_dir_all(&lost_and_found).unwrap();
+    let [bo] = fleet(["bo"], "one").await;
+    ada.says(&format!("join {} {}", bo.says("invite"), place(&ada)));
+    ada.start().await;
+    ada.shows("one").await;
+    ada.stop();
+    fs::remove_dir_all(ada.folder.data()).unwrap();
+    fs::create_dir_all(&lost_and_found).unwrap();
+    ada.start().await;
+    ada.shows("one").await;
+    assert_eq!(ada.status().await.losses, 0);
+}
+
+#[tokio::test]
 async fn a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads() {
     let mut all = fleet(["ada", "bo", "cy", "di"], "one").await;
     all[0].says("voters bo cy di");

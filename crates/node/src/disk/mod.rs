@@ -96,9 +96,13 @@ pub(crate) fn log_files(data: &Path) -> Vec<PathBuf> {
     LOGS.iter().flat_map(|name| [data.join(name), log::copy_of(&data.join(name))]).collect()
 }
 
-fn is_empty(data: &Path) -> bool {
+/// A new volume has a `lost+found`, which only root may read. Anything that is seen in it is a sign of damage.
+pub(crate) fn is_empty(data: &Path) -> bool {
+    let has_files = |folder| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
+    let is_nothing =
+        |file: fs::DirEntry| file.file_name() == DRAFT || file.file_name() == "lost+found" && !has_files(file.path());
     match fs::read_dir(data) {
-        Ok(mut all) => all.all(|file| file.is_ok_and(|file| file.file_name() == DRAFT)),
+        Ok(mut all) => all.all(|file| file.is_ok_and(is_nothing)),
         Err(error) => error.kind() == ErrorKind::NotFound,
     }
 }

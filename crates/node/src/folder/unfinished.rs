@@ -1,7 +1,7 @@
 //! Making a peer takes several files. Until the last is written, one more says so, and the folder counts as empty.
 
 use super::{CONTACTS, Folder, KEY, Lock, PRIVATE_FOLDER, SETTINGS, Settings, TOKEN, spares};
-use crate::disk::sync_folder;
+use crate::disk::{self, sync_folder};
 use crate::hex;
 use crate::transport::Secret;
 use anyhow::{Context, Result, ensure};
@@ -26,7 +26,7 @@ impl Folder {
         let shown = self.path.display();
         create_durably(&self.path).with_context(|| format!("cannot create {shown}"))?;
         let lock = self.lock_for_reading();
-        let has_data = fs::read_dir(self.data()).is_ok_and(|mut files| files.next().is_some());
+        let has_data = self.data().is_dir() && !disk::is_empty(&self.data());
         let is_free = self.is_unfinished() || !self.holds_a_peer() && !has_data;
         ensure!(is_free, "{shown} already holds a peer; run it, or choose another --dir");
         let _lock = lock?.with_context(|| format!("cannot open {shown}"))?;
@@ -55,6 +55,7 @@ impl Folder {
     fn clear(&self) -> io::Result<()> {
         let small = [KEY, SETTINGS, TOKEN, CONTACTS].map(String::from).into_iter().chain(spares::spares());
         let data = fs::read_dir(self.data()).into_iter().flatten().flatten().map(|file| file.path());
+        let data = data.filter(|path| !path.is_dir());
         small.map(|file| self.path.join(file)).chain(data).try_for_each(|file| match fs::remove_file(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,

@@ -71,7 +71,7 @@ pub struct Provenance {
     /// The user sees the old copy even if none of them is its own. It has a shipmate's text, or some were withdrawn alive.
     /// Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
     pub must_show: bool,
-    /// The user has seen some that will be issued again, and so goes on seeing the old copy too.
+    /// The user has seen some that may be issued again, and so goes on seeing the old copy too.
     pub will_be_back: bool,
     /// The other edits that the old copy holds, beyond those of its `level`.
     pub others: Version,

@@ -252,23 +252,29 @@ impl Inspector<'_> {
         }
     }
 
-    /// The absent shipmates and the retired peers of whose edits this disk may have the last copy.
+    /// The absent and the retired peers of whose edits this disk may have the last copy.
     pub fn carries_for(&self) -> Vec<PeerId> {
-        let (peer, documents) = (&*self.0, &self.0.replica.documents);
-        let Some(ledger) = self.ledger().filter(|_| peer.me().is_some_and(|me| !me.standing.is_final())) else {
-            return Vec::new();
-        };
+        let (peer, documents, contact) = (&*self.0, &self.0.replica.documents, self.0.network.contact());
+        let (Some(ledger), Some(me)) = (self.ledger(), peer.me()) else { return Vec::new() };
+        let is_by_itself = contact.iter().all(|other| other == me.id);
         let may_be_last = |ids: &Span| {
             let Some(author) = ledger.roster().get(PeerId::author_of(ids.start.stream)) else { return false };
-            let is_mate = author.profile.site == peer.config.profile.site;
             let is_gone = match author.standing {
+                _ if author.id == me.id => false,
                 Standing::Revoked => false,
                 Standing::Retired => true,
-                _ => is_mate && Some(author.id) != self.me() && !peer.network.contact().contains(author.id),
+                _ => !contact.contains(author.id),
             };
+            if !is_gone || ledger.stable().cut.covers(*ids) {
+                return false;
+            }
             // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
-            let cut = if is_mate { &ledger.stable().cut } else { &ledger.newest().cut };
-            is_gone && !cut.covers(*ids) && self.reach(*ids) == Reach::ThisPeer
+            if author.profile.site == peer.config.profile.site && !me.standing.is_final() {
+                return self.reach(*ids) == Reach::ThisPeer;
+            }
+            // Nor does it show that a third disk has them, if these two could make it alone.
+            let seats = ledger.voters().iter().filter(|&&voter| voter == me.id || voter == author.id).count();
+            !ledger.newest().cut.covers(*ids) || is_by_itself && 2 * seats > ledger.voters().len()
         };
         let held = documents.have().spans().chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
         let authors = held.filter(may_be_last).map(|ids| PeerId::author_of(ids.start.stream));

@@ -65,7 +65,7 @@ pub(super) fn withdraw(
     // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
     let (reissued, moved) = earlier_reissues(ledger, documents.progress.read());
-    let may_return = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| !me.standing.is_final());
+    let has_joined = documents.me().is_some();
     let mut withdrawn = Vec::new();
     for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {
         let journal = journal::changes(&mut env.store, doc);
@@ -77,8 +77,8 @@ pub(super) fn withdraw(
         let widen = |copy| with_leaning(&journal, &dead, &doomed.shut_out, copy, &ledger.newest().cut);
         let ids = copy.as_ref().map_or_else(|| dead.clone(), widen);
         env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);
-        // A peer that is out for good would wait for them for ever.
-        let (must_show, will_be_back) = (ids != dead, may_return && !doomed.shut_out.includes(&dead));
+        // A peer that is out for good never gets them back, and so shows them for good. It may be their only holder.
+        let (must_show, will_be_back) = (ids != dead, has_joined && !doomed.shut_out.includes(&dead));
         let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
         reports.outcomes.forget_moves(&ids);

@@ -37,7 +37,8 @@ impl Reports {
         let mut met = BTreeSet::new();
         changes.retain(|change| {
             let span = change.span();
-            documents.is_ours(span) && !self.log.is_settled(documents, span) && met.insert(span.start)
+            let is_done = self.log.is_settled(documents, span) && told.touches(span);
+            documents.is_ours(span) && !is_done && met.insert(span.start)
         });
 
         let outcome = |span| match self.outcomes.of(span) {

@@ -51,6 +51,8 @@ pub(super) struct ReportLog {
     count: Option<ReportCount>,
     /// All of [`Entry::Settled`], once they have been read.
     settled: Version,
+    /// Those among them that were not `exact`, as of the last reading.
+    inexact: Version,
     /// The edits whose reports are quiet, once that has been read.
     quiet: Option<Version>,
 }
@@ -103,6 +105,7 @@ impl ReportLog {
         for report in reports.iter_mut().filter(|it| it.outcome == Outcome::Exact && corrected.covers(it.ids)) {
             report.outcome = Outcome::Unchecked;
         }
+        self.inexact = corrected;
         let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
         let quiet = self.quiet(store);
         let told = reports.iter().filter(|report| !quiet.covers(report.ids));
@@ -121,6 +124,11 @@ impl ReportLog {
     /// Whether the edit has had its last look. The reports must have been read since the start.
     pub(super) fn is_settled(&self, documents: &Documents, ids: Span) -> bool {
         self.settled.covers(documents.renames.original(ids))
+    }
+
+    /// Whether its last look found it `exact`. The reports must have been read since that look.
+    pub(super) fn was_found_exact(&self, documents: &Documents, ids: Span) -> bool {
+        self.is_settled(documents, ids) && !self.inexact.touches(documents.renames.original(ids))
     }
 
     /// Makes the reports of these edits final. Only those among `exact` may say so.

@@ -172,6 +172,7 @@ impl Reports {
     }
 
     /// For a peer that can never return. What `cut` holds was carried by others, and the rest is its user's to take back.
+    /// So is a revoked author's text. Any other author's stays in view.
     pub fn report_refused(&mut self, env: &mut Env, documents: &Documents, doc: DocId, cut: &Version) {
         let (ids, conflicts) = (&documents.stranded[doc].ids, &documents.stranded[doc].provenance.conflicts);
         let refused = ids.without(cut);
@@ -182,7 +183,10 @@ impl Reports {
                 Outcome::Exact => conflicts.of(span).map_or(Outcome::Unchecked, Outcome::from),
                 conflict => conflict,
             };
+            let is_dropped = |span| documents.progress.is_void(span) && !documents.is_ours(span) && !cut.covers(span);
+            let dropped = Vec::from_iter(changes.iter().filter(|change| is_dropped(change.span())).cloned());
             self.report_own(&mut env.store, documents, doc, changes, &copy, outcome);
+            self.report_dropped(env, documents, doc, dropped);
             let delivered = ids.intersection(cut).spans().filter(|&span| documents.is_ours(span)).collect();
             self.log.settle(&mut env.store, documents, delivered, &Version::default());
             env.counts.bump("refused");

@@ -93,8 +93,10 @@ impl Reports {
                 continue;
             }
             let Batch { mut changes, mut own_side } = self.unreported.read(&mut env.store, doc);
+            // A lost commit can take a report, and leave the later word that it is settled.
+            let is_done = |span: Span| self.log.is_settled(documents, span) && told.contains_key(&span.start);
             // Those that have died since are reported as stranded changes are.
-            changes.retain(|it| documents.holds(doc, it.span()) && !self.log.is_settled(documents, it.span()));
+            changes.retain(|it| documents.holds(doc, it.span()) && !is_done(it.span()));
             drop_forerunners(&mut own_side, documents, &changes, &documents.level(doc).cut);
             let (outcomes, copy) = match copy {
                 Some(copy) => (judge(documents, doc, &changes, &own_side, &copy), copy),
@@ -107,6 +109,7 @@ impl Reports {
                 let (span, told) = (change.span(), told.get(&change.span().start).copied());
                 let is_cut = documents.level(doc).cut.covers(span);
                 let outcome = match told.filter(|it| it.is_a_conflict()).unwrap_or_else(|| self.outcomes.of(span)) {
+                    _ if self.log.was_found_exact(documents, span) => Outcome::Exact,
                     known if known.is_a_conflict() => known,
                     _ if found == Outcome::Exact && is_last_chance && !is_cut => Outcome::Unchecked,
                     _ => found,

@@ -427,3 +427,24 @@ fn a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not() {
     assert_eq!([ship, mate].map(|peer| told(&mut fleet, peer)), [[(AlreadyGone, false)], [(Exact, false)]]);
     fleet.assert_promises_kept();
 }
+
+/// The first look and the last are two commits, and only the first has the report.
+#[test]
+fn a_report_that_a_lost_commit_takes_is_made_again_though_its_last_look_is_left() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.stop(ship);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.start(ship);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| told(fleet, ship) == [(Exact, false)]);
+    fleet.run_for(Duration::from_secs(1));
+    // The report's document, outcome and text, as they are on disk.
+    fleet.lose_a_commit(ship, "log\0\x05 Ice.");
+    fleet.start(ship);
+    fleet.settle();
+    assert!(!fleet.losses(ship).is_empty());
+    assert_eq!(told(&mut fleet, ship), [(Exact, false)]);
+}

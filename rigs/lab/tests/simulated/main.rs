@@ -14,6 +14,7 @@ mod figures;
 mod forks;
 mod fuzzer;
 mod giving_up;
+mod last_copies;
 mod limits;
 mod lost_council;
 mod lost_cut;

@@ -1,0 +1,92 @@
+//! A laptop that may have the last copy of another's edits keeps them, and says so.
+
+use crate::reports::{fleet_with_a_vessel, outcomes};
+use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::host::Order;
+use driftline_protocol::api::Outcome;
+use std::time::Duration;
+
+type Expel = fn(Vec<usize>) -> Order;
+
+fn carries_for(fleet: &mut Fleet, peer: usize) -> Vec<usize> {
+    fleet.inspect(peer, |it| Vec::from_iter(it.carries_for().iter().map(|author| author.0 as usize))).unwrap()
+}
+
+fn hand_over_and_die(fleet: &mut Fleet, author: usize, carrier: usize) {
+    fleet.isolate(&[author, carrier]);
+    fleet.append(author, " Soundings.");
+    fleet.run_to_the_moment(|fleet| fleet.text(carrier).ends_with("Soundings."));
+    fleet.settle();
+    fleet.crash(author, Crash::PowerLoss);
+    fleet.run_for(Duration::from_secs(600));
+}
+
+/// The shore gives up a whole ship, of which one laptop turns up after all.
+fn turns_up(expel_author: Expel, expel_carrier: Expel) -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, dead, mate, _]) = fleet_with_a_vessel("Day 1.");
+    hand_over_and_die(&mut fleet, dead, mate);
+    fleet.agree(base, expel_author(vec![dead]));
+    fleet.agree(base, expel_carrier(vec![mate]));
+    fleet.append(base, " Signed.");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    (fleet, [dead, mate])
+}
+
+#[test]
+fn a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it() {
+    for expel_author in [Order::Remove, Order::Retire] {
+        for expel_carrier in [Order::Retire, Order::Revoke] {
+            let (mut fleet, [dead, mate]) = turns_up(expel_author, expel_carrier);
+            for _ in 0..2 {
+                assert_eq!(fleet.text(mate), "Day 1. Soundings.");
+                assert_eq!(carries_for(&mut fleet, mate), [dead]);
+                fleet.crash(mate, Crash::PowerLoss);
+                fleet.start(mate);
+                fleet.settle();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_laptop_that_is_shut_out_keeps_a_revoked_shipmates_log_as_a_report() {
+    for expel_carrier in [Order::Retire, Order::Revoke] {
+        let (mut fleet, [_, mate]) = turns_up(Order::Revoke, expel_carrier);
+        assert_eq!(fleet.text(mate), "Day 1.");
+        assert_eq!(outcomes(&mut fleet, mate), [(" Soundings.".into(), Outcome::Refused)]);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_carrier_that_has_moved_names_its_author_until_the_edits_have_left() {
+    let (mut fleet, [_, dead, mate, _]) = fleet_with_a_vessel("Day 1.");
+    hand_over_and_die(&mut fleet, dead, mate);
+    fleet.stop(mate);
+    fleet.move_to(mate, 4);
+    fleet.start(mate);
+    fleet.run_for(Duration::from_secs(60));
+    assert_eq!(carries_for(&mut fleet, mate), [dead]);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| carries_for(fleet, mate).is_empty()));
+    assert_eq!(fleet.text(0), "Day 1. Soundings.");
+}
+
+#[test]
+fn a_carrier_at_another_site_names_its_author_even_if_their_own_council_has_cut_the_edits() {
+    for is_the_council in [false, true] {
+        let (mut fleet, [base, dead, _, camp]) = fleet_with_a_vessel("Day 1.");
+        if is_the_council {
+            fleet.agree(base, Order::SetVoters(vec![camp]));
+            fleet.settle();
+        }
+        hand_over_and_die(&mut fleet, dead, camp);
+        assert_eq!(carries_for(&mut fleet, camp), [dead]);
+        fleet.heal();
+        assert!(
+            fleet.run_until(|fleet| carries_for(fleet, camp).is_empty() && fleet.text(base).ends_with("Soundings."))
+        );
+    }
+}

@@ -23,3 +23,5 @@ Of 15 more seeds that another reader found, 12 pass now: see also [two orders](o
 Nor was 6640850, the one `APART` in 1,200 seeds from 6640000, which shows two orders and also fails at 9b56c23.
 
 Voyage 316954542, on the commit that [retracts needless claims](needless-claim-killed-what-had-come-home.md) before it was rebased, fails as `APART`, 1 of 100. Two removed shipmates differ, and one counts `unfit base` 22 times. No claim was retracted in it. It is not traced.
+
+Voyage 3975837892, 1 of 2,000, failed as `APART` too, shortly before that commit. One of the two counts `preview refused` and `unfit base` again and again. It is not traced either.

@@ -22,4 +22,13 @@ The retry was saved, with no warning. Later the backup was put back, and the tex
 **What is kept.** Nothing is lost. The restored peer reports the double with its text, as a loss of kind `doubled`, and [the API's manual](../../docs/api.md#documents) says that a person deletes one copy.
 Back up a peer after a clean stop, when no edit is unanswered. The fuzzer's checker has no excuse for such a history, and would fail it.
 
-**Independent reading.** The proof holds where the restored peer reaches only those who have neither try. It does not cover the test's own history, in which its neighbour has the retry's stub and nobody else has the first try. Holding that back until the stubs have come has not been tried.
+**Independent reading.** The proof holds where the restored peer reaches only those who have neither try. It does not cover the test's own history, in which its neighbour has the retry's stub and nobody else has the first try.
+
+**Tried.** In that history the first try is dead, so it waits for a claim, and by then the neighbour's stubs have come. The attempt dropped a document's stranded changes at that moment, with their receipts and stubs,
+if each was the peer's own, was the last of its stream, and had a namesake in a cut. It deleted nothing, so that a shipmate who had seen both copies would still carry the first. It was about 25 lines, and with it the test's 400 histories had no double.
+
+It also lost a saved edit, with no report. A script appends under the id `daily` at sea, and is answered. The laptop is backed up, and goes back to an older disk. Two days later the script makes the same edit, which by the manual is a new one.
+Then the backup is put back. The peer again has an undelivered edit whose namesake is ashore, and dropped it: `an_undelivered_edit_on_a_backup_stays_though_the_same_was_made_two_days_later` fails with the attempt, and passes without. So it was taken out, and was not fuzzed.
+
+**What would be next.** The two histories differ only in the time between the tries. A stub does not carry that, and a running time does not compare across disks. Each stub would need a wall-clock date, and a wrong clock could then lose an edit.
+A first try that is still alive would also have to be held back on every link, which was not built.

@@ -27,6 +27,11 @@ page's edits leave no stub. The lab's typists name no base, so their appends, pa
   Fuzz seed 400411422 was the same the other way round. A backup caught an append of one character that was never answered, and a power cut took it from the disk. So its retry was saved, and the backup later
   brought the first try back. Every append now leaves a stub. The fuzzer's checker would still call that history doubled.
 
+**A stub for every keystroke** was built too, by taking out the exception in `clients/edit.rs`. The keystroke's test then shows no double, and the retry is answered as saved.
+With 40 peers at 8 stations and 1,000 edits a second for a minute, `bytes_per_edit` rose from 5.30 to 14.22, and the 99th percentile of delay for open documents from 1.9 s to 3.5 s (simulated, one run each, too short for cleanup to end).
+The gate of the peak scenarios is 8 bytes, and their typists name no base. They were not run with it. By reading, keystrokes would also count among a document's 200,000 stubs, and push out those of appends within the day.
+So it was taken out. Next would be to refuse a patch without `base`, which changes the API and the scenarios' typists, or to send keystrokes' stubs only to the author's parent, which helps only while that peer is asked again.
+
 A preview carries only its receiver's stubs if there are over 256, so a shipmate that is passed that preview gets its own with the markers. Until then it is as in the first case.
 
 **Independent reading.** It found that [another edit could pass for a retry](another-edit-passed-for-a-retry.md), and that [a day's stubs filled the memory](a-days-stubs-filled-the-memory.md).

@@ -433,3 +433,23 @@ fn known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since() 
         }
     }
 }
+
+/// To the restored peer this looks like the history above, so it may not drop a first try whose namesake is ashore.
+#[test]
+fn an_undelivered_edit_on_a_backup_stays_though_the_same_was_made_two_days_later() {
+    let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+    let before = fleet.backup(ship);
+    fleet.isolate(&[ship]);
+    assert!(fleet.append_as(ship, "daily", FUEL).is_some());
+    let backup = fleet.backup(ship);
+    fleet.restore_copy(ship, &before);
+    fleet.start(ship);
+    fleet.heal();
+    fleet.run_for(48 * 60 * A_MINUTE);
+    fleet.append_as(ship, "daily", FUEL);
+    fleet.settle();
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.text(base).matches(FUEL).count(), 2);
+}

@@ -1,14 +1,19 @@
 # A roster or a subscription that outlasts each contact begins again
 
 - Class: hang
-- State: open
+- State: mended
 - Found by: not recorded
 - Cases: none
-- Test: `known_issue_a_subscription_that_outlasts_each_contact_never_crosses` in `rigs/lab/tests/simulated/transfers.rs`
+- Test: `a_subscription_that_outlasts_each_contact_crosses_in_several` and `a_first_ledger_that_outlasts_each_contact_crosses_in_several` in `rigs/lab/tests/simulated/transfers.rs`
 
 **How it showed.** A ship on 2 kbit/s that has fetched hundreds of documents with long names gets no further in contacts of a minute.
 
 **Cause.** A subscription names each document that has come ahead of the rest, and each gap in what its sender holds. It is one message, as a newcomer's first roster is, and a new link begins it again.
 
-**Tried.** [Its cuts](transfers-begin-again.md), which grow without end, now cross only once, except on a link that is set up as far faster than it is. The rest differs from one contact to the next, so no part of it can be kept.
-The sender of the documents would have to remember what it has delivered.
+**Fix.** Such a message differs from one contact to the next, but only in places. So a long one is cut into chunks where its own bytes say, and the receiver keeps those on its disk.
+It lists them ahead of its next greeting, and is sent only the others. A hash of the whole message guards against a wrong chunk.
+
+**Cost.** A long message is written to its receiver's disk twice, and stays there and in the link's memory until a short one follows. The list takes six bytes for each chunk.
+A parent whose own subscription may be long waits for the child's greeting. The wire has two more messages, and the disk two more kinds of slot.
+
+**Limits.** Chunks are kept for each neighbour, so a new parent begins again. The list must fit in half of what a stranger is allowed to say, so a message of over about 400 KB still needs one contact that is long enough.

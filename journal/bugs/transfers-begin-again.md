@@ -13,7 +13,7 @@
 **Fix.** [One rule](../../docs/protocol.md#limits), which goes by time alone: a base or a large change that has been crossing for two seconds is on the disk at both ends, until it has arrived.
 The receiver names its part by a hash of just those bytes, so nothing else has to match, and a wrong part can only cost time. Bounds are for each neighbour, so no ship pushes out another's.
 Short debts pass a long transfer. Three siblings had the same effect: the stubs ahead of a base, which now travel with its bytes; a repair that its receiver's checkpoints passed; and
-the cut that each new link carries, which now goes by a log that both ends keep. [What is left](long-greetings-begin-again.md). The message "that again", which spared a large change a second crossing, is gone.
+the cut that each new link carries, which now goes by a log that both ends keep. [The rest of a greeting](long-greetings-begin-again.md) came later. The message "that again", which spared a large change a second crossing, is gone.
 
 **Cost.** A slow transfer is written once more at each end. A large change is coded without what its link has learnt. A base that passes for short is coded twice if it is not.
 A link that needs a log of cuts takes a round trip more to start. A base that is kept for a removed ship, with any text that has been deleted since, stays on its sender's disk until that ship returns or is retired. The formats of the disk and the wire have changed.

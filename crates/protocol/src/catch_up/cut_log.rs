@@ -2,10 +2,10 @@
 //!
 //! Each is coded against the one before. The log only grows, so one end's is a [`Prefix`] of the other's, or of no use.
 
+use super::neighbours::slot_of;
 use super::resume::{Fingerprint, Prefix};
 use crate::codec::{Malformed, decode_version, encode_version};
 use crate::identity::Key;
-use crate::ledger::Roster;
 use crate::store::{self, Kind, Slot, Store};
 use driftline_text::Version;
 use std::sync::Arc;
@@ -21,15 +21,10 @@ pub struct CutLog {
     bytes: Vec<u8>,
 }
 
-/// Should two keys share one, they only undo each other's progress.
-fn slot_of(Key([a, b, c, d, ..]): Key) -> Slot {
-    Kind::CutLog.slot(u32::from_le_bytes([a, b, c, d]))
-}
-
 impl CutLog {
     /// Empty if there is none, or if it is damaged.
     pub fn load(store: &mut Store, with: Key) -> CutLog {
-        let mut log = CutLog { slot: slot_of(with), bytes: Vec::new() };
+        let mut log = CutLog { slot: slot_of(Kind::CutLog, with), bytes: Vec::new() };
         match store.try_read(log.slot) {
             Ok(bytes) => log.bytes = bytes.unwrap_or_default().into_owned(),
             Err(_) => log.clear(store),
@@ -87,25 +82,5 @@ impl CutLog {
         self.append(store, &store::encode(&difference));
         cuts.push(cut.clone());
         cuts.split_off(cuts.len().saturating_sub(USED_CUTS))
-    }
-}
-
-/// At a start.
-pub(super) fn forget_damaged(store: &mut Store) {
-    for slot in store.numbers(Kind::CutLog).into_iter().map(|number| Kind::CutLog.slot(number)) {
-        if store.try_read(slot).is_err() {
-            store.delete(slot);
-        }
-    }
-}
-
-/// Deletes the logs that were kept with those who are out for good.
-pub(super) fn forget_expelled(store: &mut Store, roster: &Roster) {
-    let numbers = store.numbers(Kind::CutLog);
-    for peer in roster.iter().take_while(|_| !numbers.is_empty()).filter(|peer| peer.standing.is_final()) {
-        let slot = slot_of(peer.profile.key);
-        if numbers.contains(&slot.number) {
-            store.delete(slot);
-        }
     }
 }

@@ -8,17 +8,20 @@
 //! It guarantees that a base is replaced in one commit, only by one that is newer or mends it, and never so that a
 //! journalled change loses a marker that it names. A net change that would is refused as [`Unfit`].
 
+mod chunks;
 pub mod cost;
 mod cut_log;
 mod encoder;
 mod install;
 mod kept;
+mod neighbours;
 mod net_change;
 mod parts;
 mod remnant;
 mod resume;
 mod thin;
 
+pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
 pub use cut_log::CutLog;
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base, raise_level};
@@ -51,7 +54,7 @@ pub struct NetChanges {
 impl NetChanges {
     /// Only what lets a transfer go on survives a restart.
     pub fn open(env: &mut Env) -> NetChanges {
-        cut_log::forget_damaged(&mut env.store);
+        neighbours::forget_damaged(&mut env.store);
         NetChanges {
             encoder: Encoder::default(),
             kept: KeptBases::load(&mut env.store),
@@ -75,7 +78,7 @@ impl NetChanges {
             is_out(kept.to) || (kept.what != What::Repair && ledger.row(kept.to) > kept.at)
         });
         self.parts.delete_if(&mut env.store, |label| is_out(label.from));
-        cut_log::forget_expelled(&mut env.store, ledger.roster());
+        neighbours::forget_expelled(&mut env.store, ledger.roster());
     }
 
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.

@@ -5,8 +5,8 @@
 //! neighbour's word that a checkpoint is held.
 
 use crate::catch_up::{
-    Brings, CutLog, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
-    Remnant, Shipment, Unfit, What, raise_level,
+    Brings, Chunks, CutLog, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix,
+    Recipient, Remnant, Shipment, Unfit, What, raise_level,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -18,6 +18,7 @@ use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
 use crate::reports::{Reports, Stub};
+use crate::store::Kind;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
@@ -199,6 +200,18 @@ impl DocAccess<'_> {
 
     pub(super) fn add_to_cut_log(&mut self, log: &mut CutLog, bytes: &[u8]) {
         log.append(&mut self.env.store, bytes);
+    }
+
+    pub(super) fn chunks(&mut self, kind: Kind, from: Key) -> Chunks {
+        Chunks::load(&mut self.env.store, kind, from)
+    }
+
+    pub(super) fn add_chunk(&mut self, chunks: &mut Chunks, chunk: &[u8]) {
+        chunks.add(&mut self.env.store, chunk);
+    }
+
+    pub(super) fn clear_chunks(&mut self, chunks: &mut Chunks) {
+        chunks.clear(&mut self.env.store);
     }
 
     pub(super) fn parts_to_name(&self, neighbour: Option<PeerId>, of_the_rest: usize) -> Vec<NamedPart> {

@@ -9,6 +9,7 @@ use super::custody::Custody;
 use super::feed::Feed;
 use super::freshness::Freshness;
 use super::intake::Intake;
+use super::long_messages::LongMessages;
 use super::message::{Message, Wish};
 use super::presumption::Presumption;
 use super::trust::Trust;
@@ -87,6 +88,8 @@ pub struct Link {
     pub(super) has_retracted: bool,
 
     pub(super) batcher: Batcher,
+    /// For each [`LongKind`](super::message::LongKind).
+    pub(super) long: [LongMessages; 2],
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,
@@ -126,6 +129,7 @@ impl Link {
             untold_wishes: BTreeSet::new(),
             has_retracted: false,
             batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
+            long: LongMessages::open(id, key, cx),
             feed: None,
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),

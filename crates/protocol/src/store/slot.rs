@@ -47,6 +47,10 @@ pub enum Kind {
     Kept,
     /// The cuts that a neighbour keeps too.
     CutLog,
+    /// What has come of a neighbour's long ledger update.
+    LedgerChunks,
+    /// The same of its long subscription.
+    SubscriptionChunks,
 }
 
 /// The name of one thing in the store.

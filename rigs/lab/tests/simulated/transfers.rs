@@ -503,8 +503,7 @@ fn a_cut_that_outlasts_a_contact_crosses_once() {
 }
 
 #[test]
-#[should_panic(expected = "it gets no further")]
-fn known_issue_a_subscription_that_outlasts_each_contact_never_crosses() {
+fn a_subscription_that_outlasts_each_contact_crosses_in_several() {
     let mut fleet = shore_and_ships(1, 2, 2, 0);
     fleet.stop(SHIP);
     (0..300).for_each(|number| fleet.create(SHORE, &format!("{number:x>250}")));
@@ -517,4 +516,24 @@ fn known_issue_a_subscription_that_outlasts_each_contact_never_crosses() {
     }
     fleet.start(SHIP);
     assert!(fleet.inspect(SHIP, |inspector| inspector.health().documents) > Some(300), "it gets no further");
+}
+
+/// The ledger goes on meanwhile, so no two contacts bring the same update.
+#[test]
+fn a_first_ledger_that_outlasts_each_contact_crosses_in_several() {
+    let sites = Vec::from_iter((0..150).map(|peer| usize::from(peer == SHIP)));
+    let plan = Plan { site_kbit: vec![50_000, 2], audit_chance: 0.0, ..Plan::new(&sites, "Day 1.") };
+    let mut fleet = Fleet::new(Plan { policy: Policy::NEVER_REMOVE, ..plan });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.settle();
+    (SHIP..sites.len()).for_each(|peer| fleet.stop(peer));
+    fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.restore(SHIP, &Backup::default());
+    let night = |fleet: &mut Fleet| {
+        fleet.crash(SHIP, Crash::PowerLoss);
+        write_ashore(fleet, " Night.");
+        fleet.crash(SHORE, Crash::PowerLoss);
+    };
+    assert!(!arrives(&mut fleet, SHIP, "Day 1.", 1, night), "one contact is enough");
+    assert!(arrives(&mut fleet, SHIP, "Day 1.", 10, night), "{:?}", fleet.counts());
 }

@@ -14,4 +14,4 @@
 
 **Cost.** Such a list can lack that document. The commands say that it may be old.
 
-**Independent reading.** On real peers with two damaged documents, one of which the backup had in part. `ls` worked, `export` wrote the sound one once it could be read, and `import` refused until a sound copy came, and then doubled nothing. [`search` still fails](old-disk-cannot-search-past-one-document.md), which is open.
+**Independent reading.** On real peers with two damaged documents, one of which the backup had in part. `ls` worked, `export` wrote the sound one once it could be read, and `import` refused until a sound copy came, and then doubled nothing. [`search` still failed](old-disk-cannot-search-past-one-document.md).

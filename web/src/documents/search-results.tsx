@@ -22,7 +22,7 @@ export function SearchResults({ words }: { words: string }) {
   useLayoutEffect(() => {
     if (isAsking.current || answer?.words === words) return;
     isAsking.current = true;
-    void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}`)
+    void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}&unread=true`)
       .then(
         (found) => ({ words, found }),
         (error) => ({ words, found: [], error: isTooEarly(error) ? CATCHING_UP : explain(error) }),
@@ -40,14 +40,19 @@ export function SearchResults({ words }: { words: string }) {
   }, [answer]);
 
   if (!answer) return null;
-  const { found, error } = answer;
+  const { error } = answer;
+  const found = answer.found.filter(({ unread }) => !unread);
+  const unread = answer.found.filter(({ unread }) => unread).map(({ name }) => name);
+  const leftOut = unread.length > 0 && `Not searched, since this laptop waits for the rest: ${unread.join(", ")}`;
   if (error) return <Empty title="Cannot search just now">{error}</Empty>;
+  if (found.length === 0 && leftOut) return <Empty title="Nothing found so far">{leftOut}</Empty>;
   if (found.length === 0) return <Empty title="Nothing found">No document has all of this: {answer.words}</Empty>;
   return (
     <section data-words={answer.words}>
       <p class="faint caption" role="status">
         {found.length === LIMIT ? `The best ${LIMIT} documents` : count(found.length, "document")}
       </p>
+      {leftOut && <p class="caption">{leftOut}</p>}
       <ul class="rows card">
         {found.map(({ name, matches, hits }) => (
           <li key={name}>

@@ -286,6 +286,7 @@ export interface Found {
   matches: number;
   name: string;
   named: boolean;
+  unread: boolean;
 }
 
 export interface Hit {

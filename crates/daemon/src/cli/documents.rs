@@ -33,13 +33,17 @@ pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
-    let path = format!("/v1/search?q={}&limit={}", utf8_percent_encode(words, NON_ALPHANUMERIC), u32::MAX);
+    let path = format!("/v1/search?q={}&limit={}&unread=true", utf8_percent_encode(words, NON_ALPHANUMERIC), u32::MAX);
     let Status { damaged, confirmed, .. } = peer.get("/v1/status?members=false").await?;
     note_unless(confirmed);
     for doc in damaged {
         eprintln!("note: {} is damaged here, and is not searched", harmless(&doc));
     }
-    format.print(&peer.get::<Vec<Found>>(&path).await?, |all| {
+    let mut found: Vec<Found> = peer.get(&path).await?;
+    for Found { name, .. } in found.extract_if(.., |found| found.unread) {
+        eprintln!("note: this peer waits for the rest of {}, which is not searched", harmless(&name));
+    }
+    format.print(&found, |all| {
         let rows = all.iter().map(|found| {
             let first = found.hits.first().map(|hit| format!("{}{}{}", hit.before, hit.text, hit.after));
             [found.name.clone(), found.matches.to_string(), first.unwrap_or_default()]

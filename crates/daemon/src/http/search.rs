@@ -42,6 +42,8 @@ pub(super) struct Question {
     q: String,
     /// How many documents to return; 50 if left out.
     limit: Option<usize>,
+    /// Whether to list a document that cannot be read yet as `unread`. Otherwise it fails the search.
+    unread: Option<bool>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -52,6 +54,8 @@ pub struct Found {
     /// In the text.
     pub matches: usize,
     pub hits: Vec<Hit>,
+    /// It was not searched, since this peer waits for the rest of it. These come last, beyond the limit.
+    pub unread: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -67,14 +71,18 @@ pub struct Hit {
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
     let words = Arc::new(words(&question.q)?);
     let mut unread = app.engine.inspect(|node| Ok(node.peer.names()?)).await?;
-    let mut matching = JoinSet::new();
+    let (mut matching, mut held_back) = (JoinSet::new(), Vec::new());
     while !unread.is_empty() && !words.is_empty() {
         let (room, words) = (BATCHES.acquire().await.expect("it is never closed"), words.clone());
         let batch;
         (batch, unread) = app.engine.inspect(move |node| Ok((read_some(node, &mut unread)?, unread))).await?;
+        if !batch.held_back.is_empty() && question.unread != Some(true) {
+            return Err(Rejection::Joining.into());
+        }
+        held_back.extend(batch.held_back);
         matching.spawn_blocking(move || {
             let find = |(name, text): (Arc<str>, Transcript)| find(&words, &name, &text.into_text().ok()?);
-            let found = Vec::from_iter(batch.into_iter().filter_map(find));
+            let found = Vec::from_iter(batch.texts.into_iter().filter_map(find));
             drop(room);
             found
         });
@@ -82,6 +90,10 @@ pub(super) async fn search(State(app): State<App>, Query(question): Query<Questi
     let mut found = Vec::from_iter(matching.join_all().await.into_iter().flatten());
     found.sort_by(|a, b| (b.named, b.matches, &a.name).cmp(&(a.named, a.matches, &b.name)));
     found.truncate(question.limit.unwrap_or(50));
+    held_back.sort();
+    let unread =
+        |name: &Arc<str>| Found { name: name.to_string(), named: false, matches: 0, hits: Vec::new(), unread: true };
+    found.extend(held_back.iter().map(unread));
     Ok(Json(found))
 }
 
@@ -107,9 +119,16 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
     Ok(words)
 }
 
-/// Fails while the peer must catch up before it answers. A damaged document, which its status names, is passed over.
-fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc<str>, Transcript)>, Problem> {
-    let (started, mut batch, mut bytes) = (Instant::now(), Vec::new(), 0);
+#[derive(Default)]
+struct Batch {
+    texts: Vec<(Arc<str>, Transcript)>,
+    /// A read of these would be put off.
+    held_back: Vec<Arc<str>>,
+}
+
+/// Fails while the peer must catch up before it lists. A damaged document, which its status names, is passed over.
+fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Batch, Problem> {
+    let (started, mut batch, mut bytes) = (Instant::now(), Batch::default(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
         && let Some(name) = unread.pop()
@@ -117,9 +136,10 @@ fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc
         match node.peer.transcript(&name) {
             Ok(transcript) => {
                 bytes += transcript.bytes();
-                batch.push((name, transcript));
+                batch.texts.push((name, transcript));
             }
             Err(Rejection::Damaged) => {}
+            Err(Rejection::Joining) if node.peer.may_list().is_ok() => batch.held_back.push(name),
             Err(rejection) => return Err(rejection.into()),
         }
     }
@@ -153,7 +173,7 @@ fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
     hits.sort_unstable_by_key(|(_, hit)| hit.position);
     let named = words.iter().all(|word| word.is_match(plain_name.text()));
     let hits = hits.into_iter().map(|(_, hit)| hit).collect();
-    Some(Found { name: name.into(), named, matches: matches.len() + beyond, hits })
+    Some(Found { name: name.into(), named, matches: matches.len() + beyond, hits, unread: false })
 }
 
 impl Hit {

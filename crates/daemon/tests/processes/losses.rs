@@ -285,8 +285,13 @@ async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one
 }
 
 #[tokio::test]
-#[should_panic(expected = "it cannot search")]
-async fn known_issue_an_old_disk_cannot_search_while_nobody_can_send_the_rest_of_one_document() {
+async fn an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of() {
     let [_shore, ship] = an_old_disk_beside_a_damaged_one(Some("None yet. ")).await;
-    assert!(ship.output("search Day", "").status.success(), "it cannot search");
+    let search = ship.output("search Day", "");
+    assert!(search.status.success(), "it cannot search");
+    assert!(String::from_utf8_lossy(&search.stdout).contains("Day 1."));
+    assert!(String::from_utf8_lossy(&search.stderr).contains("waits for the rest of readings"));
+    // A script that does not know of `unread` must not take that for a match, nor the answer for whole.
+    assert!(ship.client().get::<serde_json::Value>("/v1/search?q=Day").await.is_err());
+    assert!(!ship.output("cat readings", "").status.success());
 }

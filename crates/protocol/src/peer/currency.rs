@@ -102,7 +102,7 @@ impl Currency {
 
     /// Whether a read must wait, because the disk may be old and someone in contact may have more of this document.
     pub fn holds_back(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
-        it.knows_it_is_behind() && it.links.freshness(it.network).is_some_and(|freshness| !has_come(freshness, doc))
+        it.knows_it_is_behind() && it.links.freshness(it.network).is_some_and(|freshness| !it.has_come(freshness, doc))
             || self.expects_more(now, doc, it)
     }
 
@@ -113,7 +113,8 @@ impl Currency {
     }
 
     fn expects_more(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
-        let (freshness, has_come) = (it.links.freshness(it.network), |freshness: &Freshness| has_come(freshness, doc));
+        let (freshness, has_come) =
+            (it.links.freshness(it.network), |freshness: &Freshness| it.has_come(freshness, doc));
         if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
             return false;
         }
@@ -136,10 +137,6 @@ impl Currency {
     }
 }
 
-fn has_come(freshness: &Freshness, doc: Option<DocId>) -> bool {
-    doc.map_or(freshness.behind() == 0, |doc| freshness.is_fresh(doc))
-}
-
 impl Situation<'_> {
     /// Its own row shows that its disk is older than it once was. A removed peer loses its row, but has seldom held nothing.
     pub fn is_behind_its_row(&self) -> bool {
@@ -152,6 +149,12 @@ impl Situation<'_> {
     /// The neighbour whose word counts has nothing more to send.
     pub fn has_caught_up(&self) -> bool {
         self.links.freshness(self.network).is_some_and(|freshness| freshness.behind() == 0)
+    }
+
+    fn has_come(&self, freshness: &Freshness, doc: Option<DocId>) -> bool {
+        let Some(doc) = doc else { return freshness.behind() == 0 };
+        let is_other = |name: &String| **name != **self.replica.documents.name(doc);
+        freshness.is_fresh(doc) || freshness.stuck_on().is_some_and(|names| names.iter().all(is_other))
     }
 
     fn knows_it_is_behind(&self) -> bool {

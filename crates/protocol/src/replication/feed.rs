@@ -6,7 +6,7 @@
 
 use super::batcher::{Batcher, Medium};
 use super::context::LinkContext;
-use super::freshness::Freshness;
+use super::freshness::{Flow, Freshness};
 use super::low_priority::Place;
 use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
@@ -77,7 +77,7 @@ pub struct Relay {
 pub struct ProgressSent {
     /// The checkpoint that this peer held when it last looked for one to tell of.
     pub looked: Index,
-    pub owed: Option<(u32, bool, Vec<DocId>)>,
+    pub owed: Option<(u32, Flow, Vec<DocId>)>,
     /// What this peer could vouch for when it last looked.
     pub witness: Option<Witness>,
     pub withheld: Withheld,

@@ -3,7 +3,19 @@
 use super::withheld::Withheld;
 use super::witness::Witness;
 use crate::change::DocId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+
+/// Whether what is owed is on its way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flow {
+    #[default]
+    Moving,
+    /// The sender can send none of it, and none is on its way to it from above. Waiting for it is in vain.
+    Stuck,
+    /// The same, and these are all the documents that it owes.
+    StuckOn(Vec<String>),
+}
 
 /// How far this peer is behind a neighbour, by that neighbour's word.
 #[derive(Clone, Debug, Default)]
@@ -11,8 +23,7 @@ pub struct Freshness {
     /// None until the neighbour has said.
     owed: Option<u32>,
     most_owed: u32,
-    /// The neighbour has none of them to send, so waiting for it is in vain.
-    is_stuck: bool,
+    flow: Flow,
     fresh: BTreeSet<DocId>,
     pub(super) witness: Option<Witness>,
     /// It outlasts [`Freshness::forget`], since a claim makes feeds start over just before its changes come.
@@ -25,12 +36,20 @@ impl Freshness {
         *self = Freshness { owed: Some(owed), most_owed, fresh, ..Freshness::default() };
     }
 
-    pub fn note_stuck(&mut self) {
-        self.is_stuck = true;
+    pub fn note_flow(&mut self, flow: Flow) {
+        self.flow = flow;
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.is_stuck && self.owed.is_some()
+        self.flow != Flow::Moving && self.owed.is_some()
+    }
+
+    /// The only documents that are owed, if it is stuck and has named them.
+    pub fn stuck_on(&self) -> Option<&[String]> {
+        match &self.flow {
+            Flow::StuckOn(names) if self.owed.is_some() => Some(names),
+            _ => None,
+        }
     }
 
     /// The neighbour's word no longer holds.
@@ -50,12 +69,12 @@ impl Freshness {
 
     /// Whether the neighbour has said that it is sending documents, and not that this one is spared.
     pub fn is_coming(&self, doc: DocId) -> bool {
-        self.owed.is_some() && !self.is_stuck && !self.is_fresh(doc)
+        self.owed.is_some() && !self.is_stuck() && !self.is_fresh(doc)
     }
 
     /// Whether it has said that it is sending any.
     pub fn is_being_paid(&self) -> bool {
-        self.owed > Some(0) && !self.is_stuck
+        self.owed > Some(0) && !self.is_stuck()
     }
 
     pub fn is_fresh(&self, doc: DocId) -> bool {

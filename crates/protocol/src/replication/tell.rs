@@ -1,7 +1,7 @@
 //! Telling a neighbour how far it has come: the checkpoint that it now holds, and what is still owed.
 
 use super::feed::{Feed, FeedContext};
-use super::freshness::Freshness;
+use super::freshness::{Flow, Freshness};
 use super::message::Message;
 use crate::change::DocId;
 use crate::ledger::Checkpoint;
@@ -9,6 +9,8 @@ use crate::time::Time;
 use std::time::Duration;
 
 const PROGRESS_PACE: Duration = Duration::from_secs(1);
+/// More documents than this that cannot be sent are only counted.
+const MOST_NAMED: u32 = 32;
 
 impl Feed {
     pub fn deadline(&self) -> Time {
@@ -102,11 +104,19 @@ impl Feed {
             if count > 0 && !turn.upward { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
         let is_stuck =
             count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
-        if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
+        let flow = match turn.upstream.map_or(Some(&[][..]), Freshness::stuck_on) {
+            _ if !is_stuck => Flow::Moving,
+            Some(above) if count <= MOST_NAMED && !joining && !turn.upward => {
+                let here = self.owed.keys().map(|&doc| turn.cx.docs.name(doc).to_string());
+                Flow::StuckOn(here.chain(above.iter().cloned()).collect())
+            }
+            _ => Flow::Stuck,
+        };
+        if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
             let (withheld, witness) = (turn.withheld.names(&turn.cx.docs), turn.witness.clone());
-            turn.send(&Message::Owed { count, is_stuck, fresh: names, withheld, witness });
-            self.told.owed = Some((count, is_stuck, fresh));
+            turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness });
+            self.told.owed = Some((count, flow, fresh));
         }
     }
 }

@@ -4,18 +4,18 @@
 - State: partly mended
 - Found by: an independent tester of the disk fixes, on real peers
 - Cases: `two_full_voters_rest_in_turn`
-- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together` and `known_issue_three_peers_that_rest_in_turn_can_take_hours_to_be_up_together` in `crates/node/src/engine/rationing.rs`
+- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together`, `three_peers_that_rest_in_turn_are_nearly_always_up_together_within_an_hour` and `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` in `crates/node/src/engine/rationing.rs`
 
 **How it showed.** Others' edits had filled both voters' volumes. Each was up for 90 s in every 390, never with the other. So no checkpoint came, and neither got its space back.
 
 **Cause.** [Every rest](others-edits-fill-the-disk.md) was equally long.
 
-**Fix.** A rest takes two to eight minutes, by chance.
+**Fix.** A rest takes two to eight minutes, by chance, and ends sooner at each quarter of an hour by the wall clock. So peers whose clocks agree wake together.
 
-**Cost.** One rest can be three minutes longer. Two such voters take some twenty minutes to meet, and three take hours, unless a person frees space.
+**Cost.** One rest can be three minutes longer. A full peer looks a little more often. Voters whose clocks disagree by a minute still meet only by chance: two in some twenty minutes, and three in hours.
 
-**Independent reading.** Three full voters on real peers, at twenty times the pace. Two fleets were well after 21 and 26 minutes of their time, and one was not after 133. A fourth, whose folders were copies, was not after 200.
+**Independent reading,** before the quarters of an hour. Three full voters on real peers, at twenty times the pace. Two fleets were well after 21 and 26 minutes of their time, and one was not after 133. A fourth, whose folders were copies, was not after 200.
 Two of three do not suffice: a rest ends in a restart, after which a voter [waits for both others](../../docs/council.md#the-limits). To stay up for the third would hold up a voter's site for most of the time, so that was not done.
 A lone full voter was well within five minutes, with one document of 2 MB, 18 of them, and 60 of 600 kB.
 
-The test of three draws only their rests, and runs no peer. If they need half a minute together, half of all fleets take over an hour, and a tenth over three.
+The tests draw only the rests, and run no peer, since `--clock-scale` does not speed up the wall clock. If three need a minute together, 3% of fleets take over an hour, against 86% by chance alone.

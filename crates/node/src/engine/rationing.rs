@@ -6,7 +6,7 @@
 use crate::{disk, random};
 use driftline_protocol::Space;
 use driftline_protocol::store::{DiskError, Room};
-use driftline_protocol::time::Time;
+use driftline_protocol::time::{Time, Wall};
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use std::time::Duration;
 const STEP_BYTES: u64 = 256 << 10;
 /// Long enough to find a parent and read its ledger, or to compact after a checkpoint.
 const STAY: Duration = Duration::from_secs(90);
+/// No rest lasts past a quarter of an hour by the wall clock. Every time zone has those at the same moments.
+const MEETING_SECONDS: u64 = 15 * 60;
 
 #[derive(Default)]
 pub struct Rationing {
@@ -34,7 +36,7 @@ struct Visit {
 
 impl Rationing {
     /// Call it before each poll. It fails when the peer is to rest.
-    pub fn review(&mut self, mut space: Space, data: &Path, now: Time) -> Result<(), DiskError> {
+    pub fn review(&mut self, mut space: Space, data: &Path, now: Time, wall: Wall) -> Result<(), DiskError> {
         let bytes = space.disk_bytes();
         let is_far_from_spent = match self.room {
             Room::Free(free) => free > 2 * disk::LAST_KEPT_BYTES,
@@ -56,7 +58,8 @@ impl Rationing {
         if now < visit.ends && free_bytes >= visit.least_free_bytes {
             return Ok(());
         }
-        *self = Rationing { rests_until: Some((now + draw_a_rest(), space.journal_bytes())), ..Rationing::default() };
+        *self =
+            Rationing { rests_until: Some((now + draw_a_rest(wall), space.journal_bytes())), ..Rationing::default() };
         Err(DiskError::Full)
     }
 
@@ -70,37 +73,52 @@ impl Rationing {
     }
 }
 
-/// Two voters that always rested equally long might never be up together, and then no checkpoint would come.
-fn draw_a_rest() -> Duration {
-    Duration::from_secs(2 * 60 + u64::from_le_bytes(random()) % (6 * 60))
+/// Voters must come to be up together, or no checkpoint comes. If their clocks disagree, that is left to chance.
+fn draw_a_rest(wall: Wall) -> Duration {
+    let by_chance = 2 * 60 + u64::from_le_bytes(random()) % (6 * 60);
+    Duration::from_secs(by_chance.min(MEETING_SECONDS - wall.unix_seconds % MEETING_SECONDS))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn two_peers_that_begin_to_rest_in_turn_come_to_be_up_together() {
-        let mut visits = [Duration::ZERO, 2 * STAY];
-        let meet = (0..10_000).any(|_| {
+    /// Whether all are up together for a minute within `longest`. Their clocks are so many seconds ahead.
+    fn meet<const N: usize>(ahead: [u64; N], longest: Duration) -> bool {
+        let mut visits: [_; N] = std::array::from_fn(|peer| (2 * STAY * peer as u32, ahead[peer]));
+        while visits[N - 1].0 - visits[0].0 >= STAY / 3 {
+            let (ends, ahead) = (visits[0].0 + STAY, visits[0].1);
+            visits[0].0 = ends + draw_a_rest(Wall { unix_seconds: ends.as_secs() + ahead });
             visits.sort();
-            visits[0] += STAY + draw_a_rest();
-            visits[0].abs_diff(visits[1]) < STAY / 3
-        });
-        assert!(meet);
-    }
-
-    /// A restarted voter waits for both others. About half of all fleets take longer, so this cannot pass by chance.
-    #[test]
-    #[should_panic(expected = "after an hour")]
-    fn known_issue_three_peers_that_rest_in_turn_can_take_hours_to_be_up_together() {
-        for _fleet in 0..1_000 {
-            let mut visits = [Duration::ZERO, STAY, 2 * STAY];
-            while visits[2] - visits[0] >= STAY * 2 / 3 {
-                assert!(visits[0] < Duration::from_secs(3600), "they have not met after an hour");
-                visits[0] += STAY + draw_a_rest();
-                visits.sort();
+            if visits[0].0 > longest {
+                return false;
             }
         }
+        true
+    }
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn two_peers_that_begin_to_rest_in_turn_come_to_be_up_together() {
+        for ahead in (0..MEETING_SECONDS).step_by(10) {
+            assert!(meet([0, ahead], 500 * HOUR));
+        }
+    }
+
+    fn fleets_of_a_thousand_that_take_an_hour(ahead: [u64; 3]) -> usize {
+        (0..1_000).filter(|_| !meet(ahead, HOUR)).count()
+    }
+
+    /// A restarted voter waits for both others. By chance alone, most fleets take longer.
+    #[test]
+    fn three_peers_that_rest_in_turn_are_nearly_always_up_together_within_an_hour() {
+        assert!(fleets_of_a_thousand_that_take_an_hour([0, 10, 3600]) < 150);
+    }
+
+    #[test]
+    #[should_panic(expected = "after an hour")]
+    fn known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together() {
+        assert!(fleets_of_a_thousand_that_take_an_hour([0, 300, 600]) < 150, "many have not met after an hour");
     }
 }

@@ -116,7 +116,7 @@ impl Supervisor {
                     let _or_the_old_one_stays = self.folder.renew_note();
                     self.noted = Instant::now();
                 }
-                self.rationing.review(peer.space(), &self.folder.data(), clock.now())?;
+                self.rationing.review(peer.space(), &self.folder.data(), clock.now(), clock.wall())?;
                 peer.poll_by(|| clock.now(), clock.wall(), out)
             }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {

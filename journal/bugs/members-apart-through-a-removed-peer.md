@@ -1,12 +1,17 @@
 # Two members do not sync through one removed peer
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: a tester of the core
-- Test: `known_issue_two_members_do_not_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`
+- Test: `two_members_at_one_site_sync_through_a_removed_peer` and `known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`
 
 **How it showed.** A removed laptop stood between two members that did not reach each other, with no council in reach. One of them exchanged nothing for 30 minutes. Nothing is lost.
 
 **Cause.** A guest has one host, and a member links to a removed peer only for a newer roster.
 
-**Tried.** Nothing in code. [The crew's tree](crew-in-a-chain.md) joins only removed peers. A second host would have to be left as soon as the two members' trees meet, and a guest is not told who is in them.
+**Fix.** A guest whose host has no council in reach was already asking after others. After a minute it now moves to one at its own site whose tree has another root, and so carries edits to and fro.
+That ends by itself when the trees meet, which a second link would not.
+
+**Cost.** Edits take minutes that way, and the guest opens a local link every minute or two while it lasts.
+
+**What is left.** It does not move between sites. Each move there would cost a greeting over a satellite, and could keep cutting off a host whose link is too thin to finish one in a turn.

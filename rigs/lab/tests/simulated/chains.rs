@@ -72,7 +72,18 @@ fn a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew() {
 }
 
 #[test]
+fn two_members_at_one_site_sync_through_a_removed_peer() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut fleet = at_sea(seed, &[2; 3], &[3]);
+        (0..3).for_each(|round| assert!(syncs_along(&mut fleet, &[2, 3, 4], round), "seed {seed} in round {round}"));
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
 #[should_panic = "they write apart"]
-fn known_issue_two_members_do_not_sync_through_one_removed_peer() {
-    assert!(syncs_along(&mut at_sea(0, &[2; 3], &[3]), &[2, 3, 4], 0), "they write apart");
+fn known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer() {
+    assert!(syncs_along(&mut at_sea(0, &[2, 2, 3], &[3]), &[2, 3, 4], 0), "they write apart");
 }

@@ -39,6 +39,8 @@ const TOO_SLOW: Duration = Duration::from_secs(4);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
+/// How long it stays with one of two such parents at its site that do not reach each other.
+const GUEST_TURN: Duration = Duration::from_secs(60);
 /// For a doubtful parent, a peer waits this fraction of the time that transfers have taken it since one last got through.
 const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
 /// If the parent is silent while others answer, neither a transfer nor its old round trip is worth a longer wait than this,
@@ -204,10 +206,10 @@ impl Offers {
         let has_waited = self.has_waited(now);
         let is_stranger = lineage.path.is_empty() || place.topology.member(&heard.key).is_none();
         let wait = if place.topology.me().is_none() {
-            // Each move drops its request, so it moves only for the better, and that ends.
+            // Each move drops its request, so it moves only for the better, or after a whole turn.
             let has_read_more = heard.offer.epoch > self.parent_epoch.max(place.topology.epoch());
-            let may_move =
-                is_orphaned || (!place.lineage().has_quorum && has_waited && (lineage.has_quorum || has_read_more));
+            let is_of_use = lineage.has_quorum || has_read_more || self.is_its_turn(now, place, heard);
+            let may_move = is_orphaned || (!place.lineage().has_quorum && has_waited && is_of_use);
             may_move.then_some(flaw(!lineage.has_quorum, UNSETTLED))?
         } else if is_stranger && heard.offer.epoch > place.topology.epoch() {
             // We have been removed, or it has joined since. Our tree, however large it looks, may be as out of date.
@@ -224,6 +226,15 @@ impl Offers {
             return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
         };
         Some(wait + self.flaws(place, heard))
+    }
+
+    /// A guest may be the only way between two trees at its site. It then visits them in turn, and carries their edits.
+    fn is_its_turn(&self, now: Time, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
+        now - self.attached_at > GUEST_TURN
+            && offer.lineage.tree.root != place.lineage().tree.root
+            && offer.epoch >= self.parent_epoch.max(place.topology.epoch())
+            && place.parent.is_some_and(|parent| parent.session.is_local())
+            && place.topology.member(key).is_some_and(|member| place.topology.is_mate(member))
     }
 
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {

@@ -13,7 +13,9 @@
 **Fix.** Such a message differs from one contact to the next, but only in places. So a long one is cut into chunks where its own bytes say, and the receiver keeps those on its disk.
 It lists them ahead of its next greeting, and is sent only the others. A hash of the whole message guards against a wrong chunk.
 
+The test that had stood for this bug showed [another](dates-held-up-their-batch.md).
+
 **Cost.** A long message is written to its receiver's disk twice, and stays there and in the link's memory until a short one follows. The list takes six bytes for each chunk.
 A parent whose own subscription may be long waits for the child's greeting. The wire has two more messages, and the disk two more kinds of slot.
 
-**Limits.** Chunks are kept for each neighbour, so a new parent begins again. The list must fit in half of what a stranger is allowed to say, so a message of over about 400 KB still needs one contact that is long enough.
+**Limits.** Chunks are kept for each neighbour, so a new parent begins again. The list must fit, with a request to join, in what a stranger is allowed to say, as the fuzzer showed, so a message of over about 400 KB still needs one contact that is long enough.

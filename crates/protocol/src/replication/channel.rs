@@ -70,7 +70,7 @@ impl ChannelWriter {
 
     /// A message is read only when all of it has come, so a long batch would wait for its own end at every relay.
     pub fn cut_at(&mut self, piece_bytes: usize) {
-        if self.changes.len() >= piece_bytes {
+        if self.open_bytes() >= piece_bytes {
             let piece = self.finish();
             self.pieces.extend(self.dates.unsent.drain(..).chain([piece]));
         }
@@ -81,8 +81,15 @@ impl ChannelWriter {
     }
 
     pub fn batch_bytes(&self) -> usize {
-        let open = if self.changes.is_empty() { 0 } else { self.changes.len().max(1) };
-        self.pieces.iter().map(Vec::len).sum::<usize>() + open + self.stubs.bytes()
+        self.pieces.iter().map(Vec::len).sum::<usize>() + self.open_bytes() + self.stubs.bytes()
+    }
+
+    /// Of the changes that are in no piece yet. The dates that go ahead of them can take far more than they do.
+    fn open_bytes(&self) -> usize {
+        if self.changes.is_empty() {
+            return 0;
+        }
+        self.changes.len().max(1) + self.dates.unsent.iter().map(Vec::len).sum::<usize>()
     }
 
     /// Sends the batch, if there is one.

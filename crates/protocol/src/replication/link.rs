@@ -88,8 +88,7 @@ pub struct Link {
     pub(super) has_retracted: bool,
 
     pub(super) batcher: Batcher,
-    /// For each [`LongKind`](super::message::LongKind).
-    pub(super) long: [LongMessages; 2],
+    pub(super) long: LongMessages,
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,

@@ -504,12 +504,30 @@ fn a_cut_that_outlasts_a_contact_crosses_once() {
 
 #[test]
 fn a_subscription_that_outlasts_each_contact_crosses_in_several() {
+    let mut plan = Plan::new(&[SHORE, SHIP], "Day 1.");
+    // These come as bases, and each subscription names those that have.
+    plan.documents.extend((0..300).map(|number| (format!("{number:x>250}"), "Calm.".into())));
+    let mut fleet =
+        Fleet::new(Plan { site_kbit: vec![50_000, 2], policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.settle();
+    fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.stop(SHIP);
+    fetches_over_300_documents(fleet, 100);
+}
+
+#[test]
+fn small_changes_to_many_documents_do_not_wait_for_all_their_dates() {
     let mut fleet = shore_and_ships(1, 2, 2, 0);
     fleet.stop(SHIP);
     (0..300).for_each(|number| fleet.create(SHORE, &format!("{number:x>250}")));
+    fetches_over_300_documents(fleet, 40);
+}
+
+fn fetches_over_300_documents(mut fleet: Fleet, contacts: usize) {
     write_ashore(&mut fleet, " Night.");
     fleet.restore(SHIP, &Backup::default());
-    for _ in 0..40 {
+    for _ in 0..contacts {
         fleet.start(SHIP);
         fleet.run_for(CONTACT);
         fleet.stop(SHIP);

@@ -181,7 +181,7 @@ fn documents(status: &Status) -> String {
             format!("Catching up: {} of {} to go{time}", catch_up.left, catch_up.total)
         }
         None if !status.damaged.is_empty() => format!("{} damaged", status.damaged.len()),
-        None if !status.confirmed => "Not compared with another member since the start, so they may be old".into(),
+        None if !status.confirmed => "Not yet known to have all that the others have, so they may be old".into(),
         None if status.in_contact == 1 && status.member_count > 1 => "They may lack what others wrote lately".into(),
         None if status.waits.iter().any(|wait| wait.remedy == Remedy::Patience) => "More is on its way".into(),
         None => "Up to date with everyone in contact".into(),

@@ -39,6 +39,7 @@ pub(super) struct Currency {
     company: Company,
     /// All who have been in contact meanwhile. Each that is new may bring what the others lack.
     met: PeerSet,
+    met_another: Time,
     company_grew: Time,
     /// With nobody in contact since, it is alone from then on.
     alone_from: Time,
@@ -86,7 +87,7 @@ impl Currency {
         }
         if self.meets_another(it) {
             self.met.merge(it.network.contact());
-            self.company_grew = now;
+            (self.met_another, self.company_grew) = (now, now);
         }
         if it.links.has_unheard_shipmate(it.network) {
             self.awaits_shipmate_until = now + LINGER;
@@ -119,8 +120,10 @@ impl Currency {
             return false;
         }
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
+        // A return can take hours, and a link that comes and goes must not renew the wait for it.
+        let awaits_more = self.meets_another(it) || now < self.met_another + PATIENCE;
         let is_current = it.links.vouchers(it.network).any(has_come)
-            && !self.is_kept_from(now, doc, it)
+            && !(awaits_more && self.is_kept_from(now, doc, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
         is_arriving || !is_current && is_patient

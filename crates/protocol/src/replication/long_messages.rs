@@ -12,6 +12,7 @@ use crate::config::Thresholds;
 use crate::identity::Key;
 use crate::network::{Channel, LinkId};
 use crate::store::{self, Kind};
+use crate::time::Time;
 use std::collections::BTreeMap;
 
 /// More pieces than this are long on any link between sites, which may be far slower than it seems at first.
@@ -29,6 +30,7 @@ struct OfAKind {
     theirs: Option<Vec<ChunkName>>,
     ours: Chunks,
     arriving: Vec<Vec<u8>>,
+    arriving_since: Option<Time>,
 }
 
 /// None within a site, where nothing is long.
@@ -66,7 +68,12 @@ impl LongMessages {
         if names.iter().any(|names| !names.is_empty()) {
             cx.network.send(link, Channel::Live, store::encode(&Message::Keeps(names)));
         }
-        LongMessages(kept.map(|ours| OfAKind { theirs: None, ours, arriving: Vec::new() }))
+        LongMessages(kept.map(|ours| OfAKind { theirs: None, ours, arriving: Vec::new(), arriving_since: None }))
+    }
+
+    /// The network sees only short messages, and would take the link for idle.
+    pub fn receiving_since(&self) -> Option<Time> {
+        self.0.iter().filter_map(|it| it.arriving_since).min()
     }
 
     /// Every message of these kinds must go this way, however short. Returns how many bytes it took.
@@ -104,7 +111,8 @@ impl LongMessages {
         chunk: Chunk,
         docs: &mut DocAccess,
     ) -> Result<Option<Vec<Vec<u8>>>, Garbage> {
-        let OfAKind { ours, arriving, .. } = &mut self.0[kind as usize];
+        let OfAKind { ours, arriving, arriving_since, .. } = &mut self.0[kind as usize];
+        *arriving_since = (!matches!(chunk, Chunk::End(_))).then(|| arriving_since.unwrap_or(docs.now()));
         match chunk {
             Chunk::New(bytes) if !(1..=Thresholds::USUAL.piece_bytes).contains(&bytes.len()) => return Err(Garbage),
             Chunk::New(bytes) => {

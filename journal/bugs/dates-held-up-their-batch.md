@@ -13,3 +13,5 @@
 **Fix.** The notes count towards the size of their batch.
 
 **Cost.** Such batches are more and smaller.
+
+**Independent reading.** The code was read, and real peers fetched 150 new documents with long names over a thin link through 14 kills, with every text right. That run did not tell this fix from the one for subscriptions.

@@ -19,3 +19,7 @@ Two of three do not suffice: a rest ends in a restart, after which a voter [wait
 A lone full voter was well within five minutes, with one document of 2 MB, 18 of them, and 60 of 600 kB.
 
 The tests draw only the rests, and run no peer, since `--clock-scale` does not speed up the wall clock. If three need a minute together, 3% of fleets take over an hour, against 86% by chance alone.
+
+**Second reading.** The quarters of an hour were tried only in a model. Clocks 20 s apart do as well as equal ones, but at 30 s, 63% of fleets lack a minute together after an hour.
+`two_full_voters_rest_in_turn` holds within a minute or mostly sticks, with or without this fix. Each rest doubles the supervisor's back-off, which is in real time, and at twenty times the pace its 30 s outlast every rest from the eighth on.
+The voters then keep step. At the true pace a full stay resets it. The earlier reading ran at that faster pace too.

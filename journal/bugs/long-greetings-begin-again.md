@@ -19,3 +19,6 @@ The test that had stood for this bug showed [another](dates-held-up-their-batch.
 A parent whose own subscription may be long waits for the child's greeting. The wire has two more messages, and the disk two more kinds of slot.
 
 **Limits.** Chunks are kept for each neighbour, so a new parent begins again. The list must fit, with a request to join, in what a stranger is allowed to say, as the fuzzer showed, so a message of over about 400 KB still needs one contact that is long enough.
+
+**Independent reading.** On real peers at 2 kbit/s, in contacts of a minute or less. An emptied ship fetched 300 documents with long names in 54 contacts, where an older program stopped at 34 documents.
+A ledger of some 35 chunks reached an emptied ship in 18 contacts, with both ends killed between them, and a newcomer in 7. The older program had neither after 25 and 35. A removed ship came home through 14 kills, with each edit once. Damage to kept chunks was not tried.

@@ -15,3 +15,6 @@ That ends by itself when the trees meet, which a second link would not.
 **Cost.** Edits take minutes that way, and the guest opens a local link every minute or two while it lasts.
 
 **What is left.** It does not move between sites. Each move there would cost a greeting over a satellite, and could keep cutting off a host whose link is too thin to finish one in a turn.
+
+**Independent reading.** On real peers, with packets dropped between the two members, while all three typed and deleted at random. In four runs, two with kills, the texts met within two minutes of their time after the typing. An older program's did not in ten.
+Nothing was lost, doubled, out of order or out of sight. In the run where they were traced, all ten edits reported `moved` had lost their neighbour to a member, and without deletes all were `exact`.

@@ -14,3 +14,6 @@
 A parent that can send none of what it owes now names those documents, so the others can be read without first being asked for, which worked for only 32 at a time.
 
 **Cost.** A change to the wire. If over 32 documents are stuck, they are only counted, and a search names most of the sound ones as unread too.
+
+**Independent reading.** On real peers with 45 sound documents, and 2 or 40 that were stuck, with one old disk or two. While in contact, each search found every document's new text or named it as unread, and no export wrote an old text.
+With 40 stuck, searches found 14 and 31 of the 45 by turns, and the export left out most. All were found once a sound copy came. The page was not tried.

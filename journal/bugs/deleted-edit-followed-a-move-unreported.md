@@ -14,3 +14,5 @@ This was found by reading the record and the code, and then shown in the simulat
 **Fix.** The deleted characters of a moved passage are compared too (`reordered_with`).
 
 **Cost.** One more pass over the document when its old copy is replaced, if it has moved text and this peer has stranded edits there. Reports err a little more towards `moved`.
+
+**A tester's try**, once, on real peers. A member typed in a moved stranded passage, and deleted that with its anchor. The text was right, and the outcomes were those of an older program. The passage did not change sides, so this shows only that nothing else broke.

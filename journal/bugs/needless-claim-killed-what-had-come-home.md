@@ -19,3 +19,6 @@ depended on them. The record has no claims, but this is what a second claim does
 withdrawn with them. To keep its report quiet would only hide that, and the checker rightly forbids it.
 
 **Runs after the fix.** 254048829 passed, once. Its timing is not seeded.
+
+**A tester's try**, on real peers. The bug showed on an older program, and not with the fix (2 of 2). The rest of a claim of two documents came home, and no text was lost. But if the claimant has itself typed on the stranded text, the claim is not retracted,
+since its own edit leaves `ids` not empty: a member's edit was withdrawn and reported, as before (2 of 2).

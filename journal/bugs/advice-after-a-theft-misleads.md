@@ -15,3 +15,5 @@ When a thief seated an absent ship, `status` advised waiting for the ship. And a
 What such a thief can do is unchanged, and is among the known issues. The last case only shows that the new steps work: the program is the same there.
 
 **Cost.** Longer advice.
+
+**Independent reading.** On real peers, `status` and `restore-council` gave the new advice for a lost council. The steps after a theft were not tried.

@@ -17,3 +17,6 @@ A line must be no older than its epochs, its admission must be that of its epoch
 Another newest checkpoint at an index that the reader has passed is a fork. On disk, a checkpoint stands for the one before only if its cut is the same too.
 
 **Cost.** None. No format changes. The indices in the head can still be put back, but they travel and are saved with every update.
+
+**Independent reading.** No honest history was refused. By reading, each honest change bears the index of its entry. On real peers: 57 epochs under kills, pauses and changes of voters, sites and policy, read by a retired laptop,
+and in one step by an absent one and a newcomer; and a restoration by a removed operator. No liar was run.

@@ -16,3 +16,5 @@
 
 **Tried.** Only on paper. A liar can reach the same size with many epochs or claims, or with long lists and names in the other unsigned parts. A limit on one update would shut out a ship that has been away for long,
 and the liar would send many small ones. A limit on the whole ledger would let it stop every true epoch, its own revocation included. Only entries that the voters sign would close this.
+
+**Independent reading.** On real peers, a removal and a restoration with reasons of 1,024 bytes spread. Longer ones were refused at the command, counted in bytes, so no honest epoch has one.

@@ -14,3 +14,5 @@ Meanwhile a `give-up --wait 1s` took two minutes. After Ctrl-C in the second rou
 **Fix.** The request itself waits for the council and the lock, so a client that leaves takes all of that with it. Only the appending of the text goes on alone, once it has begun.
 
 **Cost.** A motion that has left the peer cannot be called back. If Ctrl-C comes in that round trip, the document [can be empty](late-give-up-leaves-it-empty.md) until the command is run again.
+
+**Independent reading.** On real peers, four commands for the same two documents ran at once on two peers, and one was interrupted. After a second run each text stood once. `interrupted_give_up_doubles_its_text` held again.

@@ -13,3 +13,5 @@
 **Fix.** A `lost+found` in which nothing can be seen does not count.
 
 **Cost.** Usually only root can read it. If `fsck` has moved every file there, the peer starts as on an emptied disk.
+
+**Independent reading.** On real peers, a lone voter with an empty `lost+found` was filled again with no loss, and a member with a file in it reported one. Both started again. One that cannot be read was not tried.

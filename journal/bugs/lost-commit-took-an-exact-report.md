@@ -13,3 +13,5 @@
 **Fix.** An edit is done only if it is settled and has a report. If the entry says that it was `exact`, so does the new report. A give-up goes by the same rule, and calls it `unchecked`.
 
 **Cost.** None.
+
+**Independent reading.** The case held again on real peers. By reading, no way was found to double a report, or to call `exact` an edit that was settled otherwise. No other damage was tried.

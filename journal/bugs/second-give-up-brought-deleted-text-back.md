@@ -13,3 +13,5 @@
 **Fix.** Its clock must be zero. Any insert raises that, and it outlasts deletes and cleanup.
 
 **Cost.** If somebody has typed in the empty document and deleted that again, the text must be copied from `driftline losses`.
+
+**Independent reading.** On real peers, nothing came back from a backup that was taken before the text was put back, after that had been deleted and cleaned up. A camp that returned with an older edit did not keep a second run from finishing.

@@ -13,3 +13,5 @@
 **Fix.** It goes on past a refusal, and fails at the end with all of them. It stops only if the council does not answer, and then names the documents that are left.
 
 **Cost.** A mistyped name no longer keeps the documents after it from being given up.
+
+**Independent reading.** On real peers, a name that no document has, between two damaged ones, left both whole after a second run.

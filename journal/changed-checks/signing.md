@@ -20,6 +20,6 @@
 
 | What changed | Verdict |
 |---|---|
-| The 12 kbit/s half of `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` settles for 30 minutes, not 45, and may carry 4.5 MB, not 6. On seeds 1 to 9, the last marker went after 9 to 28 minutes, and 2.4 to 4.0 MB were carried. | |
-| The checker excuses a retired peer's text only for a give-up of that document that it has read in the same poll. | |
-| The lying peer has new lies, and sends any forged ledger without reading it if it is given a way. Its old lies are the same. | |
+| The 12 kbit/s half of `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` settles for 30 minutes, not 45, and may carry 4.5 MB, not 6. On seeds 1 to 9, the last marker went after 9 to 28 minutes, and 2.4 to 4.0 MB were carried. | **Stricter** than the row above, and just what its verdict asked. Seed, load and the limit on slack are the same. It is still twice the first deadline of 15 minutes, so not as strict as that. By reading: the seeds were not run again. |
+| The checker excuses a retired peer's text only for a give-up of that document that it has read in the same poll. | **Stricter.** `record.read()` moves on only after this check, so it is the index before that poll, and the claims after it are some of those that excused before. The excuse for damage is the same. By reading. |
+| The lying peer has new lies, and sends any forged ledger without reading it if it is given a way. Its old lies are the same. | **As strict.** `return`, `seize` and `coup` take the same branches, and without `BACKDATE` it sends the same update. No old case has changed. By reading: the patch applies, but was not built. |

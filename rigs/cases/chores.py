@@ -186,6 +186,44 @@ def retired_carrier_drops_its_mates_log():
             expect_a_warning(mate)
 
 
+def carrier_outlives_the_councils_ship():
+    """Two of three voters are on a ship. It hands its log to a tender, and is lost. In the control two are ashore."""
+    with fleet("a", "b") as peers:
+        a, b = peers
+        dead, bridge, tender = join(peers, "dead", "ship"), join(peers, "bridge", "ship"), join(peers, "tender")
+        a.cli("voters", *(voters := ["a", "bridge" if TRIGGER else "b", "dead"]))
+        until("the voters sit", lambda: all(it.voters() == voters for it in peers))
+        time.sleep(3)
+        stop(a, b)
+        dead.write("log", "Weeks of log.\n")
+        until("the tender has it", lambda: "Weeks" in tender.text())
+        time.sleep(20)
+        dead.stop(signal.SIGKILL)
+        bridge.stop(signal.SIGKILL)
+        time.sleep(15)
+        expect_a_warning(tender)
+
+
+def retired_carrier_keeps_a_thiefs_edit():
+    """A stolen laptop replaces all the text aboard, and is revoked. The carrier is retired. The control only removes it."""
+    with fleet("a", "b", "c", voters="abc") as peers:
+        a, thief = peers[0], join(peers, "thief", "ship")
+        shore, mate = at_sea(peers)
+        until("the thief has it", lambda: "Weeks" in thief.text())
+        thief.edit("log", [0, len(thief.text()), "Forged.\n"])
+        until("the carrier has that", lambda: "Forged" in mate.text())
+        stop(thief, mate)
+        start(*shore)
+        a.cli("revoke", "thief")
+        a.cli("retire", "dead")
+        a.cli("retire" if TRIGGER else "remove", "mate")
+        a.write("log", "Shore.\n")
+        time.sleep(8)
+        mate.start()
+        until("it hears", lambda: mate.standing("thief") == "revoked")
+        expect(soon(lambda: "Weeks" in mate.text() and "Forged" not in mate.text(), 20), f"it shows {mate.text()!r}")
+
+
 def emptied_volume_with_lost_and_found():
     """`data` is a link to a new volume. In the control that has no `lost+found`."""
     with fleet("a", "b", "c", "d", voters="abc") as (a, b, c, d):
@@ -238,4 +276,4 @@ if __name__ == "__main__":
     main(rsync_of_a_snapshot_passes_for_a_restart, rsync_of_the_voters_snapshots_forks_the_fleet,
          chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent,
          carrier_moves_site, carrier_at_another_site, retired_carrier_drops_its_mates_log, emptied_volume_with_lost_and_found,
-         lost_commit_takes_a_report)
+         lost_commit_takes_a_report, carrier_outlives_the_councils_ship, retired_carrier_keeps_a_thiefs_edit)

@@ -22,6 +22,6 @@ Of 15 more seeds that another reader found, 12 pass now: see also [two orders](o
 771208272 and 6640850 came from [a revoked peer's edit that the fleet had](revoked-peers-delivered-edit-keeps-shipmates-apart.md). 771204684 was the checker's fault: the edit that a preview no longer showed was a revoked peer's, in no cut.
 Nor was 6640850, the one `APART` in 1,200 seeds from 6640000, which shows two orders and also fails at 9b56c23.
 
-Voyage 316954542, on the commit that [retracts needless claims](needless-claim-killed-what-had-come-home.md) before it was rebased, fails as `APART`, 1 of 100. Two removed shipmates differ, and one counts `unfit base` 22 times. No claim was retracted in it. It is not traced.
+Voyage 316954542, on the commit that [retracts needless claims](needless-claim-killed-what-had-come-home.md) before it was rebased, fails as `APART`, 1 of 100. Two removed shipmates differ, and one counts `unfit base` 22 times. No claim was retracted in it. The two [went by different stable checkpoints](crew-in-a-chain-disagrees-on-stable.md).
 
-Voyage 3975837892, 1 of 2,000, failed as `APART` too, shortly before that commit. One of the two counts `preview refused` and `unfit base` again and again. It is not traced either.
+Voyage 3975837892, 1 of 2,000, failed as `APART` too, shortly before that commit. One of the two counts `preview refused` and `unfit base` again and again. It fails at 88f13e35 too: [a refused preview stops other documents](refused-preview-stops-other-documents.md).

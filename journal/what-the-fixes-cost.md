@@ -25,3 +25,14 @@ as when a [trimmed view](bugs/views-outgrow-their-text.md) is built again.
 [The second sync](bugs/second-sync-slows-a-shared-disk.md) takes `save_p99` from under 80 ms to over 200 where 600 real peers share one disk, and
 [stubs](bugs/stubs-cost-over-four-bytes.md) take an edit from 3.5 bytes to 4.3. The page's keystrokes, search and `import` were not timed.
 Each bug's file has its cost in formats and availability.
+
+## Signatures, fences and chunks
+
+`peak-short.toml`, simulated, at 88f13e35 and with signed epochs, the voters' fences, samples and chunked greetings. Three runs each, in turns, on a machine that ran nothing else. All pass.
+
+| | delay_p99 | Bytes an edit | Memory multiple | Processor time of the simulation |
+|---|--:|--:|--:|--:|
+| 88f13e35 | 2.1 s | 4.31 | 0.57 | 1,358, 1,256, 1,142 s |
+| With those | 2.3 s | 4.29 | 0.57 | 1,306, 1,252, 1,098 s |
+
+The delay is of one seed, and its cause was not sought. Real processes were not timed, and nor were the four syncs a minute that renew a folder's birthmark.

@@ -20,4 +20,4 @@ Beyond 16 such documents none is named, and none is `fresh`. Text on a laptop th
 **Runs after the fix**, one each, whose timing is not seeded. 254048817 passed. The tester's `x_olddarker` 9001 and 9002 no longer broke F3, and still [broke T4](bystander-waits-for-a-claim.md).
 
 **A tester's try**, on real peers. Copied and emptied disks among typing shipmates, in a returning crew, and as voters beside 18 stranded documents were all confirmed once the council was back, also with the ship gone. Two faults are new, both beside a ship that must fetch much over a thin link before it can claim.
-An old disk refuses reads past its four minutes while contact with the voters comes and goes, since each return renews its patience (15 minutes in 2 of 9 runs, 7 to 11 in 4). And a restarted peer says that it has compared with no member, names no cause, and refuses `import --replace` (18 minutes, 2 of 2).
+[An old disk refused reads past its four minutes](old-disk-waited-out-a-slow-return.md) while contact with the voters comes and goes, since each return renews its patience (15 minutes in 2 of 9 runs, 7 to 11 in 4). And [a restarted peer](unconfirmed-beside-a-slow-return.md) said that it had compared with no member, names no cause, and refuses `import --replace` (18 minutes, 2 of 2).

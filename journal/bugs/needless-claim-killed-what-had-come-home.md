@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Found by: the story `old_disk`, seed 254048829
-- Cases: none
+- Cases: `neighbours.py needless_claim`, and `needless_claim_of_a_mate_that_has_typed`, which is expected to fail
 - Test: `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` and `known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** Two deletes of a voter in good standing were withdrawn, issued again and reported `exact` (T4). No text was lost.

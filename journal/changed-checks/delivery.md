@@ -45,3 +45,5 @@
 | `a_subscription_that_outlasts_each_contact_crosses_in_several`, whose contacts went from 40 to 100 after it had failed with the fix | Looser than its draft, but it weakens no earlier check: its fleet is new, and the old test keeps its 40. The draft's limit was wrong for this fleet. On real peers, a like fleet gains about six documents in each contact and needs 54. Without the fix it stops at 34 documents, and has no more after 100. The simulated test itself was not run without the fix. |
 | `rigs/promises/planted/bugs.patch` | As strict: one line of context follows the code. The planted bug is the same, and the patch applies. It was not built. |
 | The search of an old disk, which was a known issue | Stricter: the same fleet and demand, and four more. |
+
+As that verdict asks, the old demand on three resting peers is back as an expected failure: `known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together`.

@@ -116,6 +116,13 @@ mod tests {
         assert!(fleets_of_a_thousand_that_take_an_hour([0, 10, 3600]) < 150);
     }
 
+    /// A few fleets in a thousand take longer, so this cannot pass by chance.
+    #[test]
+    #[should_panic(expected = "after an hour")]
+    fn known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together() {
+        assert!((0..100_000).all(|_| meet([0; 3], HOUR)), "some have not met after an hour");
+    }
+
     #[test]
     #[should_panic(expected = "after an hour")]
     fn known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together() {

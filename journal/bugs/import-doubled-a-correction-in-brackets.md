@@ -13,3 +13,5 @@
 **Fix.** A line that has only grown, or has kept half of its words, is a correction, and stands once. It is still named.
 
 **Cost.** Two equal entries that read much like the stub which they replace count once, with that warning, as [in the place of any other line](import-dropped-an-entry.md).
+
+**Independent test.** On a real peer, "(see page 4)." stands once, and "Took 1 drum." for "(none yet)" twice. "1 drum taken" for "(no drum taken)" stands once, as the cost says. All are named.

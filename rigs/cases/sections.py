@@ -51,7 +51,31 @@ def import_puts_its_entry_before_an_earlier_one(trigger=True):
         expect(text.index("10:00") < text.index("11:00") or not is_silent(ran), repr(text))
 
 
+def import_takes_any_deeper_line_for_a_note(trigger=True):
+    """A colleague adds a note, indented by a tab. The file adds an item, indented by spaces."""
+    with fleet("a") as (a,):
+        text, ran = merged(a, "- Boat\n", [[7, 0, ("\t" if trigger else "  ") + "DO NOT USE\n"]], "- Boat\n  - Dinghy\n")
+        expect(text.index("DO NOT") < text.index("Dinghy") or not is_silent(ran), repr(text))
+
+
+def import_leaves_a_note_whose_item_is_gone(trigger=True):
+    """The file adds a note to an item that a colleague has moved to the end."""
+    with fleet("a") as (a,):
+        base = "- Mast\n- Boat\n- Hut\n- Crane\n"
+        theirs = [[len(base), 0, "- Boat\n"], [7, 7, ""]] if trigger else [[len(base), 0, "- Sledge\n"]]
+        text, ran = merged(a, base, theirs, base.replace("Boat\n", "Boat\n  DO NOT USE\n"))
+        expect("- Boat\n  DO NOT USE" in text or not is_silent(ran), repr(text))
+
+
+def import_fills_in_a_form_whose_name_has_grown(trigger=True):
+    with fleet("a") as (a,):
+        base = "## Boat\nfuel: ok\noil: ok\n"
+        text, ran = merged(a, base, [[3, 0, "Spare "] if trigger else [3, 4, "Crane"]], base.replace("fuel: ok", "fuel: LEAK"))
+        expect(not is_silent(ran), repr(text))
+
+
 CASES = [
+    import_takes_any_deeper_line_for_a_note, import_leaves_a_note_whose_item_is_gone, import_fills_in_a_form_whose_name_has_grown,
     import_adds_to_a_colleagues_entry, import_adds_to_a_section_that_has_moved,
     import_puts_a_colleagues_line_under_its_new_heading, import_puts_its_entry_before_an_earlier_one,
 ]

@@ -15,4 +15,4 @@
 **Cost.** More warnings, and a colleague's addition can be parted at an empty line. Of 10,000 of the tester's random merges at the ends of sections, none is wrong that was right before or at 88f13e35.
 None is wrong and unnamed, where 1,064 were. 534 are wrong and named, and 321 that were right have a new warning.
 
-**Independent test.** On a real peer, the log above keeps its order and is named, as do logs with dates or padded times. But [a line that is indented further](import-takes-a-deeper-line-for-a-note.md) now jumps ahead unnamed.
+**Independent test.** On a real peer, the log above keeps its order and is named, as do logs with dates or padded times. But [a line that is indented further](import-takes-a-deeper-line-for-a-note.md) jumped ahead unnamed, and is now named.

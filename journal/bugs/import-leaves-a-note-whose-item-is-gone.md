@@ -1,13 +1,15 @@
 # `import` leaves a note under another item if its own has been moved or dropped
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_leaves_a_note_whose_item_is_gone`
-- Test: `import_leaves_a_note_whose_item_is_gone` in `rigs/cases/sections.py`
+- Test: `a_note_that_has_lost_its_item_is_named` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
 
 **How it showed.** The file added an indented "DO NOT USE" under "- Boat", which a colleague had moved or deleted. It stood under "- Mast", with no warning. So it does under a colleague's new item in a list with empty lines between the items.
 
-**Cause.** `strays` knows headings and paragraphs, but no items. `joins_after` looks at indentation only if no empty line comes before the note.
+**Cause.** `strays` knows headings and paragraphs, but no items. `joins_after` looks at indentation only if no empty line comes before the note. It is older than d38f0d39.
 
-**Fix.** None yet. It is older than d38f0d39.
+**Fix.** `strays` also names an indented addition that has come to stand under another item. It is not moved: that was not tried.
+
+**Cost.** More warnings. No text changes. A line with no letters is taken for padded figures, and is not named.

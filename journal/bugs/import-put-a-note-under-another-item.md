@@ -14,4 +14,4 @@
 
 **Cost.** If both sides add a note and then an item, or the order of two times is at stake, a note can still stand under the other side's item. It is named.
 
-**Independent test.** On a real peer, it holds at the end and in the middle, with CRLF, with a wide space and with no last line end. It brought [a fault](import-takes-a-deeper-line-for-a-note.md), and leaves [moved items and lists with empty lines](import-leaves-a-note-whose-item-is-gone.md).
+**Independent test.** On a real peer, it holds at the end and in the middle, with CRLF, with a wide space and with no last line end. It brought [a fault, since mended](import-takes-a-deeper-line-for-a-note.md), and leaves [moved items and lists with empty lines](import-leaves-a-note-whose-item-is-gone.md).

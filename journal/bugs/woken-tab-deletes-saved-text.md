@@ -1,13 +1,16 @@
 # Backspaces at a tab that is just waking delete saved text in front of its typing
 
 - Class: lost
-- State: open
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `woken_tab_deletes_saved_text`
-- Test: `woken_tab_deletes_saved_text` in `rigs/cases/page.mjs`
+- Test: "until the text is back, a woken tab deletes only what it has typed since" in `web/src/sync/tab.test.ts`
 
 **How it showed.** Over plain HTTP, a tab hung after "Fuel is low. Day 2.", and another saved the "Day 2.". Its user held Backspace for those six characters as it woke. The document became "Fuel is lDay 2.", and the list does not name what went.
 
-**Cause.** `listShared` takes the typing out of the editor until the next text comes, and the editor goes on taking keys. They meet what stood before the typing.
+**Cause.** `listShared` takes the typing out of the editor until the next text comes, and the editor goes on taking keys. They meet what stood before the typing. [The mark](woken-tab-wiped-out-the-news-of-a-takeover.md) of d38f0d39 brought it to this case, in which no saved text went before. By reading, a tab that learnt of a takeover from the draft had the same gap already.
 
-**Fix.** None yet. [The mark](woken-tab-wiped-out-the-news-of-a-takeover.md) of d38f0d39 brought it to this case, in which no saved text went before. By reading, a tab that learnt of a takeover from the draft had the same gap already.
+**Fix.** From then until the next text, the editor takes no change that deletes saved text. What was typed since can be deleted.
+
+**Cost.** Such a key does nothing, and the page does not say why. That includes typing over a selection, and lasts for as long as the peer is down.
+By reading, keys are taken again once the text has come, even if the other tab has not yet saved the typing, and while changes are held for a composition.

@@ -14,6 +14,6 @@ Keys that made it "Day 2!" were neither saved nor listed, if a colleague had del
 **Fix.** A tab that goes on with a draft also leaves a mark under another key, with the typing that it found. The first tab then [lists what is pending](woken-tab-went-on-with-shared-typing.md), and whatever of the mark's it has taken back.
 
 **Cost.** Where the browser has no locks, a mark stays for an hour, or until the page is next open after that. That of a draft of over 50,000 characters has no typing, so what is taken back in that moment is not listed.
-A full storage takes no mark. Typing that was only changed in its middle is listed as taken back too.
+A full storage takes no mark.
 
-**Independent test.** In Chromium, Backspaces and keys that all waited behind a long task are listed. But [Backspaces that go on as the tab wakes](woken-tab-deletes-saved-text.md) now delete saved text, and [saved typing can be listed as deleted](woken-tab-says-that-typing-was-deleted.md).
+**Independent test.** In Chromium, Backspaces and keys that all waited behind a long task are listed. But [Backspaces that go on as the tab wakes](woken-tab-deletes-saved-text.md) deleted saved text, and [saved typing could be listed as deleted](woken-tab-says-that-typing-was-deleted.md). Both are mended.

@@ -24,6 +24,10 @@ export class HeldChanges {
     private readonly show: (step: Step) => void,
   ) {}
 
+  get isEmpty(): boolean {
+    return this.steps.length === 0;
+  }
+
   receive(step: Step): void {
     if (this.steps.length > 0) return void this.steps.push(step);
     if (!this.view.compositionStarted || !this.disturbs(step.changes)) return this.show(step);

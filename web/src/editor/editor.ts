@@ -38,6 +38,9 @@ const follower = new Compartment();
 
 export function createEditor(parent: HTMLElement, session: Session, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
+  // While changes are held for a composition, the editor has another text than the replica.
+  const isRefused = (transaction: Transaction): boolean =>
+    isTyping(transaction) && held.isEmpty && session.refuses(transaction.changes);
   const view = new EditorView({
     parent,
     doc: session.replica.shown,
@@ -65,11 +68,9 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       ]),
     ],
     dispatchTransactions(transactions) {
+      if (transactions.some(isRefused)) return;
       view.update(transactions);
-      for (const transaction of transactions) {
-        if (transaction.docChanged && !transaction.annotation(Transaction.remote))
-          session.type(held.carry(transaction));
-      }
+      for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
     },
   });
   const held = new HeldChanges(view, ({ changes, author }) =>
@@ -82,6 +83,10 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     if (!changes.empty) held.receive({ changes, author });
   };
   return view;
+}
+
+function isTyping(transaction: Transaction): boolean {
+  return transaction.docChanged && !transaction.annotation(Transaction.remote);
 }
 
 /** The cursor stays in front of what others insert at it, but not of typing that another tab has saved for this one. */

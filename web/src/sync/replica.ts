@@ -46,6 +46,8 @@ export interface Draft {
   sent?: Sent & { rest: Hunk[] };
   /** Whoever goes on uses the ids that the tab would have, so the peer notices if it did get further. */
   nextId: string;
+  /** How many keys have deleted pending typing so far. */
+  takeBacks?: number;
   /** No tab has used `nextId` before this moment, in milliseconds on the browser's clock. */
   at: number;
 }
@@ -63,6 +65,7 @@ export class Replica {
   private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
   private nextId: string;
+  private takeBacks: number;
   private sharedAt?: number;
   private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
@@ -73,6 +76,7 @@ export class Replica {
     this.sent = inherited?.sent;
     this.sharedAt = inherited?.at;
     this.nextId = inherited?.nextId ?? `${freshId()}-0`;
+    this.takeBacks = inherited?.takeBacks ?? 0;
   }
 
   get shown(): Text {
@@ -112,8 +116,20 @@ export class Replica {
     return deletesFrom(this.pending, typed) ? this.hunks() : [];
   }
 
+  /** Whether a key has deleted pending typing since an earlier draft was made. */
+  hasTakenBackSince({ takeBacks = 0 }: Pick<Draft, "takeBacks">): boolean {
+    return this.takeBacks > takeBacks;
+  }
+
+  /** Whether `typed` would delete any of the peer's text. */
+  losesSavedTextBy(typed: ChangeSet): boolean {
+    const { pending } = this;
+    return deletedUnits(pending.compose(typed)) > deletedUnits(pending);
+  }
+
   type(typed: ChangeSet): void {
     const changes = inWholeCharacters(this.shown, typed);
+    if (deletedUnits(changes) > 0 && deletesFrom(this.pending, changes)) this.takeBacks++;
     this.table.type(changes);
     this.show(changes);
   }
@@ -203,6 +219,7 @@ export class Replica {
       hunks: this.hunks(),
       sent: this.sent && { ...this.sent, rest },
       nextId: this.nextId,
+      takeBacks: this.takeBacks,
       at: this.sharedAt ?? now,
     };
   }
@@ -316,6 +333,12 @@ function deletesFrom(earlier: ChangeSet, later: ChangeSet): boolean {
     return units;
   };
   return inserted(earlier.compose(later)) < inserted(earlier) + inserted(later);
+}
+
+function deletedUnits(changes: ChangeSet): number {
+  let units = 0;
+  changes.iterChangedRanges((from, to) => (units += to - from));
+  return units;
 }
 
 function rangesOf(changes: ChangeSet): string {

@@ -90,6 +90,11 @@ export class Session {
     else this.flush();
   }
 
+  /** While shared typing is out of the editor, keys that are meant to delete it would meet its neighbours. */
+  refuses(changes: ChangeSet): boolean {
+    return this.listed.length > 0 && this.replica.losesSavedTextBy(changes);
+  }
+
   /** Whether this text, which is just coming from the peer, is the user's own, as another tab has saved it. */
   isTypingThatReturns(text: string): boolean {
     return text !== "" && this.listed.some((typing) => typing.text.startsWith(text));

@@ -231,6 +231,44 @@ test("a correction that comes before the other's writes is listed, and not sent 
   expect(owner.listed()).toContainEqual(["unknown", "Day 2!"]);
 });
 
+test("until the text is back, a woken tab deletes only what it has typed since", async () => {
+  const { owner, heir, session, type } = await shared();
+  saveDay2(heir.connect());
+  const refusesBackspace = () => {
+    const { length } = session.replica.shown;
+    return session.refuses(ChangeSet.of({ from: length - 1, to: length }, length));
+  };
+  owner.tab.refresh();
+  expect(refusesBackspace()).toBe(true);
+  type("!");
+  expect(refusesBackspace()).toBe(false);
+  session.type(ChangeSet.of({ from: 5, to: 6 }, 6));
+  owner.connect().tell("Log: Day 2.", "a:0:11");
+  expect(refusesBackspace()).toBe(false);
+});
+
+test("typing that a woken tab has saved itself is not listed as taken back, despite an earlier correction", async () => {
+  const [store, heirs] = [new Profile(), new Profile()];
+  const [owner, heir] = [openTab(store), openTab(heirs)];
+  const session = owner.tab.open("log");
+  const socket = owner.connect();
+  socket.tell("Log: ", "a:0:5");
+  session.type(ChangeSet.of({ from: 5, insert: "D" }, 5));
+  session.type(ChangeSet.of({ from: 6, insert: "ay 3" }, 6));
+  session.type(ChangeSet.of({ from: 9, to: 10, insert: "2." }, 10));
+  heirs.setItem(store.key(0), store.getItem(store.key(0))!);
+  await heir.tab.adoptDrafts();
+  const { id, patches } = socket.edits[0];
+  const heirSocket = heir.connect();
+  heirSocket.say({ type: "saved", id, ids: "a:5:1" });
+  heirSocket.tell("Log: D", "a:0:6");
+  socket.say({ type: "change", id, patches, ids: "a:5:1", runs: ["a:5:1"], version: "2", author: "ship" });
+  const mark = Array.from({ length: heirs.length }, (_, at) => heirs.key(at)).find((key) => key.includes("taken"))!;
+  store.setItem(mark, heirs.getItem(mark)!);
+  owner.tab.refresh();
+  expect(owner.listed()).toEqual([["unknown", "ay 2."]]);
+});
+
 test("a mark that comes after the typing was listed lists nothing more", async () => {
   const { store, owner, heir, type, catchUp } = await shared({ isUnseen: true });
   saveDay2(heir.connect());

@@ -38,9 +38,8 @@ interface StoredDraft extends Draft {
 }
 
 /** That another tab has gone on with a draft. */
-interface Mark {
+interface Mark extends Pick<Draft, "nextId" | "takeBacks"> {
   at: number;
-  nextId: string;
   typing: Typing[];
 }
 
@@ -126,8 +125,9 @@ export class Tab {
         this.keep(key, { doc, peerKey }, replica);
         if (!needsMark || this.known.get(key) === found) return;
         needsMark = false;
-        const { nextId, hunks }: Draft = JSON.parse(found!);
-        this.marks.put(key, { at: browser.now(), nextId, typing: found!.length <= MARK.mostUnits ? hunks : [] });
+        const { nextId, takeBacks, hunks }: Draft = JSON.parse(found!);
+        const typing = found!.length <= MARK.mostUnits ? hunks : [];
+        this.marks.put(key, { at: browser.now(), nextId, takeBacks, typing });
       },
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
@@ -153,14 +153,15 @@ export class Tab {
     return tabOf(key) === this.name ? this.marks.get(key) : undefined;
   }
 
-  /** Lists what the other tab went on with, if that is no longer pending here. False if the mark is no news. */
+  /** Lists what the other tab went on with, if the user has deleted it here. False if the mark is no news. */
   private takeMark(key: string, doc: string, replica: Replica): boolean {
     const mark = this.markOn(key);
     if (!mark) return false;
     const isNews = replica.stillCountsFrom(mark.nextId);
     const pending = replica.hunks();
-    const takenBack = mark.typing.filter((piece) => !pending.some((hunk) => includes(hunk, piece)));
-    if (isNews && takenBack.length > 0) this.unsaved.add(doc, this.browser.now(), "taken-back", takenBack);
+    const gone = mark.typing.filter((piece) => !pending.some((hunk) => includes(hunk, piece)));
+    if (isNews && gone.length > 0 && replica.hasTakenBackSince(mark))
+      this.unsaved.add(doc, this.browser.now(), "taken-back", gone);
     this.marks.remove(key);
     return isNews;
   }

@@ -24,7 +24,7 @@ use rewrites::{are_alike, is_replaced};
 use side::Side;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
-use strays::{joins_after, may_go_on, strays};
+use strays::{begins_plainly, joins_after, may_go_on, strays};
 
 pub struct Merged {
     /// From their text to the merged one. They leave alone every line that we did not change.
@@ -149,7 +149,8 @@ impl<'a> Merger<'a> {
         let ours_go_first = ours_go_on || may_cling && (theirs.has_changed(at) || ours.has_changed(at.wrapping_sub(1)));
         let theirs_go_first =
             theirs_go_on || may_cling && (ours.has_changed(at) || theirs.has_changed(at.wrapping_sub(1)));
-        let is_order_unsure = ours_go_first && (theirs_go_first || !ours_go_on || lead > 0);
+        let is_order_unsure =
+            ours_go_first && (theirs_go_first || !ours_go_on || lead > 0 || begins_plainly(their_added));
         let mut their_lines = their_lines.map(|at| Kept::theirs(theirs, at));
         let our_lines = our_lines.filter(|_| !is_same).map(|at| Kept::ours(ours, at));
         self.draft.begin(clashes || is_order_unsure);

@@ -30,12 +30,19 @@ pub fn may_go_on(earlier: &[Line], later: &[Line]) -> bool {
     })
 }
 
-fn indent(line: &Line) -> usize {
-    line.text.len() - line.text.trim_start().len()
+/// Whether only their indentation can show that these lines begin something new.
+pub fn begins_plainly(lines: &[Line]) -> bool {
+    lines.first().is_some_and(|line| !line.is_blank() && depth(line) == PLAIN)
 }
 
-/// The additions of `side` that have lost the line above them, and their heading or paragraph too, as indexes of `merged`.
-/// `sources` says which of the side's lines each of `merged` is.
+/// In columns, with a tab stop at every fourth.
+fn indent(line: &Line) -> usize {
+    let spaces = line.text.chars().take_while(|it| it.is_whitespace());
+    spaces.fold(0, |column, space| if space == '\t' { column / 4 * 4 + 4 } else { column + 1 })
+}
+
+/// The additions of `side` that have lost the line above them, and their heading, paragraph or item too,
+/// as indexes of `merged`. `sources` says which of the side's lines each of `merged` is.
 pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option<usize>>) -> Vec<usize> {
     let mut places = vec![None; side.lines.len()];
     sources.zip(0..).filter_map(|(source, at)| Some((source?, at))).for_each(|(source, at)| places[source] = Some(at));
@@ -49,7 +56,9 @@ pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option
     let has_strayed = |was: &Surroundings, is: &Surroundings| {
         let has_left_its_paragraph =
             old_paragraphs.contains(&was.paragraph) && !kept_paragraphs.contains(&(was.paragraph, is.paragraph));
-        !is_same(was.above, is.above) && (!is_same(was.heading, is.heading) || has_left_its_paragraph)
+        let has_left_its_item = was.item.is_some() && !is_same(was.item, is.item);
+        !is_same(was.above, is.above)
+            && (!is_same(was.heading, is.heading) || has_left_its_paragraph || has_left_its_item)
     };
     let firsts = side.blocks.values().filter_map(|block| block.new.clone().find(|&at| !side.lines[at].is_blank()));
     Vec::from_iter(firsts.filter_map(|at| places[at].filter(|&place| has_strayed(&before[at], &after[place]))))
@@ -71,14 +80,24 @@ struct Surroundings {
     /// For a heading, the one of which it is a part.
     heading: Option<usize>,
     paragraph: usize,
+    /// The nearest line above that is indented less. Figures alone are only padded, and have none.
+    item: Option<usize>,
 }
 
 fn surroundings(lines: &[Line]) -> Vec<Surroundings> {
     let (mut all, mut headings, mut above, mut paragraph) = (Vec::new(), Vec::new(), None, 0);
+    let mut items: Vec<(usize, usize)> = Vec::new();
     for (at, line) in lines.iter().enumerate() {
+        let mut item = None;
+        if !line.is_blank() {
+            let its_indent = indent(line);
+            items.truncate(items.partition_point(|&(indent, _)| indent < its_indent));
+            item = items.last().map(|&(_, at)| at).filter(|_| line.text.contains(char::is_alphabetic));
+            items.push((its_indent, at));
+        }
         headings.retain(|&heading| depth(&lines[heading]) < depth(line));
         paragraph += usize::from(line.is_blank() || depth(line) != PLAIN);
-        all.push(Surroundings { above, heading: headings.last().copied(), paragraph });
+        all.push(Surroundings { above, heading: headings.last().copied(), paragraph, item });
         headings.extend((depth(line) != PLAIN).then_some(at));
         above = if line.is_blank() { above } else { Some(at) };
     }

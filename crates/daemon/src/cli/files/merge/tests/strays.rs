@@ -90,7 +90,35 @@ fn a_colleagues_lines_that_go_on_with_the_section_stay_first() {
 #[test]
 fn an_indented_note_stays_under_its_item() {
     let both = "  DO NOT USE\n- Crane\n";
-    assert_eq!(appended("- Boat\n", "- Crane\n", "  DO NOT USE\n"), (both.into(), vec![]));
+    assert_eq!(appended("- Boat\n", "- Crane\n", "  DO NOT USE\n"), (both.into(), vec![2]));
     assert_eq!(appended("- Boat\n", "  DO NOT USE\n", "- Crane\n"), (both.into(), vec![]));
     assert_eq!(appended("-11.0\n", "-10.5\n", " -9.5\n"), ("-10.5\n -9.5\n".into(), vec![2]));
+}
+
+#[test]
+fn a_tab_is_deeper_than_two_spaces() {
+    assert_eq!(appended("- Boat\n", "\tDO NOT USE\n", "  - Dinghy\n").0, "\tDO NOT USE\n  - Dinghy\n");
+}
+
+#[test]
+fn lines_that_go_first_by_their_indentation_alone_are_named() {
+    for (base, theirs, ours) in [
+        ("Monday 12\n", "Tuesday 13\n", "    Wed 14\n"),
+        ("The mast is up.\n", "It holds.\n", "    The boat is out.\n"),
+        ("1. Open\n", "2. Fill\n", "   slowly\n3. Shut\n"),
+    ] {
+        assert_eq!(appended(base, theirs, ours).1.first(), Some(&2), "{ours}");
+    }
+}
+
+#[test]
+fn a_note_that_has_lost_its_item_is_named() {
+    let (base, ours) = ("- Mast\n- Boat\n- Hut\n- Crane\n", "- Mast\n- Boat\n  DO NOT USE\n- Hut\n- Crane\n");
+    for theirs in ["- Mast\n- Hut\n- Crane\n- Boat\n", "- Mast\n- Hut\n- Crane\n"] {
+        assert_eq!(merged(base, theirs, ours).1, [2], "{theirs}");
+    }
+    assert_eq!(appended("- Boat\n", "\n- Crane\n", "\n  DO NOT USE\n").1.len(), 1);
+    for theirs in ["- Mast\n- Boat, red\n- Hut\n- Crane\n", "- Mast\n- Boat\n  Oars\n- Hut\n- Crane\n"] {
+        assert!(merged(base, theirs, ours).1.is_empty(), "{theirs}");
+    }
 }

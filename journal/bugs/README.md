@@ -1,70 +1,76 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 218 mended, 29 partly mended, 27 open, and 2 that no program can mend.
+One file for each bug that has been found since 0d7b917: 280 mended, 43 partly mended, 17 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | open | `known_issue_the_retry_of_a_lost_rival_deletes_other_text_once_its_own_is_deleted_again` |
-| [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | open | `known_issue_text_that_both_sides_replaced_is_deleted_again_though_both_new_texts_are_lost` |
+| [A retired carrier keeps a revoked laptop's edits, and a log that it alone has stays deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | open | `chores.py retired_carrier_keeps_a_thiefs_edit` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` |
-| [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | open | `known_issue_a_voter_and_its_running_copy_can_fork_across_a_partition` |
-| [`import` can put a new section in the middle of a colleague's new one](import-split-a-new-section.md) | wrong | open | `known_issue_a_new_section_splits_one_that_a_colleague_wrote_in_the_place_of_another` |
-| [`import` can take one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | open | `known_issue_a_rule_is_left_over_where_both_sides_drop_a_section` |
-| [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | open | `known.py large_claim_hides_a_living_council` |
-| [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next` |
-| [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | open | `known.py late_give_up_doubles_its_text` |
-| [One member with a changed program can take over the fleet](ledger-is-not-signed.md) | security | open | `removed_key_takes_over` |
-| [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | open | `member_stops_the_council` |
+| [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
+| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
-| [A claim that lists thousands of rivals can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md) | hang | open | `known_issue_a_claim_that_lists_thousands_of_rivals_outlasts_each_contact` |
-| [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | open | `known_issue_a_subscription_that_outlasts_each_contact_never_crosses` |
+| [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | open | `the_council_grows_again_from_one_voter_through_a_one_way_partition` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | open | `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` |
+| [A removed laptop refuses every base from a shipmate that has not said how far it has purged](crew-in-a-chain-disagrees-on-stable.md) | promise | open | see its file |
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | open | `known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside` |
 | [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `every_start_stays_in_memory` |
-| [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | open | `known_issue_a_member_of_a_real_fleet_can_be_run_with_fast_timers` |
-| [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | open | `known_issue_two_members_do_not_sync_through_one_removed_peer` |
-| [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | open | `known_issue_an_edit_to_a_document_that_has_lost_its_name_is_not_handed_back` |
-| [A ship believes no member that it has not heard of](no-proof-of-admission.md) | promise | open | `newcomer_and_cut_off_ship_never_sync` |
-| [An old disk cannot search while nobody can send it the rest of one document](old-disk-cannot-search-past-one-document.md) | promise | open | `known_issue_an_old_disk_cannot_search_while_nobody_can_send_the_rest_of_one_document` |
-| [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | promise | open | `known_issue_a_retry_is_put_off_on_a_damaged_peer_after_a_give_up` |
-| [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | open | `known_issue_a_retry_of_a_saved_edit_is_put_off_while_a_damaged_peer_joins_again` |
+| [Status does not name a last copy if a lost ship's own voters have cut it](last-copy-of-a-cut-was-not-named.md) | promise | open | `chores.py carrier_outlives_the_councils_ship` |
+| [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
+| [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | open | `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` |
+| [A preview that is refused again and again stops the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | open | `known_issue_a_refused_preview_stops_other_documents` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | open | `bytes_per_edit` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` |
-| [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | partly mended | `known_issue_an_edit_without_a_stub_passes_for_the_start_of_the_other_lifes` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | partly mended | `an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | partly mended | `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
 | [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | partly mended | `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` |
+| [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | partly mended | `and though the keys come before the other's writes` |
+| [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | partly mended | `known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_sound_peer` |
 | [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | partly mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
 | [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | partly mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
 | [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | partly mended | `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | partly mended | `a_renumbered_step_is_not_taken_for_its_twin` |
+| [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | partly mended | `known_issue_the_only_form_is_not_named_if_just_its_number_has_changed` |
+| [`import` leaves a note under another item if its own has been moved or dropped](import-leaves-a-note-whose-item-is-gone.md) | wrong | partly mended | `a_note_that_has_lost_its_item_is_named` |
 | [`import` of a changed column mistook the rows of a table, or typed them anew](import-mistook-rows-of-readings.md) | wrong | partly mended | `rows_keep_their_characters_when_a_column_of_readings_changes` |
+| [`import` took one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | partly mended | `a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named` |
 | [`import` put a colleague's change on the wrong row, if two rows had swapped their times](import-took-swapped-rows-for-corrected.md) | wrong | partly mended | `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another` |
+| [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | partly mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
 | [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | partly mended | `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` |
 | [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | partly mended | `known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported` |
-| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
+| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired` |
 | [An edit was called `moved` though its anchor had moved before it was typed](moved-after-the-move.md) | wrong | partly mended | `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed` |
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
 | [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | partly mended | `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` |
-| [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | partly mended | `known_issue_a_leader_that_is_reverted_with_its_memory_forks_unseen` |
+| [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | partly mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
+| [A snapshot that was written back in place after a crash passed for a restart](snapshot-put-back-after-a-crash.md) | wrong | partly mended | `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` |
+| [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | partly mended | `woken_tab_types_before_its_own_words` |
+| [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | partly mended | `known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_damaged_peer` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
+| [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `known_issue_a_forged_ledger_can_have_any_number_of_epochs` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
-| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | partly mended | `known_issue_three_peers_that_rest_in_turn_can_take_hours_to_be_up_together` |
-| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
+| [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
+| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | partly mended | `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` |
+| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` |
-| [An entry in `[addresses]` under a former name hid the peer's new local address](former-name-hid-a-new-address.md) | promise | partly mended | `an_entry_under_a_former_name_does_not_hide_a_new_local_address` |
 | [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | partly mended | `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place` |
+| [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer` |
+| [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice` |
+| [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `no_credentials_pass_that_no_operator_in_office_stands_behind` |
+| [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker` |
+| [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | partly mended | `neighbours.py restart_beside_a_slow_return` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
 | [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` |
+| [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
+| [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
 | [Damage to a returning peer took a saved edit, and no loss named it](damage-in-a-return-names-no-loss.md) | lost | mended | `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` |
 | [A power cut and one damaged bit or sector lost saved edits, with no report](damage-passed-for-a-torn-write.md) | lost | mended | `a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit` |
@@ -75,9 +81,12 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
-| [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `nor, for its %s, because what was saved under it is gone` |
+| [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
+| [`import` dropped an entry that took the place of "(none yet)"](import-dropped-a-first-entry.md) | lost | mended | `a_first_entry_in_the_place_of_a_stub_counts_twice_and_any_line_that_both_replaced_is_named` |
+| [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `empty_lines_beyond_an_entry_do_not_make_it_count_once` |
+| [`import` dropped an entry because the file equalled one of long ago](import-took-a-file-for-a-copy-of-an-old-one.md) | lost | mended | `a_file_that_equals_one_from_before_its_export_is_no_copy_of_that` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
 | [One old sector of the log threw away saved edits that its copy had](old-sector-of-a-log-hid-its-copy.md) | lost | mended | `of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins` |
 | [An old table went unnoticed if the other log seemed to follow on from it](old-table-hid-behind-the-other-log.md) | lost | mended | `an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it` |
@@ -93,32 +102,41 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [After a restore, a peer deleted a saved edit that it took for a doubled retry](repeated-edit-taken-for-a-double.md) | lost | mended | `the_same_edit_a_day_later_stays_when_a_backup_from_between_is_put_back` |
 | [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_in_place_is_a_copy` |
 | [A restore under a running peer replaced its lock, and let a second process in](restore-replaced-the-lock.md) | lost | mended | `a_restore_of_every_file_does_not_let_a_second_process_in` |
+| [A retired laptop silently dropped a shipmate's log that it alone had](retired-laptop-dropped-its-shipmates-log.md) | lost | mended | `a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it` |
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
+| [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | mended | `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
 | [A second, stale give-up emptied the mended document](stale-give-up-emptied-the-new-text.md) | lost | mended | `a_give_up_that_was_asked_before_another_was_read_spares_the_new_text` |
 | [Typing that a paused tab took back stayed in silence, if another tab had saved it](taken-back-typing-stays.md) | lost | mended | `typing that a paused tab takes back is deleted or listed, though another has saved it` |
+| [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | mended | `text_that_both_sides_replaced_stays_if_both_new_texts_are_lost` |
 | [Two histories of the ledger were taken for one, and saved edits vanished](two-histories-taken-for-one.md) | lost | mended | `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
 | [A peer took out one copy of a doubled entry while a colleague deleted the other](undoing-a-double-lost-both-copies.md) | lost | mended | `a_doubled_entry_stands_once_whichever_copy_a_colleague_deletes` |
 | [A give-up or a write-off dropped text that a peer held and did not show, with no report](unshown-text-went-unreported.md) | lost | mended | `edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_up` |
 | [The way out of a fork dropped an edit in silence](way-out-of-a-fork.md) | lost | mended | `an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop` |
-| [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
+| [Backspaces at a tab that is just waking delete saved text in front of its typing](woken-tab-deletes-saved-text.md) | lost | mended | `woken_tab_deletes_saved_text` |
+| [A tab that woke after a takeover could show a wrong text, and lose all later typing](woken-tab-went-on-with-shared-typing.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
+| [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
 | [A council of copies confirmed its text by its old roster](copies-confirmed-by-their-old-roster.md) | wrong | mended | `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` |
+| [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | mended | `a_voter_and_its_running_copy_do_not_fork_across_a_partition` |
 | [A voter and its running copy each went on as the only voter](copy-of-a-voter-went-on-alone.md) | wrong | mended | `a_voter_whose_running_copy_became_the_only_one_decides_nothing` |
 | [A dead link passed for alive for minutes, and old text for fresh](dead-link-passes-for-alive.md) | wrong | mended | `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` |
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
+| [An edit that was deleted with its anchor followed a moved passage, unreported](deleted-edit-followed-a-move-unreported.md) | wrong | mended | `an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_its_anchor` |
 | [A revoked peer's text showed again on the laptop that had deleted it](deleted-text-shows-again.md) | wrong | mended | `a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete` |
 | [`doctor` and `export` passed off a damaged document as whole](doctor-misses-an-incomplete-document.md) | wrong | mended | `neither_the_doctor_nor_an_export_passes_off_what_is_left_of_a_document_as_whole` |
 | [The doctor called a folder damaged after a plain power cut, and exited with 0 on damage if it salvaged](doctor-took-a-power-cut-for-damage.md) | wrong | mended | `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing` |
 | [A document that vanished together with both copies of the store's head was never fetched again](document-vanished-with-the-head.md) | wrong | mended | `a_document_that_vanishes_together_with_the_stores_head_is_fetched_again` |
+| [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved goes in again only on a confirmed disk: %s` |
 | [The editor showed an emoji that the peer had as two U+FFFD](emoji-in-halves.md) | wrong | mended | `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` |
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` |
+| [After damage, an edit from an earlier absence was called `exact` without a look](exact-after-damage-of-an-edit-from-an-earlier-absence.md) | wrong | mended | `an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at` |
 | [An edit was called `exact` though nothing was left to show that](exact-without-evidence.md) | wrong | mended | `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` |
 | [A file that was exported from a trimmed view was said to hold edits that the peer lacked](export-from-a-trimmed-view.md) | wrong | mended | `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
@@ -128,15 +146,28 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [A large import was cut in mid-line](import-cut-a-line-in-two.md) | wrong | mended | `a_large_paste_leaves_the_line_below_it_to_a_colleague` |
+| [`import` doubled a last line in brackets that both sides had corrected alike](import-doubled-a-correction-in-brackets.md) | wrong | mended | `the_same_correction_of_a_last_line_in_brackets_counts_once` |
+| [`import` doubled a ticked job in a plain list, and kept one that was struck](import-doubled-a-job-in-a-plain-list.md) | wrong | mended | `a_list_merges_though_its_title_or_its_first_job_is_new` |
+| [`import` put its lines ahead of a colleague's that went on with the same section](import-jumped-ahead-of-a-colleagues-lines.md) | wrong | mended | `a_colleagues_lines_that_go_on_with_the_section_stay_first` |
+| [`import` kept, with no warning, a line that one side deleted and the other moved and changed](import-kept-a-deleted-line-that-was-moved-and-changed.md) | wrong | mended | `a_line_that_one_side_deleted_and_the_other_moved_and_changed_is_named` |
 | [`import` still put a reading under the wrong heading, in a text with a title, rules or no blank lines](import-knew-too-few-headings.md) | wrong | mended | `nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_no_blank_lines` |
+| [`import` put a line that was added to a section under another heading](import-left-an-addition-under-another-heading.md) | wrong | mended | `a_line_that_is_added_to_the_last_section_stays_above_a_colleagues_new_one` |
 | [`import` mistook one line for another, and rewrote more than its user had changed](import-mistook-lines.md) | wrong | mended | `a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_characters` |
 | [`import` put a tick or a reading under the wrong heading](import-moved-a-change-to-another-section.md) | wrong | mended | `a_change_stays_under_its_heading_where_sections_have_the_same_lines` |
+| [An import of a salvage made documents of `lost+found/`](import-of-a-salvage-published-its-oddments.md) | wrong | mended | `an_import_of_a_salvage_leaves_its_oddments_out_but_no_document_that_is_named_like_them` |
 | [`import` typed in again what the peer had yet to get back](import-on-an-old-disk.md) | wrong | mended | `an_import_on_an_old_disk_waits_for_what_that_lacks` |
+| [`import` put an indented note under a colleague's new item](import-put-a-note-under-another-item.md) | wrong | mended | `an_indented_note_stays_under_its_item` |
 | [After `import` had corrected an item of one word, a late tick landed on the next line](import-retyped-a-corrected-item.md) | wrong | mended | `an_item_of_one_word_that_is_corrected_keeps_its_box` |
+| [`import` put a new section in the middle of a colleague's new one](import-split-a-new-section.md) | wrong | mended | `a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another` |
+| [`import` puts any line that is indented further ahead of a colleague's, with no warning](import-takes-a-deeper-line-for-a-note.md) | wrong | mended | `a_tab_is_deeper_than_two_spaces` |
 | [`import` took bases that it could not use for none, and misnamed files](import-without-its-bases.md) | wrong | mended | `a_base_that_cannot_be_read_or_written_is_not_taken_for_none` |
 | [An imported line lost its spaces and its end, if a colleague deleted the line that it replaced](imported-line-lost-its-spaces.md) | wrong | mended | `a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole` |
+| [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
+| [A late edit took a word of one character that `import` had corrected](late-edit-took-an-imported-digit.md) | wrong | mended | `a_late_line_takes_no_word_of_one_character` |
+| [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | mended | `giving_up.py late_give_up_doubles_its_text` |
 | [A laptop that moved to a cut-off ship made all its text `fresh`](moved-laptop-makes-a-ship-fresh.md) | wrong | mended | `a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there` |
+| [One emptied voter forked the ledger, if it had been seated again without noticing](new-seat-was-taken-on-trust.md) | wrong | mended | `council.py reseated_voter_forks` |
 | [A peer that was put back from a backup called its re-anchored edit `exact`](old-disk-calls-a-moved-edit-exact.md) | wrong | mended | `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` |
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
@@ -152,17 +183,23 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
 | [A revocation that was answered 503 was carried out later](rejected-motion-took-effect.md) | wrong | mended | `a_motion_that_may_have_left_is_never_called_rejected` |
+| [A removed peer took a shipmate's delete for its own side's, though the cut that it held showed a rival](removed-peer-forgot-the-cut-that-it-held.md) | wrong | mended | `a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit` |
 | [A word that an input method had only opened again was left beside its result](reopened-word-left-beside-its-result.md) | wrong | mended | `so is one that ends at once, even a word that was only opened again: %j, %j` |
+| [A report had an imported phrase backwards](report-had-an-imported-phrase-backwards.md) | wrong | mended | `a_phrase_is_sent_in_the_order_in_which_it_is_read` |
 | [A report told of the revocation of an earlier laptop with the same name](report-told-a-namesakes-story.md) | wrong | mended | `a report does not tell of the revocation of an earlier laptop with the same name` |
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
 | [A retry that crossed a give-up took effect again, in the new text](retry-crossed-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_does_not_take_effect_again` |
+| [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
 | [Search left documents and phrases out in silence](search-left-things-out.md) | wrong | mended | `every_match_is_counted` |
+| [A second `give-up` brought back text that had been deleted since the first](second-give-up-brought-deleted-text-back.md) | wrong | mended | `a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since` |
+| [A draft was saved twice, because an id was skipped after `base-too-old`](skipped-id-let-a-draft-be-saved-twice.md) | wrong | mended | `an edit whose base was too old leaves no id unused, under which an older draft would be saved again` |
 | [A ticket that was made under a slow clock died when the clock was set right](slow-clock-ended-a-ticket.md) | wrong | mended | `a_ticket_outlives_the_setting_of_a_slow_leaders_clock` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
+| [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_each_stay_whole` |
 | [The page put typing in the wrong place, if its peer came back without the text beside it](typing-beside-text-that-an-old-disk-lacks.md) | wrong | mended | `typing %s text that an old disk lacks is listed` |
 | [An entry that was typed during a restart landed under a colleague's heading](typing-landed-under-a-colleagues-heading.md) | wrong | mended | `typing at the end of %j stays above a colleague's later entry, or is listed` |
 | [An entry that was begun during a restart went between a colleague's heading and their words](typing-split-a-colleagues-entry.md) | wrong | mended | `typing %j on an empty line does not split a colleague's %j` |
@@ -171,12 +208,17 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
 | [The last columns of a wide table were not on the paper](wide-table-cut-off-on-paper.md) | wrong | mended | `a table of a month's days fits on paper` |
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
-| [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
+| [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | mended | `one_host_s_announcements_push_out_no_other_s` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
 | [An expired ticket worked again when a clock was put back, and wrote an entry at each knock](expired-ticket-lives-on.md) | security | mended | `a_ticket_expires_by_either_clock_and_stays_dead` |
+| [A forged ledger with a date in the future could mute every operator for good](forged-ledger-dated-ahead.md) | security | mended | `no_forged_ledger_dates_anything_ahead` |
+| [A forged ledger with a date in the past could frame an honest peer, undo a revocation, or destroy a ledger](forged-ledger-dated-back.md) | security | mended | `no_forged_ledger_dates_an_epoch_or_its_lines_back` |
+| [A forged ledger at the last index left no room to restore the council, so the liar could never be revoked](forged-ledger-leaves-no-room-to-restore.md) | security | mended | `however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council` |
+| [Forged ledgers could revive a dead ticket or a withdrawn order, hide a thief's name, or make `revoke` say "done"](forged-ledger-revives-a-signature.md) | security | mended | `a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_who_have_heard` |
+| [One member with a changed program could revoke the founder, or put a motion in an operator's name](forged-motion-or-ledger-changes-the-roster.md) | security | mended | `no_forged_ledger_admits_or_appoints_anyone` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
 | [Revoke on the page could hit a member of the thief's choice](page-revoked-by-name.md) | security | mended | `the page names a member by its key, which no renaming changes` |
 | [After a folder had been copied, other users could read the password of a proxy](proxy-password-after-a-copy.md) | security | mended | `a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password` |
@@ -185,21 +227,21 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
-| [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
-| [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
-| [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
-| [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
-| [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |
+| [A claim that lists thousands of rivals can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md) | hang | mended | `a_claim_with_thousands_of_rivals_crosses_in_short_contacts` |
 | [A command waited for ever, or called a busy peer an impostor](command-waited-for-ever.md) | hang | mended | `a_port_that_says_nothing_is_given_up` |
 | [A document full of control characters froze the tab](control-characters-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
 | [Two copies of a folder took a slow link from each other before either could use it](copies-take-a-link-from-each-other.md) | hang | mended | `two_copies_take_turns_at_a_slow_link` |
+| [Small changes to many documents never crossed in short contacts](dates-held-up-their-batch.md) | hang | mended | `small_changes_to_many_documents_do_not_wait_for_all_their_dates` |
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
 | [A fork went unnamed, and the peers of one side lost each other](fork-not-named.md) | hang | mended | `two_sides_that_have_removed_each_other_both_name_the_fork` |
+| [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `many_lines_are_dropped_before_a_long_word_in_good_time` |
 | [A large return, or reading its reports, stops the peer for many seconds](large-return-stops-the-peer.md) | hang | mended | `the_reports_of_many_documents_read_their_bundle_once` |
+| [A removed ship changed its parent every half minute, and never got a ledger that came in chunks](ledger-in-chunks-passed-for-idle.md) | hang | mended | `the_first_seeds_pass` |
 | [A large paste filled the logs of a nearly full disk, and could never be flushed](logged-paste-could-not-be-flushed.md) | hang | mended | `a_commit_goes_past_the_logs_if_they_would_leave_no_room_to_flush_it` |
 | [A lone voter waited for a restoration that it did not need](lone-voter-waited-for-a-needless-restoration.md) | hang | mended | `a_voter_that_was_put_back_unnoticed_is_named_in_the_roster_before_it_is_left_alone` |
+| [A roster or a subscription that outlasts each contact begins again](long-greetings-begin-again.md) | hang | mended | `a_subscription_that_outlasts_each_contact_crosses_in_several` |
 | [One long line froze the editor](long-line-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
 | [One edit with many patches on a long line froze every tab that had it open](many-patches-froze-the-editor.md) | hang | mended | `ten thousand changes to one long line of emoji are shown` |
 | [A peer that had been mended never offered its copy to a damaged leader](mended-peer-offered-no-remnant.md) | hang | mended | `a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader` |
@@ -221,10 +263,12 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
-| [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
+| [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | see its file |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [An edit was `unchecked` though cleanup had waited for its author to look](checker-refutes-a-true-unchecked.md) | promise | mended | `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` |
 | [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` |
+| [The checker wanted a report of given-up text from a disk that never had it](checker-took-a-later-backup-for-a-reading.md) | promise | mended | `a_backup_from_after_a_give_up_owes_no_report_for_the_disk_that_it_replaces` |
+| [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [A removed crew stopped syncing when its laptops reached each other only in a chain](crew-in-a-chain.md) | promise | mended | `a_removed_crew_syncs_along_any_chain` |
@@ -232,27 +276,40 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A crew wrote apart after one of it was removed again](crew-writes-apart.md) | promise | mended | `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` |
 | [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
+| [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
+| [A full disk that went read-only was still called full](failed-disk-was-still-called-full.md) | promise | mended | `a_full_disk_that_then_fails_is_no_longer_called_full` |
+| [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | mended | `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` |
+| [`join --find-again` failed if `contacts.json` was missing](find-again-needed-contacts.md) | promise | mended | `a_member_with_no_contacts_is_given_some_of_its_own_fleet` |
 | [The advice for a fork could leave a fleet with no operator](fork-advice-left-no-operator.md) | promise | mended | `the_advice_for_a_fork_keeps_an_operator` |
 | [Nobody named a fork if the restored founder had forgotten a member with a longer ledger](fork-with-a-longer-stranger-not-named.md) | promise | mended | `a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone` |
+| [An entry in `[addresses]` under a former name hid the peer's new local address](former-name-hid-a-new-address.md) | promise | mended | `an_entry_under_a_former_name_does_not_hide_a_new_local_address` |
 | [The fuzzer fails a wait for a document that is damaged on every disk, without following its advice](fuzzer-follows-half-the-advice.md) | promise | mended | `the_operator_follows_the_advice_to_give_up_a_document_that_is_damaged_on_every_disk` |
 | [The fuzzer's operator restored the council on a copy that was away, and forked the fleet](fuzzer-restores-an-absent-copy.md) | promise | mended | `the_operator_brings_a_copy_back_before_restoring_the_council_on_it` |
 | [The fuzzer refuted a follower's `moved` by the provisional `exact` of a peer that was away](fuzzer-trusts-an-absent-exact.md) | promise | mended | `a_followers_move_is_not_refuted_by_the_provisional_exact_of_a_peer_that_is_away` |
 | [`give-up` emptied a document of over 8 MiB, and then could not put its text back](give-up-of-a-large-document.md) | promise | mended | `a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read` |
+| [A give-up on a nearly full disk emptied the document, and could not put its text back](give-up-on-a-nearly-full-disk.md) | promise | mended | `a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_back` |
 | [A member in good standing was re-anchored because 48 hours ran out](good-standing-reanchored.md) | promise | mended | `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` |
 | [The page said that an edit on one disk would survive anything](held-by-everyone-on-one-disk.md) | promise | mended | `an edit that only one laptop has is not said to be held by everyone` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
 | [An `init` or `join` that was cut short could neither be run again nor its peer started](interrupted-init-could-not-be-repeated.md) | promise | mended | `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` |
+| [Status did not name a last copy whose author was at another site](last-copy-at-another-site-was-not-named.md) | promise | mended | `a_carrier_that_has_moved_names_its_author_until_the_edits_have_left` |
+| [Status did not say that a disk had the last copy of a shipmate's edits](last-copy-of-a-shipmates-edits-was-not-named.md) | promise | mended | `the_last_copy_of_a_shipmates_edits_is_named_until_they_have_left` |
 | [The manual gave an edit that changes nothing the wrong length](length-of-an-empty-edit.md) | promise | mended | `an_edit_that_changes_nothing_uses_one_id` |
 | [An old disk had no list, search or export while one document could not be sent to it](list-waited-for-a-document-that-nobody-could-send.md) | promise | mended | `an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document` |
 | [A peer that a shipmate's claim locks out does not say why it waits](lock-out-gives-no-reason.md) | promise | mended | `a_peer_that_a_shipmates_claim_locks_out_says_so` |
 | [Along a long chain of slow links, cleanup stopped](long-chain-stops-cleanup.md) | promise | mended | `voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it` |
+| [A new volume's `lost+found` passed for damage](lost-and-found-passed-for-damage.md) | promise | mended | `a_volume_with_only_its_lost_and_found_is_empty` |
+| [A lost commit took an `exact` report for good](lost-commit-took-an-exact-report.md) | promise | mended | `a_report_that_a_lost_commit_takes_is_made_again_though_its_last_look_is_left` |
 | [After a give-up, markers stayed in other documents of an idle fleet, and status did not say why](markers-outlast-a-give-up.md) | promise | mended | `markers_go_when_a_give_up_takes_back_the_only_uncut_edit` |
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
+| [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
 | [Two peers in contact showed the same stranded text in different places](old-copies-keep-two-orders.md) | promise | mended | `an_old_copy_that_is_behind_takes_its_parents_order` |
 | [A returned laptop that could not catch up did not show the shore's edits that its shipmate brought](old-copy-that-cannot-catch-up-is-not-refreshed.md) | promise | mended | `an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore` |
+| [An old disk cannot search while nobody can send it the rest of one document](old-disk-cannot-search-past-one-document.md) | promise | mended | `an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of` |
+| [An old disk beside a slow return refused reads for as long as its link to the voters came and went](old-disk-waited-out-a-slow-return.md) | promise | mended | `neighbours.py old_disk_beside_a_slow_return` |
 | [A ship's old request to return undid a later removal, while the ship was switched off](old-request-undid-a-removal.md) | promise | mended | `a_request_to_return_that_was_held_up_undoes_no_later_removal` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |
@@ -265,13 +322,17 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [Renaming a hub cut off the ships that dialled it by `[addresses]`](renamed-hub-is-not-dialled.md) | promise | mended | `an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed` |
 | [Renaming a hub cut off the ships that reached it by `[addresses]` and TCP](renamed-hub-is-not-tunnelled-to.md) | promise | mended | `a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed` |
+| [`remove` of a retired laptop said that it had been removed](retired-laptop-was-said-to-be-removed.md) | promise | mended | `a_retired_laptop_is_not_said_to_be_removed` |
+| [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | mended | `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` |
 | [A returned member's edits waited for the council](returned-members-edits-wait-for-the-council.md) | promise | mended | `a_returned_members_edits_reach_another_site_without_the_council` |
 | [Shipmates showed different texts if a revoked peer's edit was stranded aboard, and the fleet had it](revoked-peers-delivered-edit-keeps-shipmates-apart.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before` |
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
+| [A `give-up` of several documents could not be finished by running it again](second-give-up-stopped-at-what-was-done.md) | promise | mended | `a_give_up_goes_on_past_a_document_that_needs_none` |
 | [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `a_usual_flush_writes_little_parity` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
+| [Status gave no reason for refusing reads after a move](status-gave-no-reason-for-held-reads.md) | promise | mended | `a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads` |
 | [SIGTERM ended in exit code 1 if the stop was the first to find the disk full](stop-fails-on-a-full-disk.md) | promise | mended | `a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
@@ -281,4 +342,10 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |
 | [A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it](withdrawn-alive-had-no-look.md) | promise | mended | `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |
+| [A woken tab says "You deleted some of this" of typing that nobody deleted](woken-tab-says-that-typing-was-deleted.md) | promise | mended | `woken_tab_says_that_typing_was_deleted` |
 | [A cut was written off while a member that held it was away](write-off-went-by-an-old-word.md) | promise | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
+| [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
+| [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |
+| [One WebSocket message took a gigabyte](one-message-took-a-gigabyte.md) | crash | mended | `a_message_takes_little_more_memory_than_its_size` |
+| [With a cut full of holes, a return takes gigabytes](return-takes-gigabytes.md) | crash | mended | `old_copies_share_a_cut_that_is_full_of_holes` |
+| [`run` exited if the key and its spare could not be read for a moment](unreadable-key-ended-the-process.md) | crash | mended | `a_start_waits_for_a_key_that_cannot_be_read_and_neither_can_its_spare` |

@@ -4,7 +4,7 @@
 - State: open
 - Found by: the fuzzer
 - Cases: none
-- Test: none yet. `driftline-lab fuzz --voyages --first 3975837892 --seeds 1` shows it at 88f13e35 and at bda6e76e.
+- Test: `known_issue_a_refused_preview_stops_other_documents` in `rigs/lab/tests/simulated/fuzzer.rs`, which replays the seed
 
 **How it showed.** As `APART`. A returned laptop had previews of two documents, and the whole of a third. With no council in reach it met a removed crew of another site, which refused
 [the previews](shipmates-write-apart-on-a-preview.md). Its stranded edits to the third document had not reached that crew four minutes later, though nobody there had a preview of it.

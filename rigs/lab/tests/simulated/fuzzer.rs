@@ -21,3 +21,11 @@ fn the_first_seeds_with_backups_put_back_pass() {
     let tally = fuzz::run(0..200, fuzz::run_backups, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+/// No script shows journal/bugs/refused-preview-stops-other-documents.md yet. A change to the protocol may take this history away.
+#[test]
+#[should_panic(expected = "APART")]
+fn known_issue_a_refused_preview_stops_other_documents() {
+    let tally = fuzz::run(3_975_837_892..3_975_837_893, fuzz::run_voyages, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty(), "{tally}");
+}

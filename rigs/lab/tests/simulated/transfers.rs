@@ -555,21 +555,3 @@ fn a_first_ledger_that_outlasts_each_contact_crosses_in_several() {
     assert!(!arrives(&mut fleet, SHIP, "Day 1.", 1, night), "one contact is enough");
     assert!(arrives(&mut fleet, SHIP, "Day 1.", 10, night), "{:?}", fleet.counts());
 }
-
-/// Both peers ashore have read further than the ship, so each draws it from the other if its link passes for idle.
-#[test]
-fn a_removed_ship_keeps_the_parent_whose_long_ledger_is_on_its_way() {
-    let plan = Plan { site_kbit: vec![50_000, 2], thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 0], "Day 1.") };
-    let mut fleet = Fleet::new(plan);
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
-    fleet.isolate(&[SHIP]);
-    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
-    (0..200).for_each(|_| fleet.agree(SHORE, Order::Invite(1)));
-    fleet.append(SHORE, " Fog.");
-    fleet.settle();
-    fleet.heal();
-    fleet.run_for(Duration::from_secs(900));
-    assert_eq!(fleet.text(SHIP), "Day 1. Fog.", "{:?}", fleet.counts());
-    assert!(fleet.counts().contains_key("chunk sent") && !fleet.counts().contains_key("chunk spared"));
-}

@@ -13,3 +13,5 @@
 **Fix.** `strays` also names an indented addition that has come to stand under another item. It is not moved: that was not tried.
 
 **Cost.** More warnings. No text changes. A line with no letters is taken for padded figures, and is not named.
+
+**Independent test.** Of 250 random merges of lists on a real peer, none lost the note, and each whose item was dropped or moved alone was right or named. It is not named [if another item takes that place](import-hands-a-note-to-another-item.md), or if only the item's first line goes and the note follows its other lines.

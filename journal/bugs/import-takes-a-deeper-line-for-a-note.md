@@ -13,3 +13,5 @@
 **Fix.** Indentation is counted in columns, with a tab stop at every fourth. Where it alone puts the file's lines ahead of a colleague's, the place is named.
 
 **Cost.** A true note is named too: of 10,000 random merges at the ends of sections, about 330 more have a warning, and none is newly wrong. The padded row, the indented paragraph and the note with a step still go first, now with that warning: the text does not say which is meant, and the other order [puts notes under other items](import-put-a-note-under-another-item.md).
+
+**Independent test.** On a real peer, in 77 random lists with tabs and spaces where one side added a note and the other an item or a part, the note kept its outermost item.

@@ -12,3 +12,5 @@
 **Fix.** A message whose chunks are arriving counts as a transfer (`LongMessages::receiving_since`). Its sender does not count it, and may leave for a better parent.
 
 **Not scripted.** A removed ship that fetched a ledger for 200 s kept its parent without the fix too. So the seed has some further condition, which was not found, and a change to the protocol may take its history away.
+
+**Independent test.** On real peers, a removed ship on 2 kbit/s was 400 invitations behind. It was home as soon with either peer ashore paused meanwhile as with neither, in one run each. Which was its parent, and whether chunks were arriving just then, was not seen.

@@ -36,3 +36,5 @@ A carrier that has merged a shipmate's old copy, or withdrawn edits alive, lists
 
 **Fuzzing the claims' `stayed`.** 2,000 plain seeds and 500 with `--backups` from 3778253361 passed. Of 1,000 with `--voyages`, 3778253389 has a needless `moved`, and has it without this change too.
 That edit was typed on a merged old copy, into a passage whose left neighbour a shipmate had just deleted there. The shipmate then carried the passage, and the author issued the edit itself. It was not traced further, and has no test of its own.
+
+**Independent test.** On real peers, the edit is `exact` with no delete, with an insert before the passage, and with a delete after it is home, where it was `moved` before. It is `moved` if the delete comes before or during the mate's return, or if it was typed before the first move. But [a carrier that has heard of the delete](carrier-says-that-a-follower-stayed.md) brings a false `exact`.

@@ -12,3 +12,5 @@
 **Fix.** That wait ends four minutes after the last new peer was met (`met_another` in `peer/currency.rs`). The case broke in 6 runs of 6 without that, and held in 6 of 6 with it. It has no quick test yet.
 
 **Cost.** Such a read may lack the ship's text, and says that it is not confirmed. While the voters are away, reads still wait for four minutes after each of their returns.
+
+**Independent test.** One more run of the case held. Every answer was neither `confirmed` nor `fresh`, and reads were refused in each later absence of the voter. A shipmate that returns after the four minutes was not tried.

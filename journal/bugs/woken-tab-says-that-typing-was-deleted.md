@@ -13,3 +13,5 @@
 **Fix.** The replica counts the keys that delete pending typing. The draft and the mark carry that count, and nothing is listed as taken back unless it has grown since.
 
 **Cost.** A field in the draft and the mark, and one more pass over the pending typing for a key that deletes.
+
+**Independent test.** Its case holds in Chromium. By reading, no key that takes typing back escapes the count.

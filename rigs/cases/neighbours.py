@@ -136,5 +136,41 @@ def needless_claim_of_a_mate_that_has_typed():
     needless_claim(True)
 
 
+def carrier_that_heard_the_delete_says_it_stayed(mate_hears=True):
+    """A passage has moved, and is typed on from. The shore deletes its new neighbour before the mate brings both home."""
+    with sites("base", "ship", "mate", kbit={"base": 16, "ship": 16, "mate": 16}) as ps:
+        base, ship, mate = ps
+        base.edit("log", [6, 1, " Fog."]); rest(*ps)
+        with at_sea([ship], [base, mate]):
+            ship.write("log", " Ice" + os.urandom(40_000).hex())
+        base.cli("remove", "ship")
+        base.edit("log", [6, 5, ""]); rest(base, mate)
+        mate.stop(); ship.start()
+        until("the ship has issued it", lambda: "Fog" not in ship.text() and ship.standing("ship") == "member"
+              and (s := ship.status())["state"] == "member" and not s["stranded"] and s["reports"])
+        ship.stop(signal.SIGKILL); pause(base); start(ship, mate)
+        until("the mate has the passage", lambda: mate.text().startswith("Day 1. Ice"))
+        ship.write("log", " ahead.")
+        until("and what follows it", lambda: "ahead" in mate.text())
+        ship.stop(signal.SIGKILL); pause(mate); resume(base)
+        base.edit("log", [3, 3, ""])
+        if mate_hears:
+            resume(mate)
+            until("the mate has the delete", lambda: " 1." not in mate.text())
+        mate.stop(signal.SIGKILL)
+        until("both are removed", lambda: base.cli("remove", "ship", "mate") or True)
+        rest(base)
+        if base.text() != "Day":
+            raise TimeoutError("set-up: it has crossed too soon")
+        mate.start()
+        until("both edits are home", lambda: base.text().endswith(" ahead."))
+        rest(base, mate); ship.start()
+        until("the ship is back", lambda: base.standing("ship") == "member")
+        rest(*ps)
+        until("its reports are final", lambda: [it["provisional"] for it in ship.call("/v1/reports")] == [False, False])
+        expect(outcomes(ship) == ["moved", "moved"], f"its passage has moved since, and the ship is told {outcomes(ship)}")
+
+
 if __name__ == "__main__":
-    main(restart_beside_a_slow_return, old_disk_beside_a_slow_return, needless_claim, needless_claim_of_a_mate_that_has_typed)
+    main(restart_beside_a_slow_return, old_disk_beside_a_slow_return, needless_claim, needless_claim_of_a_mate_that_has_typed,
+         carrier_that_heard_the_delete_says_it_stayed)

@@ -67,6 +67,24 @@ def import_leaves_a_note_whose_item_is_gone(trigger=True):
         expect("- Boat\n  DO NOT USE" in text or not is_silent(ran), repr(text))
 
 
+def import_hands_a_note_to_the_item_in_its_place(trigger=True):
+    """The file adds a note to an item. A colleague has struck that, and put another in its place."""
+    with fleet("a") as (a,):
+        base = "- Mast\n- Boat\n- Hut\n"
+        theirs = [7, 7, "- Crane\n" if trigger else ""]
+        text, ran = merged(a, base, [theirs], base.replace("Boat\n", "Boat\n  DO NOT USE\n"))
+        expect("- Boat\n  DO NOT USE" in text or not is_silent(ran), repr(text))
+
+
+def import_hands_a_note_to_an_item_that_swapped_with_its_own(trigger=True):
+    """A colleague adds a note to the last item. The file has swapped that with the first, or as a control has dropped it."""
+    with fleet("a") as (a,):
+        base = "- Stove\n\n- Hut\n\n- Mast\n"
+        ours = "- Mast\n\n- Hut\n\n- Stove\n" if trigger else "- Stove\n\n- Hut\n"
+        text, ran = merged(a, base, [[len(base), 0, "  DO NOT USE\n"]], ours)
+        expect("- Mast\n  DO NOT USE" in text or not is_silent(ran), repr(text))
+
+
 def import_fills_in_a_form_whose_name_has_grown(trigger=True):
     with fleet("a") as (a,):
         base = "## Boat\nfuel: ok\noil: ok\n"
@@ -75,6 +93,7 @@ def import_fills_in_a_form_whose_name_has_grown(trigger=True):
 
 
 CASES = [
+    import_hands_a_note_to_the_item_in_its_place, import_hands_a_note_to_an_item_that_swapped_with_its_own,
     import_takes_any_deeper_line_for_a_note, import_leaves_a_note_whose_item_is_gone, import_fills_in_a_form_whose_name_has_grown,
     import_adds_to_a_colleagues_entry, import_adds_to_a_section_that_has_moved,
     import_puts_a_colleagues_line_under_its_new_heading, import_puts_its_entry_before_an_earlier_one,

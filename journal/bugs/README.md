@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 280 mended, 43 partly mended, 17 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 281 mended, 43 partly mended, 19 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -8,6 +8,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 |---|---|---|---|
 | [A retired carrier keeps a revoked laptop's edits, and a log that it alone has stays deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | open | `chores.py retired_carrier_keeps_a_thiefs_edit` |
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` |
+| [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | open | `import_hands_a_note_to_the_item_in_its_place` |
 | [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
@@ -23,6 +24,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A preview that is refused again and again stops the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | open | `known_issue_a_refused_preview_stops_other_documents` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | open | `bytes_per_edit` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` |
+| [A tab that is just waking drops what is typed over a selection](woken-tab-drops-typing-over-a-selection.md) | promise | open | `woken_tab_drops_typing_over_a_selection` |
 | [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | partly mended | `an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent` |
 | [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | partly mended | `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
@@ -120,6 +122,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
+| [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
 | [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
 | [A council of copies confirmed its text by its old roster](copies-confirmed-by-their-old-roster.md) | wrong | mended | `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` |

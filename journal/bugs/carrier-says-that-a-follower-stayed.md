@@ -1,7 +1,7 @@
 # An edit that went along with its passage is `exact` if the carrier had heard of the delete
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent tester of the last fixes
 - Cases: `carrier_that_heard_the_delete_says_it_stayed`
 - Test: `carrier_that_heard_the_delete_says_it_stayed` in `rigs/cases/neighbours.py`
@@ -11,4 +11,4 @@ The last edit is `exact`, though its passage has moved since it was typed. If th
 
 **Cause.** By reading: the carrier finds `in_place` on its own old copy, which can be newer than the one that the author typed on. `unmoored` passes over text that is deleted there already. The author takes the claim's `stayed` over its own finding.
 
-**Fix.** None yet. It came with [the claims' `stayed`](moved-after-the-move.md), at 73b31799. Before that the edit was `moved`.
+**Fix.** The change that brought it is undone. It came with [the claims' `stayed`](moved-after-the-move.md), at 73b31799. Before that the edit was `moved`.

@@ -18,7 +18,7 @@ pub type Inspection = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Box<dyn 
 pub enum Command {
     Request(Request, Answer<Reply>),
     /// Retracted once nobody waits for the answer.
-    Submit(Box<Motion>, Answer<()>),
+    Submit(Motion, Answer<()>),
     Inspect(Inspection),
     Subscribe(Outbox, Answer<SubscriberId>),
     /// The subscriber's next request is to wait until the last field is dropped.
@@ -47,7 +47,7 @@ impl Handle {
 
     /// Returns once the council has decided.
     pub async fn submit(&self, motion: Motion) -> Result<(), Problem> {
-        self.ask_or(|answer| Command::Submit(Box::new(motion), answer), |problem| undecided(&problem)).await
+        self.ask_or(|answer| Command::Submit(motion, answer), |problem| undecided(&problem)).await
     }
 
     /// The peer stands still meanwhile, so `look` must be quick.

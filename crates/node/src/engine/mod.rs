@@ -310,7 +310,7 @@ impl Engine {
                 self.clients.request(supervisor, now, Request::Read { doc: doc.clone() }, Waiter::Reader(doc, answer));
             }
             Command::Request(request, answer) => self.clients.request(supervisor, now, request, Waiter::Caller(answer)),
-            Command::Submit(motion, answer) => self.clients.submit(supervisor, now, *motion, answer),
+            Command::Submit(motion, answer) => self.clients.submit(supervisor, now, motion, answer),
             Command::Inspect(inspection) => self.inspections.push(inspection),
             Command::Subscribe(outbox, answer) => drop(answer.send(Ok(self.clients.subscribers.add(outbox)))),
             Command::Live(subscriber, doc, request, done) => {

@@ -29,9 +29,6 @@ pub struct Claim {
     /// See `moved`.
     #[serde(with = "super::packed")]
     pub gone: Version,
-    /// Those of `ids` that were typed on from a passage which had moved before, and now goes no further.
-    #[serde(with = "super::packed")]
-    pub stayed: Version,
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
     #[serde(with = "super::packed")]
     pub renamed: Version,
@@ -77,8 +74,8 @@ impl Spared {
 impl Claim {
     /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
-        let (ids, moved, gone, stayed, renamed, spared, given_up) = Default::default();
-        Claim { by, nonce, read, ids, moved, gone, stayed, renamed, spared, given_up }
+        let (ids, moved, gone, renamed, spared, given_up) = Default::default();
+        Claim { by, nonce, read, ids, moved, gone, renamed, spared, given_up }
     }
 
     /// How the `renamed` ids change. Their new streams belong to the same authors.
@@ -92,7 +89,6 @@ impl Claim {
         let Some(renaming) = self.renaming() else { return };
         self.ids.merge(&renaming.version(&self.renamed));
         (self.moved, self.gone) = (renaming.version(&self.moved), renaming.version(&self.gone));
-        self.stayed = renaming.version(&self.stayed);
     }
 }
 

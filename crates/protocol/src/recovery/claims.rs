@@ -27,8 +27,6 @@ pub(super) struct Claims {
     may_issue: Version,
     /// Those of them that its claims have called moved.
     said_to_move: Version,
-    /// And those that they have said to stay.
-    said_to_stay: Version,
     /// They tell the claims of this start from those of earlier ones.
     nonces: Vec<u64>,
     last_docs: Vec<DocId>,
@@ -50,15 +48,12 @@ impl Claims {
     pub(super) fn note_issued(&mut self, ids: &Version) {
         self.may_issue = self.may_issue.without(ids);
         self.said_to_move = self.said_to_move.without(ids);
-        self.said_to_stay = self.said_to_stay.without(ids);
     }
 
     /// Authors take a claim's word that their changes have moved, but it is only a forecast. So if some of these, which
-    /// are `unmoved`, were said to move, they need a truer claim. So do those that were said to stay, and `may_go_along`.
-    /// Returns whether any does.
-    pub(super) fn take_back(&mut self, unmoved: &Version, may_go_along: &Version) -> bool {
-        let mut belied = self.said_to_move.intersection(unmoved);
-        belied.merge(&self.said_to_stay.intersection(may_go_along));
+    /// have `stayed`, were said to move, they need a truer claim. Returns whether any does.
+    pub(super) fn take_back(&mut self, stayed: &Version) -> bool {
+        let belied = self.said_to_move.intersection(stayed);
         self.may_issue = self.may_issue.without(&belied);
         !belied.is_empty()
     }
@@ -93,11 +88,9 @@ impl Claims {
     /// For each claim in the ledger, in order.
     pub(super) fn read(&mut self, claim: &Claim, me: Option<PeerId>) {
         self.said_to_move = self.said_to_move.without(&claim.ids);
-        self.said_to_stay = self.said_to_stay.without(&claim.ids);
         if Some(claim.by) == me && self.nonces.contains(&claim.nonce) {
             self.may_issue.merge(&claim.ids);
             self.said_to_move.merge(&claim.moved);
-            self.said_to_stay.merge(&claim.stayed);
         } else if Rule::FreshClaim.holds() {
             self.may_issue = self.may_issue.without(&claim.ids);
         }
@@ -131,7 +124,6 @@ impl Claims {
                     Outcome::Exact => {}
                 }
             }
-            claim.stayed.merge(&trial.stayed.intersection(&ids));
             let named = Version::from(Vec::from_iter(trial.changes.iter().flat_map(|(change, _)| change.targets())));
             // What a write-off has taken was not deleted, and can be many ranges.
             let write_offs = documents.progress.write_offs(Index(0), claim.read);

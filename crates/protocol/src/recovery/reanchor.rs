@@ -5,7 +5,7 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Edit, Outcome, Version, reordered_with, unmoored};
+use driftline_text::{Carrying, Document, Outcome, Version, reordered_with, unmoored};
 
 /// Stranded changes, as they were applied to a newer copy.
 #[derive(Default)]
@@ -16,8 +16,6 @@ pub(super) struct Reanchored {
     pub(super) reordered: Version,
     /// What had moved, but stands where the old copy has shown it since. What was typed on from there goes nowhere.
     pub(super) in_place: Version,
-    /// Those of `changes` that were typed on from there. Their authors may be unable to tell, once markers have gone.
-    pub(super) stayed: Version,
 }
 
 /// What the text engine needs to know of a document's stranded changes.
@@ -60,7 +58,7 @@ pub(super) fn reanchor(
     let reordered =
         if provenance.must_show || documents.has_stranded_own(doc) { copy.reordered(&old) } else { Version::default() };
     let mut in_place = Version::default();
-    if is_true && !provenance.moved.is_empty() {
+    if is_true && !provenance.moved.is_empty() && documents.has_stranded_own(doc) {
         // What was typed on from a character goes where that goes, even if both have been deleted since.
         let shifted = reordered_with(&old, copy, &provenance.moved);
         in_place = provenance.moved.without(&unmoored(&old, copy, &documents.stranded[doc].ids)).without(&shifted);
@@ -71,26 +69,5 @@ pub(super) fn reanchor(
         let has_moved = [&reordered, &provenance.moved].iter().any(|ids| ids.touches(change.span()));
         (Change { basis, edits }, if has_moved { Outcome::Moved } else { Outcome::of_all(&outcomes) })
     };
-    let changes = Vec::from_iter(changes.into_iter().map(regroup));
-    // A shipmate's old copy does not say where a passage stood when its changes were typed.
-    let stayed =
-        if provenance.must_show { Version::default() } else { stayed(&changes, &in_place, &provenance.went_along) };
-    Reanchored { changes, reordered, in_place, stayed }
-}
-
-/// The `changes` that have never moved, and hang only on those of them that are `in_place`, or on others that stayed.
-fn stayed(changes: &[(Change, Outcome)], in_place: &Version, went_along: &Version) -> Version {
-    let (mut firm, mut stayed) = (Version::default(), Version::default());
-    for (change, outcome) in changes.iter().filter(|_| !in_place.is_empty()) {
-        let (span, mut inserts) = (change.span(), change.edits.iter().filter(|it| matches!(it, Edit::Insert { .. })));
-        let is_firm = |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if firm.contains(*anchor));
-        let hangs_firm = inserts.next().is_some_and(is_firm) && inserts.all(is_firm);
-        if hangs_firm && *outcome == Outcome::Exact && !went_along.touches(span) {
-            stayed.insert(span);
-            firm.insert(span);
-        } else if in_place.covers(span) && !went_along.touches(span) {
-            firm.insert(span);
-        }
-    }
-    stayed
+    Reanchored { changes: changes.into_iter().map(regroup).collect(), reordered, in_place }
 }

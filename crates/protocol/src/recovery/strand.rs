@@ -56,7 +56,7 @@ pub(super) fn strand(
         let dropped = Vec::from_iter(waiting.extract_if(.., |change| is_void(change.span())));
         reports.report_dropped(env, documents, doc, dropped);
         let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
-        let Reanchored { changes: rest, reordered, in_place, .. } =
+        let Reanchored { changes: rest, reordered, in_place } =
             reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);
         provenance.neighbours = carrying.neighbours;
         let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);

@@ -18,8 +18,6 @@ pub struct Outcomes {
     /// As this peer found for itself.
     moved_here: Version,
     gone: Version,
-    /// By every claim that has named them.
-    stayed: Version,
 }
 
 impl Outcomes {
@@ -27,8 +25,6 @@ impl Outcomes {
     pub fn read(&mut self, ledger: &Ledger, me: Option<PeerId>) {
         let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
         for (_, claim) in ledger.claims_after(self.read) {
-            self.stayed = self.stayed.without(&claim.ids.without(&claim.stayed));
-            self.stayed.extend(claim.stayed.without(&self.claimed).spans().filter(is_ours));
             self.claimed.extend(claim.ids.spans().filter(is_ours));
             if !claim.moved.is_empty() || self.moved.contains_key(&claim.by) {
                 let moved = self.moved.entry(claim.by).or_default();
@@ -58,11 +54,6 @@ impl Outcomes {
 
     pub(super) fn is_claimed(&self, span: Span) -> bool {
         self.claimed.touches(span)
-    }
-
-    /// Whether it has gone along with no move of the passage that it hangs on.
-    pub(super) fn is_claimed_to_stay(&self, span: Span) -> bool {
-        self.stayed.covers(span)
     }
 
     pub(super) fn is_claimed_to_move(&self, span: Span) -> bool {

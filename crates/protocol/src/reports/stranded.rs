@@ -110,15 +110,12 @@ impl Reports {
                 found_to_move.insert(span);
             }
         }
-        // A carrier has seen the text as it was when they came home. A later delete looks the same here as a new move.
-        let has_stayed = |span| self.outcomes.is_claimed_to_stay(span) && !provenance.went_along.touches(span);
-        let may_follow = || stranded.iter().filter(|change| !has_stayed(change.span()));
         let with_followers = |leaving_out: &Version| {
             let mut moved = claimed_to_move.without(leaving_out);
-            add_followers(&mut moved, may_follow());
+            add_followers(&mut moved, &stranded);
             // What this peer has found for itself says nothing of another's change, whose author may see it otherwise.
             moved.merge(&found_to_move.without(leaving_out));
-            add_followers(&mut moved, may_follow().filter(|change| documents.is_ours(change.span())));
+            add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
             moved
         };
         let mut moved = with_followers(in_place);

@@ -136,3 +136,18 @@ Each fails at 88f13e35 too.
 `rigs/cases/run`, with a build of 4dcb0fb: 202 cases hold, 12 are broken as expected, and 2 could not be run.
 `strangers_that_have_left_stop_the_edits` spoke an older wire, and holds now that it is ported. The set-up of `last_edit_never_shows` timed out on a machine with four times its load,
 waiting for an edit to reach the ship. Why is not known. Run again by itself, it held.
+
+## At 70f61a0e
+
+From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two fail; and 2,000 with backups, which pass. None is traced, and the run of 200,000 is still to be made.
+
+| Seed | What failed |
+|---|---|
+| 689342123 | [A listed document cannot be read](bugs/listed-document-cannot-be-read.md). |
+| 689343365 | [A report for no client](bugs/report-for-no-client.md). |
+| 689358956 | An `unchecked`, though cleanup had waited for that peer. It passes at c78e7bf7, which undoes 73b31799 and so may only have given it another history. |
+| Voyage 689341489 | [`APART`](bugs/passages-differ-in-order-between-neighbours.md). |
+| Voyage 689342502 | [A needless `moved`](bugs/needless-moved-in-a-voyage.md). |
+
+`rigs/cases/run`, with the same product: 258 cases hold, 13 are broken as expected, and 2 could not be run, as their set-up timed out:
+`exact_on_a_revoked_laptop` ("ship answers") and `refused_revocation_takes_effect` ("it is short of room"). The machine was loaded, and the cause is not known. Run again by themselves at c78e7bf7, both held.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 281 mended, 43 partly mended, 19 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 282 mended, 42 partly mended, 23 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -10,6 +10,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` |
 | [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | open | `import_hands_a_note_to_the_item_in_its_place` |
 | [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
+| [An edit that kept its place is `moved`](needless-moved-in-a-voyage.md) | wrong | open | `known_issue_an_edit_that_kept_its_place_is_moved_in_a_voyage` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
@@ -19,9 +20,12 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | open | `known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside` |
 | [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `every_start_stays_in_memory` |
 | [Status does not name a last copy if a lost ship's own voters have cut it](last-copy-of-a-cut-was-not-named.md) | promise | open | `chores.py carrier_outlives_the_councils_ship` |
+| [A peer that has just returned lists a document, and refuses to read it](listed-document-cannot-be-read.md) | promise | open | `known_issue_a_returned_peer_lists_a_document_that_it_refuses_to_read` |
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | open | `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` |
+| [Two peers in contact show passages in different orders](passages-differ-in-order-between-neighbours.md) | promise | open | `known_issue_two_peers_in_contact_show_passages_in_different_orders` |
 | [A preview that is refused again and again stops the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | open | `known_issue_a_refused_preview_stops_other_documents` |
+| [An `unchecked` report names no request](report-for-no-client.md) | promise | open | `known_issue_a_report_is_for_no_client` |
 | [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | open | `bytes_per_edit` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` |
 | [A tab that is just waking drops what is typed over a selection](woken-tab-drops-typing-over-a-selection.md) | promise | open | `woken_tab_drops_typing_over_a_selection` |
@@ -40,7 +44,6 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`import` of a changed column mistook the rows of a table, or typed them anew](import-mistook-rows-of-readings.md) | wrong | partly mended | `rows_keep_their_characters_when_a_column_of_readings_changes` |
 | [`import` took one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | partly mended | `a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named` |
 | [`import` put a colleague's change on the wrong row, if two rows had swapped their times](import-took-swapped-rows-for-corrected.md) | wrong | partly mended | `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another` |
-| [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | partly mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
 | [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | partly mended | `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` |
 | [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | partly mended | `known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported` |
 | [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired` |
@@ -167,6 +170,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An imported line lost its spaces and its end, if a colleague deleted the line that it replaced](imported-line-lost-its-spaces.md) | wrong | mended | `a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
+| [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
 | [A late edit took a word of one character that `import` had corrected](late-edit-took-an-imported-digit.md) | wrong | mended | `a_late_line_takes_no_word_of_one_character` |
 | [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | mended | `giving_up.py late_give_up_doubles_its_text` |
 | [A laptop that moved to a cut-off ship made all its text `fresh`](moved-laptop-makes-a-ship-fresh.md) | wrong | mended | `a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there` |

@@ -1,10 +1,10 @@
 # An operator's own large claim lets it restore a council that lives
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the council's later fixes
 - Cases: `known.py large_claim_hides_a_living_council`
-- Test: that case, which `rigs/cases/open.txt` still expects to fail, and `an_idle_council_is_not_restored_while_the_request_is_on_its_way` in `crates/protocol/src/council/tests/membership.rs`
+- Test: `an_idle_council_is_not_restored_while_the_request_is_on_its_way` in `crates/protocol/src/council/tests/membership.rs`
 
 **How it showed.** On real peers, a removed operator came back at 3 kbit/s with 80,000 deletes, of which a random half found nothing left. While it was `rejoining`, with three sound and idle voters in contact,
 `restore-council` was accepted after about 100 s, and the fleet forked. With 20 deletes it was refused. It is older than the listening: 9b56c233 does the same.
@@ -20,3 +20,5 @@ And while a quorum is in contact, a round counts only if a majority has answered
 An answer now says whether its sender has read further than the question had.
 
 **Independent reading.** With that, the case has now held, in one run. On real peers, a restoration that was needed still went through for a removed operator beside three copies, and beside two voters whose disks took no writes.
+
+The case held again in the run of all cases at 70f61a0e.

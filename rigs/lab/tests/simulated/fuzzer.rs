@@ -22,10 +22,38 @@ fn the_first_seeds_with_backups_put_back_pass() {
     assert!(tally.failures.is_empty(), "{tally}");
 }
 
-/// No script shows journal/bugs/refused-preview-stops-other-documents.md yet. A change to the protocol may take this history away.
+/// For open bugs that no script shows yet. A change to the protocol may take their histories away.
+fn replay(seed: u64, run: fn(u64, bool) -> fuzz::Tally) {
+    let tally = fuzz::run(seed..seed + 1, run, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
 #[test]
 #[should_panic(expected = "APART")]
 fn known_issue_a_refused_preview_stops_other_documents() {
-    let tally = fuzz::run(3_975_837_892..3_975_837_893, fuzz::run_voyages, &AtomicU64::new(0));
-    assert!(tally.failures.is_empty(), "{tally}");
+    replay(3_975_837_892, fuzz::run_voyages);
+}
+
+#[test]
+#[should_panic(expected = "APART")]
+fn known_issue_two_peers_in_contact_show_passages_in_different_orders() {
+    replay(689_341_489, fuzz::run_voyages);
+}
+
+#[test]
+#[should_panic(expected = "of an edit that kept its place")]
+fn known_issue_an_edit_that_kept_its_place_is_moved_in_a_voyage() {
+    replay(689_342_502, fuzz::run_voyages);
+}
+
+#[test]
+#[should_panic(expected = "does not hold that document yet")]
+fn known_issue_a_returned_peer_lists_a_document_that_it_refuses_to_read() {
+    replay(689_342_123, fuzz::run_seed);
+}
+
+#[test]
+#[should_panic(expected = "to no client")]
+fn known_issue_a_report_is_for_no_client() {
+    replay(689_343_365, fuzz::run_seed);
 }

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 282 mended, 42 partly mended, 23 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 282 mended, 42 partly mended, 25 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -10,7 +10,9 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` |
 | [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | open | `import_hands_a_note_to_the_item_in_its_place` |
 | [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
+| [An edit is `moved` though it was never issued again](moved-without-being-issued-again.md) | wrong | open | `known_issue_an_edit_is_moved_though_it_was_never_issued_again` |
 | [An edit that kept its place is `moved`](needless-moved-in-a-voyage.md) | wrong | open | `known_issue_an_edit_that_kept_its_place_is_moved_in_a_voyage` |
+| [A retry is saved a second time, with no warning](retry-saved-a-second-time.md) | wrong | open | `known_issue_a_retry_is_saved_a_second_time` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |

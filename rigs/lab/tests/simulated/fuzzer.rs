@@ -57,3 +57,21 @@ fn known_issue_a_returned_peer_lists_a_document_that_it_refuses_to_read() {
 fn known_issue_a_report_is_for_no_client() {
     replay(689_343_365, fuzz::run_seed);
 }
+
+#[test]
+#[should_panic(expected = "doubled or invented")]
+fn known_issue_a_retry_is_saved_a_second_time() {
+    replay(483_949_052, fuzz::run_seed);
+}
+
+#[test]
+#[should_panic(expected = "never issued again")]
+fn known_issue_an_edit_is_moved_though_it_was_never_issued_again() {
+    replay(483_942_536, fuzz::run_seed);
+}
+
+#[test]
+#[should_panic(expected = "of an edit that kept its place")]
+fn known_issue_an_edit_that_kept_its_place_is_moved_in_a_storm() {
+    replay(483_950_723, fuzz::run_seed);
+}

@@ -720,3 +720,52 @@ T4 is by the judge's own word [beside a dead edit](bugs/bystander-waits-for-a-cl
 | `x_small` | 3 | 5,875 | 9013 S7; 9022 S7 |
 | `x_snapshots` | 2 | 7,326 | 9002 F2; 9005 F2 |
 | `x_voters` | 2 | 6,399 | 9003 T4 |
+
+## At 70f61a0e, by another tester
+
+This tester wrote none of the product. A release build, fresh seeds, a busy machine. No run was repeated, and every story reached its state.
+With the frozen check, **2 of the 30 runs failed, and 2 promises were broken**: T3 and T4. Of the rest, 69 held and 13 were not checked. There were 52,712 saved edits, and none was lost.
+
+- `old_disk`, T4: `tim` was never removed, and two of its edits [were kept, and reported as `moved`](bugs/bystander-waits-for-a-claim.md). One was typed in its restored shipmate's stranded text, which moved.
+  The other was typed one character from such text, after a character that the shore had deleted. That is a known issue.
+- `comings_and_goings`, T3: a passage of `di`'s had moved in one return, and `tim` typed in it while both were removed again. The crew and the shore then deleted text on both sides of the passage.
+  It came home on the other side of text that the shore had typed meanwhile, and `tim`'s edit went along, with a final `exact`. On `di`, which had shown both, that edit and one of `ada`'s changed sides.
+  The two were not typed at the same place. It has the shape of [the false `exact` that came with 73b31799](bugs/carrier-says-that-a-follower-stayed.md), which this build had and c78e7bf7 undoes.
+  But the record has no claims, so that cause is not proved, and the story broke T3 at 88f13e35 too, before that change. [An unforeseen move](bugs/live-edit-is-passed-by-a-follower.md) is not ruled out.
+
+`newcomer` and `lost_cut` passed, but one run clears nothing. These runs were before c78e7bf7, and say nothing of it.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 76878407 | `steady_churn` | 2,093 | passed |  |
+| 76878408 | `thin_churn` | 2,132 | passed |  |
+| 76878409 | `ten_thousand` | 12,947 | passed |  |
+| 76878410 | `retirement` | 810 | passed |  |
+| 76878411 | `revocation` | 1,234 | passed |  |
+| 76878412 | `lost_council` | 1,303 | passed |  |
+| 76878413 | `policy` | 1,094 | passed |  |
+| 76878414 | `each_other` | 3,548 | passed |  |
+| 76878415 | `lost_cut` | 748 | passed |  |
+| 76878416 | `comings_and_goings` | 5,708 | **failed** | T3 |
+| 76878417 | `comings_and_a_lost_disk` | 1,956 | passed |  |
+| 76878418 | `failing_disk` | 795 | passed |  |
+| 76878419 | `commands` | 70 | passed |  |
+| 76878420 | `storm` | 2,309 | passed |  |
+| 76878421 | `removal` | 542 | passed |  |
+| 76878422 | `removed_again` | 1,858 | passed |  |
+| 76878423 | `good_standing` | 1,684 | passed |  |
+| 76878424 | `handed_in` | 1,212 | passed |  |
+| 76878425 | `no_council` | 511 | passed |  |
+| 76878426 | `half_a_crew` | 876 | passed |  |
+| 76878427 | `newcomer` | 407 | passed |  |
+| 76878428 | `preview_drop` | 839 | passed |  |
+| 76878429 | `old_disk` | 959 | **failed** | T4 |
+| 76878430 | `empty_disk` | 1,069 | passed |  |
+| 76878431 | `retry_on_lost_disk` | 208 | passed |  |
+| 76878432 | `one_sector` | 1,241 | passed |  |
+| 76878433 | `worse_damage` | 1,245 | passed |  |
+| 76878434 | `lone_voter_damage` | 309 | passed |  |
+| 76878435 | `lone_voter_copy` | 422 | passed |  |
+| 76878436 | `many_restarts` | 2,583 | passed |  |

@@ -769,3 +769,47 @@ The frozen check, `check.py --runs 30 --jobs 8`:
 | 76878434 | `lone_voter_damage` | 309 | passed |  |
 | 76878435 | `lone_voter_copy` | 422 | passed |  |
 | 76878436 | `many_restarts` | 2,583 | passed |  |
+
+## At c78e7bf7, by another tester
+
+This tester wrote none of the product. A release build, fresh seeds, a busy machine. No run was repeated.
+With the frozen check, **29 of the 30 runs passed, and one had not ended** when this was written. In those 29 every story reached its state, and no promise was broken: 72 held and 12 were not checked. There were 54,550 saved edits, and none was lost.
+
+- `many_restarts` has no verdict. After eight minutes it had made about 1,430 of its 2,000 starts, and was still going on. At 70f61a0e the whole story took 318 s. A fuzzer ran beside it, but the cause was not traced.
+
+`old_disk` and `comings_and_goings` passed, but one run clears nothing. [The known issue behind T4](bugs/bystander-waits-for-a-claim.md) remains, and this does not show that the cause of the T3 at 70f61a0e is gone.
+
+The frozen check, `check.py --runs 30 --jobs 10`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 922176536 | `comings_and_goings` | 1,809 | passed |  |
+| 922176537 | `comings_and_a_lost_disk` | 3,617 | passed |  |
+| 922176538 | `failing_disk` | 482 | passed |  |
+| 922176539 | `commands` | 70 | passed |  |
+| 922176540 | `storm` | 1,127 | passed |  |
+| 922176541 | `removal` | 1,257 | passed |  |
+| 922176542 | `removed_again` | 881 | passed |  |
+| 922176543 | `good_standing` | 2,891 | passed |  |
+| 922176544 | `handed_in` | 1,112 | passed |  |
+| 922176545 | `no_council` | 1,254 | passed |  |
+| 922176546 | `half_a_crew` | 360 | passed |  |
+| 922176547 | `newcomer` | 108 | passed |  |
+| 922176548 | `preview_drop` | 605 | passed |  |
+| 922176549 | `old_disk` | 1,372 | passed |  |
+| 922176550 | `empty_disk` | 620 | passed |  |
+| 922176551 | `retry_on_lost_disk` | 270 | passed |  |
+| 922176552 | `one_sector` | 1,307 | passed |  |
+| 922176553 | `worse_damage` | 631 | passed |  |
+| 922176554 | `lone_voter_damage` | 331 | passed |  |
+| 922176555 | `lone_voter_copy` | 968 | passed |  |
+| 922176556 | `many_restarts` |  | **no verdict** |  |
+| 922176557 | `steady_churn` | 2,123 | passed |  |
+| 922176558 | `thin_churn` | 2,205 | passed |  |
+| 922176559 | `ten_thousand` | 23,331 | passed |  |
+| 922176560 | `retirement` | 664 | passed |  |
+| 922176561 | `revocation` | 361 | passed |  |
+| 922176562 | `lost_council` | 1,154 | passed |  |
+| 922176563 | `policy` | 1,093 | passed |  |
+| 922176564 | `each_other` | 1,374 | passed |  |
+| 922176565 | `lost_cut` | 1,173 | passed |  |

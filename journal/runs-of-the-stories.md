@@ -773,9 +773,9 @@ The frozen check, `check.py --runs 30 --jobs 8`:
 ## At c78e7bf7, by another tester
 
 This tester wrote none of the product. A release build, fresh seeds, a busy machine. No run was repeated.
-With the frozen check, **29 of the 30 runs passed, and one had not ended** when this was written. In those 29 every story reached its state, and no promise was broken: 72 held and 12 were not checked. There were 54,550 saved edits, and none was lost.
+With the frozen check, **all 30 runs passed**. Every story reached its state, and no promise was broken: in the first 29 to end, 72 held and 12 were not checked. There were 57,860 saved edits, and none was lost.
 
-- `many_restarts` has no verdict. After eight minutes it had made about 1,430 of its 2,000 starts, and was still going on. At 70f61a0e the whole story took 318 s. A fuzzer ran beside it, but the cause was not traced.
+- `many_restarts` ended last, and was slow. After eight minutes it had made about 1,430 of its 2,000 starts. At 70f61a0e the whole story took 318 s. A fuzzer ran beside it, but the cause was not traced.
 
 `old_disk` and `comings_and_goings` passed, but one run clears nothing. [The known issue behind T4](bugs/bystander-waits-for-a-claim.md) remains, and this does not show that the cause of the T3 at 70f61a0e is gone.
 
@@ -803,7 +803,7 @@ The frozen check, `check.py --runs 30 --jobs 10`:
 | 922176553 | `worse_damage` | 631 | passed |  |
 | 922176554 | `lone_voter_damage` | 331 | passed |  |
 | 922176555 | `lone_voter_copy` | 968 | passed |  |
-| 922176556 | `many_restarts` |  | **no verdict** |  |
+| 922176556 | `many_restarts` | 3,310 | passed |  |
 | 922176557 | `steady_churn` | 2,123 | passed |  |
 | 922176558 | `thin_churn` | 2,205 | passed |  |
 | 922176559 | `ten_thousand` | 23,331 | passed |  |

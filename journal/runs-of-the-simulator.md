@@ -145,7 +145,7 @@ From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two f
 |---|---|
 | 689342123 | [A listed document cannot be read](bugs/listed-document-cannot-be-read.md). |
 | 689343365 | [A report for no client](bugs/report-for-no-client.md). |
-| 689358956 | An `unchecked`, though cleanup had waited for that peer. It passes at c78e7bf7, which undoes 73b31799 and so may only have given it another history. |
+| 689358956 | [An `unchecked`, though cleanup had waited for that peer](bugs/needless-unchecked.md). It passes at c78e7bf7, which undoes 73b31799 and so may only have given it another history. |
 | Voyage 689341489 | [`APART`](bugs/passages-differ-in-order-between-neighbours.md). |
 | Voyage 689342502 | [A needless `moved`](bugs/needless-moved-in-a-voyage.md). |
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 282 mended, 42 partly mended, 25 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 283 mended, 41 partly mended, 26 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -25,6 +25,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A peer that has just returned lists a document, and refuses to read it](listed-document-cannot-be-read.md) | promise | open | `known_issue_a_returned_peer_lists_a_document_that_it_refuses_to_read` |
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | open | `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` |
+| [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | open | see its file |
 | [Two peers in contact show passages in different orders](passages-differ-in-order-between-neighbours.md) | promise | open | `known_issue_two_peers_in_contact_show_passages_in_different_orders` |
 | [A preview that is refused again and again stops the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | open | `known_issue_a_refused_preview_stops_other_documents` |
 | [An `unchecked` report names no request](report-for-no-client.md) | promise | open | `known_issue_a_report_is_for_no_client` |
@@ -38,7 +39,6 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | partly mended | `and though the keys come before the other's writes` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | partly mended | `known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_sound_peer` |
 | [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | partly mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
-| [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | partly mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
 | [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | partly mended | `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | partly mended | `a_renumbered_step_is_not_taken_for_its_twin` |
 | [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | partly mended | `known_issue_the_only_form_is_not_named_if_just_its_number_has_changed` |
@@ -61,7 +61,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `known_issue_a_forged_ledger_can_have_any_number_of_epochs` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
-| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | partly mended | `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` |
+| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | partly mended | `known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together` |
 | [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` |
@@ -133,6 +133,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A council of copies confirmed its text by its old roster](copies-confirmed-by-their-old-roster.md) | wrong | mended | `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` |
 | [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | mended | `a_voter_and_its_running_copy_do_not_fork_across_a_partition` |
 | [A voter and its running copy each went on as the only voter](copy-of-a-voter-went-on-alone.md) | wrong | mended | `a_voter_whose_running_copy_became_the_only_one_decides_nothing` |
+| [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
 | [A dead link passed for alive for minutes, and old text for fresh](dead-link-passes-for-alive.md) | wrong | mended | `a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag` |
 | [A delete was `exact`, though the shore and a shipmate between them had deleted all of it](delete-that-did-nothing-called-exact.md) | wrong | mended | `a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not` |
 | [An edit that was deleted with its anchor followed a moved passage, unreported](deleted-edit-followed-a-move-unreported.md) | wrong | mended | `an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_its_anchor` |

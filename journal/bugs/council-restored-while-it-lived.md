@@ -1,7 +1,7 @@
 # `restore-council` was accepted beside a living council, and forked the fleet
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: a tester of the core
 - Cases: none
 - Test: `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` in `crates/protocol/src/council/tests/membership.rs`, and `time_in_which_a_peer_did_not_listen_does_not_count_against_the_council` in `rigs/lab/tests/simulated/lost_council.rs`
@@ -16,4 +16,4 @@ if a quorum comes into contact, or after a sleep.
 **Cost.** Two new messages. While the refusal cannot cross, the request times out.
 
 **Independent reading.** The paste and the pause held on real peers. But [a quorum that came and went put a needed restoration off for good](restless-quorum-put-off-a-restoration.md).
-Another tester showed on real peers that [a peer whose own claim took over 90 s to leave could restore beside an idle council](large-claim-hides-a-living-council.md).
+Another tester showed on real peers that [a peer whose own claim took over 90 s to leave could restore beside an idle council](large-claim-hides-a-living-council.md). Both are mended.

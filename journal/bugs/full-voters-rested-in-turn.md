@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent tester of the disk fixes, on real peers
 - Cases: `two_full_voters_rest_in_turn`
-- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together`, `three_peers_that_rest_in_turn_are_nearly_always_up_together_within_an_hour` and `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` in `crates/node/src/engine/rationing.rs`
+- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together`, `three_peers_that_rest_in_turn_are_nearly_always_up_together_within_an_hour`, `known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together` and `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` in `crates/node/src/engine/rationing.rs`
 
 **How it showed.** Others' edits had filled both voters' volumes. Each was up for 90 s in every 390, never with the other. So no checkpoint came, and neither got its space back.
 

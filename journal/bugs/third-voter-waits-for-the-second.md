@@ -3,7 +3,7 @@
 - Class: promise
 - State: open
 - Found by: a tester, as a lead, and repeated by another
-- Test: `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` in `rigs/lab/tests/simulated/council.rs`
+- Test: `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` and `known_issue_a_third_voter_is_of_no_use_if_the_leader_goes_as_it_is_seated` in `rigs/lab/tests/simulated/council.rs`
 
 **How it showed.** On real peers, a follower was cut off as the council grew from two to three. The other two voters made no checkpoint until it was back. Edits were delivered, and nothing was lost.
 Only the new voter's `status` said why. The council went on if the cut came a minute later, and when it grew from three or from four (5 runs).

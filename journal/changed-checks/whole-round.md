@@ -1,7 +1,7 @@
 # Changed checks: everything from 0d7b917 to 14b8a757
 
-By a reader who wrote none of it. The whole difference was read for the lab's checker, fleet and host, the fuzzer's older modes, `rigs/promises`, the other rigs and the `Makefile`.
-Of the tests, each place was read where a line had gone or changed. `rigs/stories` was compared with its frozen original. The fuzzer's new modes, the new tests and the bodies of the cases were not read.
+By a reader who wrote none of it. The whole difference was read for the lab's checker, fleet and host, the fuzzer, `rigs/promises`, the other rigs and the `Makefile`.
+Of the tests, each place was read where a line had gone or changed. `rigs/stories` and the cases were compared with their originals, and each changed case has a verdict already. New tests and new cases were not read.
 Nothing was built, and only one scenario was run.
 
 No scenario file or gate has changed, and two are new. No test has become ignored. The frozen list of promises is the same, and so are the claims of its 30 stories.
@@ -28,7 +28,10 @@ None is weaker than at 0d7b917, which sent no retry after any harm. But a clean 
 
 - `retry_forgotten` sends no retry of an edit that a write-off touches, and `damage_the_only_holder` drops the holders' retries. So no seed shows [a lost edit's retry that is answered "saved"](../bugs/write-off-went-unreported.md). No earlier verdict names this.
 - It also sends none that was never answered, or that [would take effect twice](../bugs/retry-doubled-after-a-lost-disk.md).
-- A case in `open.txt` passes whether it holds or is broken, and by whichever assertion.
+- The voyages compare no document of which either peer has a preview, which hides [shipmates that write apart](../bugs/shipmates-write-apart-on-a-preview.md). They retry no unanswered edit.
+  They hold an edit to the order that its author saw, so they seldom see [a change of sides on a third peer](../bugs/concurrent-edits-change-sides.md).
+- `fuzz --backups` allows a named fork in any fleet with a newcomer, a second disaster or a restore that leaves no trace. That is wider than [the known bug](../bugs/old-disks-decided.md), whose newcomer is out of reach. It does not look for doubled text.
+- A case in `open.txt` passes whether it holds or is broken, and by whichever assertion. The run's last line counts those that hold.
 
 ## Changes that had no verdict
 

@@ -22,6 +22,8 @@ pub enum ObservationRecord {
         state: State,
         epoch: Option<(u64, Vec<(String, Index)>)>,
     },
+    /// Whenever it reads that another checkpoint is stable.
+    Stable(Index),
 }
 
 impl ObservationRecord {

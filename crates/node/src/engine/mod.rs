@@ -67,6 +67,8 @@ pub struct Engine {
     inspections: Vec<Inspection>,
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
+    /// The stable checkpoint that the observation file last named.
+    observed_stable: Option<Index>,
     /// Who was last found to have another wire format, and when.
     mismatch: Option<(String, Instant)>,
     observation: Option<Writer>,
@@ -185,6 +187,7 @@ impl Engine {
             commands,
             inspections: Vec::new(),
             logged: None,
+            observed_stable: None,
             mismatch: None,
             observation,
             job: None,
@@ -344,6 +347,11 @@ impl Engine {
             self.observation
                 .iter()
                 .for_each(|observation| observation.write(&ObservationRecord::standing(seen.0, peer.ledger())));
+        }
+        if let (Some(observation), Some(stable)) = (&self.observation, peer.ledger().map(|it| it.stable().index))
+            && self.observed_stable.replace(stable) != Some(stable)
+        {
+            observation.write(&ObservationRecord::Stable(stable));
         }
         self.wire.transport.take_reached().into_iter().for_each(|(key, at)| self.directory.note_reached(key, at));
         if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {

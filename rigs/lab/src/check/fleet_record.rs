@@ -2,6 +2,7 @@
 
 use super::write_off::{WriteOff, void_in};
 use driftline_protocol::change::Index;
+use driftline_protocol::ledger::Checkpoint;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -97,6 +98,12 @@ impl FleetRecord {
         if *first != *cut {
             self.agreed().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
         }
+    }
+
+    /// Of the checkpoints whose cut some peer has told. No marker beyond it can have gone on account of `checkpoint`.
+    pub fn newest_up_to(&self, checkpoint: Index) -> Checkpoint {
+        let known = |(&index, cut): (&Index, &Arc<Version>)| Checkpoint { index, cut: cut.clone() };
+        self.agreed().cuts.range(..=checkpoint).next_back().map(known).unwrap_or_default()
     }
 
     /// Whether a write-off or a give-up, up to this place in the ledger, gave up that change.

@@ -107,7 +107,7 @@ pub struct Record {
     /// Those of its present disk.
     pub(super) returns: Vec<Return>,
     /// The newest cut that was called stable before it had acknowledged that.
-    pub(super) passed_by: Arc<Version>,
+    pub(crate) passed_by: Arc<Version>,
     /// The edits that it is known to have shown and then withdrawn, on its present disk.
     pub withdrawn: Version,
     /// The edits whose text that disk had when it read of a give-up or a write-off.
@@ -460,14 +460,19 @@ impl Record {
         self.returns.push(Return { at, edits, cut: cut.clone(), held: self.had_aboard() });
     }
 
-    /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
-    pub fn has_read(&mut self, now: Time, read: Index, stable: &Checkpoint) {
+    /// It has read that this checkpoint is stable. Only what it acknowledged before `now` counts as earlier.
+    pub fn read_stable(&mut self, now: Time, stable: &Checkpoint) {
         // It may have read of that and caught up in one poll.
         let earlier = self.acknowledged.iter().rfind(|&&(at, _)| at < now);
         // What a lost disk acknowledged holds nothing back for the one that replaced it.
         if stable.index > earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint) || self.lost_a_disk {
             self.passed_by = stable.cut.clone();
         }
+    }
+
+    /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
+    pub fn has_read(&mut self, now: Time, read: Index, stable: &Checkpoint) {
+        self.read_stable(now, stable);
         // What came in the poll in which it read of its return may have come first.
         let read = std::mem::replace(&mut self.read, read).min(read);
         if self.returns.last().is_some_and(|back| back.at > read) {

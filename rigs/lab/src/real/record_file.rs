@@ -103,6 +103,7 @@ pub enum Entry {
         checkpoint: Index,
         epoch: u64,
     },
+    ReadStable(Index),
     IsRemoved(bool),
     /// How many bytes of the observation file have been taken in.
     ObservationBytesRead(u64),

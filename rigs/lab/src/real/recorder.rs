@@ -113,6 +113,7 @@ impl<'a> Recorder<'a> {
                     self.write(Entry::IsRemoved(state == State::Removed));
                     epoch.iter().try_for_each(|(epoch, members)| deduplicator.epoch(record_file, *epoch, members))?;
                 }
+                ObservationRecord::Stable(checkpoint) => self.write(Entry::ReadStable(checkpoint)),
             }
         }
         if observation_log.position != self.progress.observation_bytes_read {

@@ -53,6 +53,21 @@ fn an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_
     }
 }
 
+/// As `scenarios/early-removal.toml` does on real processes.
+#[test]
+fn a_delete_that_arrived_and_was_in_no_cut_at_the_removal_is_unchecked_once_cleanup_has_passed() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.delete(ship, " Fog.");
+    fleet.run_to_the_moment(|fleet| fleet.text(base) == "Day 1.");
+    fleet.isolate(&[ship]);
+    remove_and_outrun(&mut fleet, &[ship]);
+    assert_eq!(fleet.markers(base), 0);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(told(&mut fleet, ship), [(Unchecked, false)]);
+    fleet.assert_promises_kept();
+}
+
 #[test]
 fn a_laptop_that_cannot_catch_up_calls_nothing_exact() {
     for order in [Order::Retire, Order::Revoke] {

@@ -17,6 +17,12 @@ fn smoke_passes() {
 }
 
 #[test]
+fn cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits() {
+    let report = run(include_str!("../../../../scenarios/early-removal.toml"), 1);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn every_kind_of_event_passes_and_the_report_is_the_same_on_any_number_of_threads() {
     let [one, many] = [1, 4].map(|threads| {
         let mut report = run(include_str!("../../../../scenarios/every-event.toml"), threads);

@@ -63,6 +63,9 @@ impl Account {
                 Entry::MayDiscard { at, checkpoint, epoch } => {
                     record.allow_discarding(fleet_record, set(at), checkpoint, epoch)
                 }
+                Entry::ReadStable(checkpoint) => {
+                    record.read_stable(Time::NEVER, &fleet_record.newest_up_to(checkpoint))
+                }
                 Entry::IsRemoved(is_removed) => record.is_removed = is_removed,
                 Entry::Entrusted(ids) => record.entrust(&ids),
                 Entry::BackedUp(number) => _ = backups.insert(number, record.backup()),
@@ -103,5 +106,28 @@ impl Account {
         }
         self.record.lose_disk(Backup::default());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use driftline_protocol::change::Index;
+    use driftline_text::{Span, StreamId, Version};
+
+    #[test]
+    fn cleanup_has_passed_a_peer_only_if_it_reads_of_that_before_it_acknowledges() {
+        let cut = |len| Version::from_iter([Span::new(StreamId(7), 0..len)]);
+        let fleet_record = FleetRecord::new(&[], &Version::default());
+        [(2, cut(2)), (5, cut(5)), (9, cut(9))].iter().for_each(|(index, cut)| fleet_record.cut(Index(*index), cut));
+        let passed_by = |entries: Vec<Entry>| {
+            let account = Account::read(0, ("ship", "sea"), entries.into_iter().map(Ok), &fleet_record, |at| at);
+            Version::clone(&account.unwrap().record.passed_by)
+        };
+        let holds = |index| Entry::Acknowledged(Time::default(), Index(index));
+        let reads = |index| Entry::ReadStable(Index(index));
+        assert_eq!(passed_by(vec![holds(2), reads(2), holds(5), reads(5), holds(9), reads(9)]), Version::default());
+        assert_eq!(passed_by(vec![holds(2), reads(5), holds(9), reads(9)]), cut(5));
+        assert_eq!(passed_by(vec![holds(2), reads(7), holds(9)]), cut(5));
     }
 }

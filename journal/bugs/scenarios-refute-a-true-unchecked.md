@@ -18,3 +18,13 @@ In a scenario, simulated or real, it took cleanup to have waited for everyone.
 **Fix.** Both kinds of scenario tell it too. A simulated host does so when its peer acknowledges, and a real peer writes each stable checkpoint to its `--witness` file. The rule, the scenario and the protocol are unchanged.
 
 **Cost.** None without `--witness`.
+
+**Runs.** On a machine with several times as much work as cores:
+
+| `smoke.toml` on real processes | Before | After |
+|---|---|---|
+| Folders in memory | 18 of 40 fail | 0 of 100 |
+| On a saturated disk | 38 of 40 fail | 13 of 36, none for this cause |
+
+Those 13 still had markers at the end. Each had a `save_p99` of over 2 s of scenario time. That is lateness: with a `settle` of six minutes none of 21 such runs had a marker left, though one
+failed because it issued no edit again. With sound disks the last marker goes a minute or more before the end.

@@ -12,7 +12,7 @@
 
 **Fix.** That exception is gone: it shows the old copy for good, as it does for its own changes. It reports a revoked author's text. `carries_for` now works on such a peer, and `status` says to export.
 
-**Cost.** It cannot deliver the entries, since nothing that it says is believed: someone must copy them from the export. If others deliver them, it goes on showing them where they were. A revoked author's text stays in such an old copy, beside its report.
+**Cost.** It cannot deliver the entries, since nothing that it says is believed: someone must copy them from the export. If others deliver them, it goes on showing them where they were.
 
 **Independent reading.** On real peers, with the carrier retired or revoked and the author in each standing: an append, a delete, a new document and a reply to the carrier's own edit were all shown and exported, or a revoked author's text reported once, also after a restart.
-But a revoked laptop's deletes stay in the old copy too, and [can take the log](retired-carrier-keeps-a-thiefs-edit.md).
+But a revoked laptop's deletes stayed in the old copy too, and [could take the log](retired-carrier-keeps-a-thiefs-edit.md).

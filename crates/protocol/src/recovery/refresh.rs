@@ -63,15 +63,20 @@ impl Refresher {
                 continue;
             }
             *work += cost;
-            let Some(copy) = documents.fleet_copy(env, doc) else { continue };
-            env.counts.bump("old copy refreshed");
-            strand(env, documents, reports, claims, doc, copy, Dead::default());
-            documents.rebuild_view(env, doc);
-            documents.observe_growth(env, doc);
+            refresh(env, documents, reports, claims, doc);
         }
         self.not_before = env.now + EVERY;
         Some(self.not_before)
     }
+}
+
+/// Moves the document's stranded changes onto the fleet's copy, but for a revoked peer's.
+pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, claims: &Claims, doc: DocId) {
+    let Some(copy) = documents.fleet_copy(env, doc) else { return };
+    env.counts.bump("old copy refreshed");
+    strand(env, documents, reports, claims, doc, copy, Dead::default());
+    documents.rebuild_view(env, doc);
+    documents.observe_growth(env, doc);
 }
 
 fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
@@ -82,11 +87,14 @@ fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
 
 /// Whether the user sees an old copy that lacks edits which have come here, or has a revoked peer's.
 fn is_outdated(documents: &Documents, doc: DocId) -> bool {
-    let stranded = &documents.stranded[doc];
-    let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
-    // One span may be of several changes, of which a cut has only the first.
-    let has_void = || stranded.ids.without(&documents.progress.newest().cut).spans().any(is_void);
     documents.is_whole(doc)
         && documents.shows_old_copy(doc)
-        && (stranded.is_behind(&documents.progress, &documents.catalog[doc]) || has_void())
+        && (documents.stranded[doc].is_behind(&documents.progress, &documents.catalog[doc]) || has_void(documents, doc))
+}
+
+/// Whether some of the stranded changes are by another peer that is revoked, and so will never be in a cut.
+pub(super) fn has_void(documents: &Documents, doc: DocId) -> bool {
+    let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
+    // One span may be of several changes, of which a cut has only the first.
+    documents.stranded[doc].ids.without(&documents.progress.newest().cut).spans().any(is_void)
 }

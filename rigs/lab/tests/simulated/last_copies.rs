@@ -4,6 +4,7 @@ use crate::reports::{fleet_with_a_vessel, outcomes};
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome;
+use driftline_protocol::ledger::Standing;
 use std::time::Duration;
 
 type Expel = fn(Vec<usize>) -> Order;
@@ -57,6 +58,46 @@ fn a_laptop_that_is_shut_out_keeps_a_revoked_shipmates_log_as_a_report() {
         assert_eq!(fleet.text(mate), "Day 1.");
         assert_eq!(outcomes(&mut fleet, mate), [(" Soundings.".into(), Outcome::Refused)]);
         fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log() {
+    for (expel_carrier, own) in [Order::Retire, Order::Revoke].into_iter().flat_map(|it| [(it, ""), (it, " Mine.")]) {
+        let (mut fleet, [base, dead, mate, thief]) = Fleet::with_text([0, 1, 1, 1], "Day 1.");
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[dead, mate, thief]);
+        fleet.append(dead, " Soundings.");
+        fleet.settle();
+        fleet.crash(dead, Crash::PowerLoss);
+        if !own.is_empty() {
+            fleet.append(mate, own);
+            fleet.settle();
+        }
+        let all = 0..fleet.text(thief).len();
+        fleet.splice(thief, all, "Forged.");
+        assert!(fleet.run_until(|fleet| fleet.text(mate) == "Forged."));
+        fleet.stop(thief);
+        fleet.agree(base, Order::Revoke(vec![thief]));
+        fleet.agree(base, Order::Retire(vec![dead]));
+        fleet.agree(base, expel_carrier(vec![mate]));
+        fleet.append(base, " Signed.");
+        fleet.settle();
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| fleet.standing(mate, thief) == Some(Standing::Revoked));
+        let reported = Vec::from_iter([own, "Forged."].into_iter().filter(|text| !text.is_empty()));
+        for _ in 0..2 {
+            fleet.run_for(Duration::from_secs(1));
+            assert_eq!(fleet.text(mate), format!("Day 1. Soundings.{own}"));
+            assert_eq!(carries_for(&mut fleet, mate), [dead]);
+            let reports = outcomes(&mut fleet, mate);
+            assert_eq!(reports.len(), reported.len());
+            assert!(reported.iter().all(|&text| reports.contains(&(text.into(), Outcome::Refused))), "{reports:?}");
+            fleet.crash(mate, Crash::PowerLoss);
+            fleet.start(mate);
+            fleet.settle();
+        }
     }
 }
 

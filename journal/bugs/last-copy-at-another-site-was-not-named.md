@@ -14,4 +14,4 @@
 
 **Cost.** It warns more often. A laptop that loses its link names those who typed in the last half minute before, and has `driftline_unsent 1` until it is back, since it cannot know who else has their edits.
 
-**Independent reading.** On real peers, the author was named by a tender, and by a removed laptop that had the entries at second hand. It is [not named](last-copy-of-a-cut-was-not-named.md) if its own ship had most of the voters.
+**Independent reading.** On real peers, the author was named by a tender, and by a removed laptop that had the entries at second hand. It was [not named](last-copy-of-a-cut-was-not-named.md) if its own ship had most of the voters.

@@ -381,6 +381,17 @@ pub(super) fn site_with_majority(ledger: &Ledger) -> Option<&str> {
     sites().find(|&site| 2 * sites().filter(|&other| other == site).count() > ledger.voters().len())
 }
 
+/// Whether all of the newest cut is known to be on some disk that is neither at `site` nor `holder`'s.
+pub(crate) fn is_cut_beyond_both(ledger: &Ledger, site: &str, holder: PeerId) -> bool {
+    let elsewhere = || ledger.roster.members().filter(|it| it.profile.site != site && it.id != holder);
+    let seats = elsewhere().filter(|member| ledger.voters().contains(&member.id)).count();
+    let doubtful = match 2 * seats < ledger.voters().len() {
+        true => ledger.table.news,
+        false => ledger.head.cut_at_one_site.min(ledger.voters_index()),
+    };
+    elsewhere().any(|member| ledger.row(member.id) >= doubtful)
+}
+
 /// Whether the council may yet decide the order, or the ledger has it as a ticket. If not, it was carried out, refused or
 /// withdrawn, or has expired, or was signed by a key that was already retired.
 pub(super) fn may_honour(ledger: &Ledger, order: &SignedMotion) -> bool {

@@ -7,7 +7,7 @@ use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Ledger, Standing};
+use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
 use crate::network::Network;
 use crate::store::DiskError;
 use driftline_text::{Document, Id, Span, Version};
@@ -272,9 +272,9 @@ impl Inspector<'_> {
             if author.profile.site == peer.config.profile.site && !me.standing.is_final() {
                 return self.reach(*ids) == Reach::ThisPeer;
             }
-            // Nor does it show that a third disk has them, if these two could make it alone.
-            let seats = ledger.voters().iter().filter(|&&voter| voter == me.id || voter == author.id).count();
-            !ledger.newest().cut.covers(*ids) || is_by_itself && 2 * seats > ledger.voters().len()
+            // Nor need any other disk have them but those at the author's site, which may all have gone with it.
+            !ledger.newest().cut.covers(*ids)
+                || is_by_itself && !is_cut_beyond_both(ledger, &author.profile.site, me.id)
         };
         let held = documents.have().spans().chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
         let authors = held.filter(may_be_last).map(|ids| PeerId::author_of(ids.start.stream));

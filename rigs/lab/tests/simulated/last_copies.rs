@@ -131,3 +131,27 @@ fn a_carrier_at_another_site_names_its_author_even_if_their_own_council_has_cut_
         );
     }
 }
+
+/// The shore's voter has had the log, or not. The tender may be a voter too.
+#[test]
+fn a_carrier_names_its_author_if_only_the_authors_ship_is_known_to_have_the_cut() {
+    let [base, dead, bridge, tender, hut] = [0, 1, 2, 3, 4];
+    for voters in [vec![base, dead, bridge], vec![bridge], vec![base, bridge, tender]] {
+        for has_left in [false, true] {
+            let (mut fleet, _) = Fleet::with_text([0, 1, 1, 2, 3], "Day 1.");
+            fleet.agree(base, Order::SetVoters(voters.clone()));
+            fleet.settle();
+            fleet.stop(hut);
+            if !has_left {
+                fleet.isolate(&[base]);
+            }
+            fleet.append(dead, " Soundings.");
+            fleet.settle();
+            assert_eq!(fleet.text(tender), "Day 1. Soundings.");
+            fleet.isolate(&[tender]);
+            fleet.run_for(Duration::from_secs(600));
+            let named = if has_left { vec![] } else { vec![dead] };
+            assert_eq!(carries_for(&mut fleet, tender), named, "with {voters:?}");
+        }
+    }
+}

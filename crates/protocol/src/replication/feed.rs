@@ -335,12 +335,13 @@ impl Feed {
     }
 
     /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again. So they do
-    /// after a remnant, for as long as the neighbour holds a later checkpoint than this peer.
+    /// after a remnant, for as long as the neighbour holds a later checkpoint than this peer. But not if a preview
+    /// would have to go first: the neighbour may have refused that very one, and each refusal holds up all its documents.
     pub(super) fn owes_whole(&self, doc: DocId, documents: &Documents) -> bool {
         let has_sent_all = |offer: &Offer| !offer.is_due && documents.level(doc).index < self.level(doc).index;
-        self.theirs.lost.contains_key(&doc)
-            && !documents.catalog[doc].is_damaged()
-            && !self.remnants.get(&doc).is_some_and(has_sent_all)
+        let changes_pass = || documents.catalog[doc].is_damaged() || self.remnants.get(&doc).is_some_and(has_sent_all);
+        let needs_preview = || documents.previews.at(doc).is_some_and(|at| at.index > self.level(doc).index);
+        self.theirs.lost.contains_key(&doc) && (!changes_pass() || needs_preview())
     }
 }
 

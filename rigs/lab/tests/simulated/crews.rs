@@ -607,6 +607,52 @@ fn known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing
     the_link_drops_during_a_preview(" Sun.", false, [1, 2, 3]);
 }
 
+/// The camp has typed beside text that the ship's preview has no marker for, and holds a later checkpoint than the ship.
+/// With nobody to give it the markers, the ship sends a remnant when it is asked for the whole log.
+#[test]
+fn a_refused_preview_holds_up_no_other_document() {
+    let [base, ship, camp] = [0, 1, 2];
+    let mut plan = Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 2], "Day 1. End.") };
+    plan.documents.push(("notes".into(), "Notes.".into()));
+    let mut fleet = Fleet::new(plan);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.run_for(Duration::from_secs(600));
+    fleet.insert_after(base, "Day 1.", " Fog.");
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.insert_after(camp, " Fog.", " Ice.");
+    let mut rng = SmallRng::seed_from_u64(1);
+    let draft = (0..10_000).map(|at| Splice { position: rng.random_range(0..=at), deleted: 0, inserted: "x".into() });
+    let now = fleet.read(base, Fleet::LOG).unwrap();
+    fleet.edit(base, &now, draft.collect());
+    fleet.splice(base, 0..10_000, "Log. ");
+    fleet.insert_after(base, "Day 1.", " Sun.");
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    fleet.connect(&[base, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.text(ship).starts_with("Log."));
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, camp]);
+    fleet.run_for(Duration::from_secs(1800));
+    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(true));
+    for _ in 0..3 {
+        let now = fleet.read(ship, "notes").unwrap();
+        fleet.append_to(ship, &now, " More.");
+        fleet.run_for(A_MOMENT);
+        assert_eq!(fleet.read(camp, "notes").unwrap().text, now.text + " More.");
+    }
+    assert_eq!(fleet.counts()["preview refused"], 1);
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!([ship, camp].map(|peer| fleet.text(peer)), ["Log. Day 1. Sun. Ice. End."; 2]);
+    fleet.assert_promises_kept();
+}
+
 #[test]
 fn a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed() {
     let (mut fleet, [base, camp, hut, thief]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");

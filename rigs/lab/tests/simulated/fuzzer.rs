@@ -30,12 +30,6 @@ fn replay(seed: u64, run: fn(u64, bool) -> fuzz::Tally) {
 
 #[test]
 #[should_panic(expected = "APART")]
-fn known_issue_a_refused_preview_stops_other_documents() {
-    replay(3_975_837_892, fuzz::run_voyages);
-}
-
-#[test]
-#[should_panic(expected = "APART")]
 fn known_issue_two_peers_in_contact_show_passages_in_different_orders() {
     replay(689_341_489, fuzz::run_voyages);
 }

@@ -1,15 +1,15 @@
-# A removed laptop refuses every base from a shipmate that has not said how far it has purged
+# A removed laptop refused every base from a shipmate that had not said how far it had purged
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: none yet. Voyage 316954542 showed it, on a commit that has since been rebased, and now has another history.
+- Test: `what_one_removed_laptop_has_from_the_shore_passes_along_a_chain` in `rigs/lab/tests/simulated/chains.rs`
 
-**How it showed.** As `APART`. Four removed laptops were in contact, with no council in reach. One had brought the shore's edits. The second took them, and the other two did not for the eight minutes that the
+**How it showed.** As `APART`, in voyage 316954542, which has another history by now. Four removed laptops were in contact, with no council in reach. One had brought the shore's edits. The second took them, and the other two did not for the eight minutes that the
 outage lasted. The third counted `unfit base` 22 times. Stranded edits still passed. Nothing is lost: with `APART` excused, the voyage runs to its end and passes.
 
-**Cause.** A removed peer names its stable checkpoint only when it subscribes (`crew-agrees`), and that checkpoint can rise without a new subscription.
+**Cause.** A removed peer names its stable checkpoint only when it subscribes (`crew-agrees`), and that checkpoint could rise without a new subscription.
 
 1. The first laptop names 19 to the second, before it has sent its ledger.
 2. The second notes 19, but its own ledger has only 17 as stable, and `Stability::read` takes the lesser. It subscribes again, and names 17 to the third.
@@ -18,7 +18,8 @@ outage lasted. The third counted `unfit base` 22 times. Stranded edits still pas
 
 The refused base ends the third's subscription, not the second's. The rule is as it was at 88f13e35.
 
-**Tried.** No fix, for lack of time. A peer that defers should subscribe again whenever the checkpoint that it goes by rises, as it does in `agree_with_crewmate`.
+**Fix.** A peer that defers subscribes again when the checkpoint that it goes by rises (`Stability::read`), and no longer when a crewmate merely names a later one.
 
-One script did not show it. The member that told two laptops of their removal carried a request for admission to the council, so one of them was a member again and the stable checkpoint stood still.
-A script needs three removed laptops, of which the first was removed after a later cleanup than the other two have read of, and reaches the third through the second.
+In the script, the first laptop is admitted and removed once more, after a cleanup, while the other two have read only of its first removal. Only then do they take its word before its ledger.
+
+**Cost.** None: the one subscription comes later.

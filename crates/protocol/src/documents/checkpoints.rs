@@ -15,11 +15,11 @@ use crate::store::Store;
 impl Documents {
     /// Takes the ledger's newest and stable checkpoints. Changes may be dead from here on, and must be withdrawn before
     /// [`Progress::finish_reading`].
-    pub fn begin_reading(&mut self, store: &mut Store, ledger: &Ledger, me: Option<PeerId>) {
+    pub fn begin_reading(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
         self.me = me;
         self.progress.begin_reading(ledger);
         let standing = me.and_then(|me| ledger.roster().get(me)).map(|me| me.standing);
-        self.stability.read(store, &self.catalog, standing, self.progress.read(), ledger.stable().index);
+        self.stability.read(env, &self.catalog, standing, self.progress.read(), ledger.stable().index);
     }
 
     /// Every document now holds this checkpoint.

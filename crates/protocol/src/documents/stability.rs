@@ -51,7 +51,7 @@ impl Stability {
     /// Takes the ledger's `stable` checkpoint, unless the peer is removed. Until now it had `read` so far.
     pub(super) fn read(
         &mut self,
-        store: &mut Store,
+        env: &mut Env,
         catalog: &Catalog,
         standing: Option<Standing>,
         read: Index,
@@ -60,8 +60,12 @@ impl Stability {
         // A damaged disk may have forgotten what was stable, but not what it has discarded.
         let known = || catalog.iter().map(|(_, meta)| meta.base.purged).fold(self.stable, Index::max);
         let deferral = || self.deferral.unwrap_or_else(|| Deferral { read, stable: known() });
-        self.set_deferral(store, (standing == Some(Standing::Removed)).then(deferral));
-        self.stable = self.deferral.map_or(stable, |deferral| deferral.stable.min(stable));
+        self.set_deferral(&mut env.store, (standing == Some(Standing::Removed)).then(deferral));
+        let stable = self.deferral.map_or(stable, |deferral| deferral.stable.min(stable));
+        if std::mem::replace(&mut self.stable, stable) < stable && self.is_deferred() {
+            // The rest of the crew hears of it only in a subscription.
+            env.effects.raise(DocEvent::Retracted);
+        }
     }
 
     /// A crewmate may have discarded the markers of `stable`, so that is the oldest that a removed peer may go by
@@ -73,8 +77,6 @@ impl Stability {
         };
         env.counts.bump("a crewmate had read further");
         self.set_deferral(&mut env.store, Some(Deferral { stable, ..deferral }));
-        // So that the rest of the crew hears of it.
-        env.effects.raise(DocEvent::Retracted);
         true
     }
 

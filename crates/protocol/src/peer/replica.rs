@@ -60,7 +60,7 @@ impl Replica {
     /// in `docs/protocol.md`.
     pub(super) fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
         let read_in_full = self.documents.read_in_full();
-        self.documents.begin_reading(&mut env.store, ledger, me);
+        self.documents.begin_reading(env, ledger, me);
         self.reports.outcomes.read(ledger, me);
         self.read_give_ups(env, ledger);
         self.net_changes.read_ledger(env, ledger);

@@ -55,6 +55,46 @@ fn a_removed_crew_syncs_along_any_chain() {
     });
 }
 
+/// The first has been home since, and was removed again after a cleanup. If the second's greeting is late, it is told how
+/// far the first has purged before it has read of that.
+#[test]
+fn what_one_removed_laptop_has_from_the_shore_passes_along_a_chain() {
+    let (crew @ [first, second, third], hut) = ([2, 3, 4], 5);
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1, 2, 2, 2, 3], "Day 1. Fog.") });
+        fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.agree(BASE, Order::Remove(crew.to_vec()));
+        fleet.settle();
+        hear_from(&mut fleet, CAMP, &crew);
+        fleet.stop(CAMP);
+        fleet.isolate(&[first]);
+        fleet.agree(BASE, Order::Remove(vec![CAMP]));
+        fleet.connect(&[BASE, first]);
+        fleet.settle();
+        fleet.delete(BASE, " Fog.");
+        fleet.append(BASE, " Ice.");
+        fleet.settle();
+        assert_eq!((fleet.text(first).as_str(), fleet.markers(first)), ("Day 1. Ice.", 0));
+        fleet.isolate(&[first]);
+        fleet.agree(BASE, Order::Remove(vec![first]));
+        fleet.settle();
+        hear_from(&mut fleet, hut, &[first]);
+        fleet.isolate(&[first]);
+        fleet.settle();
+
+        fleet.weather.jitter = Duration::from_millis(300);
+        fleet.connect(&[first, second]);
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!([second, third].map(|peer| fleet.text(peer)), ["Day 1. Ice."; 2], "seed {seed}");
+        fleet.start(CAMP);
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    });
+}
+
 /// The roster still has it at its shipmates' site, and no council can change that.
 #[test]
 fn a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew() {

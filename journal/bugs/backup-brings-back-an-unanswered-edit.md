@@ -2,12 +2,13 @@
 
 - Class: wrong
 - State: open
-- Found by: the fuzzer, in seeds 1509525348 and 2880106896
+- Found by: the fuzzer, in seeds 1509525348, 2880106896 and 483949052
 - Cases: none
-- Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` and `known_issue_a_backup_brings_back_an_unanswered_keystroke_and_no_double_is_reported` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** Only in the simulator. A peer crashed as it saved an edit, which was then in the log and not in its copy, and had no answer. The peer was backed up, and the log was damaged at that edit.
 The retry was saved, with no warning. Later the backup was put back, and the text stood twice. In the test that is reported as `doubled`.
+Seed 483949052 is the same history with a keystroke that names no `base`. That [leaves no stub](retry-doubled-after-a-lost-disk.md), so its double is not reported, and a later retry is answered with the first try's ids.
 
 **Cause.** Damage to a commit that only one file has looks like a torn write, so the retry must take effect. The backup has the first try, and issues it again as it would any edit that the fleet lacks.
 
@@ -19,7 +20,7 @@ The retry was saved, with no warning. Later the backup was put back, and the tex
    In the second the backup has the only copy of a saved edit, and must deliver it. So it does in the first.
 3. *Once both copies have met.* A colleague out of reach may have deleted either, and the peer sees the same whether or not one has. To take one out then [loses both](undoing-a-double-lost-both-copies.md).
 
-**What is kept.** Nothing is lost. The restored peer reports the double with its text, as a loss of kind `doubled`, and [the API's manual](../../docs/api.md#documents) says that a person deletes one copy.
+**What is kept.** Nothing is lost. Unless it is of such a keystroke, the restored peer reports the double with its text, as a loss of kind `doubled`, and [the API's manual](../../docs/api.md#documents) says that a person deletes one copy.
 Back up a peer after a clean stop, when no edit is unanswered. The fuzzer's checker has no excuse for such a history, and would fail it.
 
 **Independent reading.** The proof holds where the restored peer reaches only those who have neither try. It does not cover the test's own history, in which its neighbour has the retry's stub and nobody else has the first try.

@@ -27,4 +27,4 @@ The longer the council is away, the more this is. With four sites typing at rand
 for all characters, deleted ones included, because a quiet edit had followed a moved one. No two characters were seen to change sides.
 
 **Independent reading** of the quiet reports. On real peers a bystander had no report, also after a kill, and had one if it was removed meanwhile. [It had none after a restore](quiet-report-after-a-restore.md).
-By reading only: a quiet report that damage turns to `unchecked`, by taking its receipt or its last look, stays quiet. The checker now fails on that, and it was not seen.
+A quiet report that damage turned to `unchecked` [stayed quiet](report-for-no-client.md), which is mended.

@@ -1,10 +1,15 @@
-# An `unchecked` report names no request
+# A report that damage had made `unchecked` was hidden from its user
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the fuzzer, in seed 689343365
-- Test: `known_issue_a_report_is_for_no_client` in `rigs/lab/tests/simulated/fuzzer.rs`, which replays the seed
+- Cases: none
+- Test: `a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchecked` in `rigs/lab/tests/simulated/crews.rs`
 
-**How it showed.** A peer made an `unchecked` report of one id, with no text and an empty request id. The seed passes at 88f13e35, where it has another history.
+**How it showed.** A member deleted some of a returning ship's stranded text, and its receipts were then damaged. The edit came home as `unchecked`, and no client was told.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** The report was to be [quiet](bystander-waits-for-a-claim.md), and only an outcome that is written ends that. This one was written as `exact`. It becomes `unchecked` when it is read, since it has no receipt.
+
+**Fix.** A start that finds a hole in the receipts, the reports or the changes that await a look, or a lost commit, ends the quiet for every report. The seed passes.
+
+**Cost.** After such damage, a member sees the `exact` reports of all its edits that have ever waited with another's.

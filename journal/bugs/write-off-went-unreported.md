@@ -1,10 +1,10 @@
 # A write-off undid saved edits, and their author was told nothing
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the fixes to reports
 - Cases: none
-- Test: `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` and `a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` in `rigs/lab/tests/simulated/lost_cut.rs`, and there `a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview`. What is left: `known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_sound_peer` in `mending.rs` beside it
+- Test: `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` and `a_ship_is_told_of_the_text_that_a_write_off_has_brought_back` in `rigs/lab/tests/simulated/lost_cut.rs`, and there `a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview`. For retries: `the_retry_of_an_edit_that_was_written_off_is_not_called_saved` and `the_retry_of_an_edit_whose_text_has_outlasted_a_write_off_is_called_saved` in `mending.rs` beside it
 
 **How it showed.** On real peers, the only voter and a ship each had a damaged base, and the document was pieced together from an older copy. The ship's saved edit was gone. The voter listed its own losses,
 and the ship none. The simulator then showed a sibling on a sound disk: a saved delete was written off, the text came back, and no loss said so.
@@ -15,9 +15,12 @@ and the ship none. The simulator then showed a sibling on a sound disk: a saved 
 
 **Cost.** A kind of loss in the API and on disk. One more pass over each document at a write-off. A damaged peer says `unknown` even if nothing of that document was lost.
 
-**What is left.** Only the leader and [a damaged peer](written-off-edit-was-not-named.md) name their lost edits one by one, so on any other peer a retry of one still answers that it was saved. A base that has been purged cannot show which edits it lacks.
+**Retries.** Only the leader and [a damaged peer](written-off-edit-was-not-named.md) name their lost edits one by one, so on any other peer a retry of one still answered that it was saved. A base that has been purged cannot show which edits it lacks.
 Nor can one that crossed as a delta, if the same stream has anything else in the document. On real peers, a damaged ship's five lost edits, replacements among them, were not named, and each retry was answered "saved".
-No fix was tried. A sound peer could name an insert whose text it has and the new base lacks. But a receipt does not say what its edit deleted, and a retry of an edit that is wrongly named doubles it.
+A retry of an edit that is wrongly named would double it. So the peer does not guess: if it has reported a loss in that document, the write-off's ids have the edit, and none of its text stands, the retry does nothing and is refused,
+as `base-too-old` with `maybe_saved_before` (`recall` in `clients/edit.rs`). So is that of an edit which the leader could not place. Those ids are kept with the state of its losses, and outlast a restart and `losses --dismiss`, but not damage to that state.
+To go by the write-off's ids alone was simpler, but refused deletes that were known to be kept, in every document.
+On real peers a damaged member's lost replacement was answered "saved" at 14b8a757, and is refused now. The cost is the same answer for such an edit that was kept, if it only deleted or its text has been deleted since. A peer that has not heard of the write-off still answers "saved", and reports the loss once it has.
 
 **Independent reading.** The tester of the disk fixes found the same silence apart, in the simulator and on real peers. The case `write_off_on_a_damaged_member` is broken at 9b56c233, and holds without its trigger.
 

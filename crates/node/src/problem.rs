@@ -135,11 +135,12 @@ impl From<Rejection> for Problem {
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,
-            Rejection::BaseTooOld | Rejection::MaybeSavedBefore => Code::BaseTooOld,
+            Rejection::BaseTooOld | Rejection::MaybeSavedBefore | Rejection::MaybeWrittenOff => Code::BaseTooOld,
             Rejection::Revoked => Code::Revoked,
             Rejection::Damaged => Code::Damaged,
         };
-        Problem { maybe_saved_before: rejection == Rejection::MaybeSavedBefore, ..code.because(&rejection) }
+        let maybe_saved_before = matches!(rejection, Rejection::MaybeSavedBefore | Rejection::MaybeWrittenOff);
+        Problem { maybe_saved_before, ..code.because(&rejection) }
     }
 }
 

@@ -139,6 +139,9 @@ pub enum Rejection {
     /// The same, but the peer may have lost the receipt of an earlier try.
     #[error("the base version is too old, and this peer may have forgotten an earlier try; read the document again")]
     MaybeSavedBefore,
+    /// A retry of an edit that was saved, and of which nothing shows that it has outlasted a write-off.
+    #[error("an earlier try was saved, but a write-off may have taken it since; read the document again")]
+    MaybeWrittenOff,
     /// The peer can never return to the fleet, and takes no more edits.
     #[error("this peer's key is retired or revoked")]
     Revoked,

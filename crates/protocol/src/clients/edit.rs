@@ -3,7 +3,7 @@
 //! Receipts can go with a disk. An edit that names its base still cannot be applied twice, since no start knows another's
 //! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make three times as dear.
 
-use super::read::shows;
+use super::read::{look_at, shows};
 use super::rebase::{Rebased, ids_at, rebase};
 use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
@@ -45,7 +45,7 @@ pub fn create(
     recovery.issue(env, documents, reports, doc, Patches::default(), None).map(|_| Reply::Done)
 }
 
-/// Unless an edit of that `id` is saved already. Either way the reply is the first one.
+/// Unless an edit of that `id` is saved already. Then it is [recalled](recall).
 pub fn save(
     env: &mut Env,
     documents: &mut Documents,
@@ -60,7 +60,7 @@ pub fn save(
     }
     if let Some(receipt) = reports.receipt(&mut env.store, documents, doc, &id) {
         env.counts.bump("retry of a saved edit");
-        return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids, maybe_saved_before: false });
+        return recall(env, documents, reports, receipt);
     }
     let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
     let is_append = matches!(draft, Draft::Append(_));
@@ -87,6 +87,23 @@ pub fn save(
     }
     reports.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, ids, revision, ground));
     Ok(Reply::Saved { revision, ids, maybe_saved_before: !has_base && may_lack_receipts })
+}
+
+/// The answer to a retry of a saved edit. Where a write-off has cost something, only text that still stands shows that an
+/// edit has outlasted it. Any other may have been kept too, and so must not take effect again.
+pub fn recall(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &Reports,
+    Receipt { doc, ids, revision, .. }: Receipt,
+) -> Result<Reply, Rejection> {
+    let current = documents.renames.current(ids);
+    let is_in_doubt = reports.losses.is_in_doubt(doc, current) && !reports.rivalled.is_made_anew(&mut env.store, ids);
+    if is_in_doubt && look_at(env, documents, doc, |text| text.stretches_of(current).is_empty())? {
+        env.counts.bump("retry of what a write-off may have taken");
+        return Err(Rejection::MaybeWrittenOff);
+    }
+    Ok(Reply::Saved { revision, ids, maybe_saved_before: false })
 }
 
 /// The answer to a retry whose receipt is gone, if the fleet remembers it. That waits until a read would show the edit.

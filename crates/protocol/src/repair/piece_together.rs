@@ -100,7 +100,9 @@ pub fn piece_together(
     }
     reports.report_put_back(env, documents, doc, moved, &copy);
     reports.losses.hand_back(env, documents.name(doc), &left_out);
-    ids = ids.without(&left_out.iter().map(Change::span).collect());
+    let left_out = left_out.iter().map(Change::span).collect();
+    reports.losses.note_doubt(&mut env.store, doc, &left_out);
+    ids = ids.without(&left_out);
 
     copy.purge(&purged.cut);
     let installed = install_base(env, documents, reports, doc, copy, checkpoint, &purged);

@@ -147,5 +147,7 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
     }
     if has_holes || env.store.loss().is_some() {
         reports.note_lost_receipts(env);
+        // Without its receipt or its last look, a report is `unchecked`.
+        reports.tell_all_beyond(&mut env.store, &Version::default());
     }
 }

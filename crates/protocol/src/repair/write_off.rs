@@ -55,6 +55,7 @@ fn make_preview_the_base(
     let note = |change: Change| text.extend(change.edits.iter().filter_map(inserted));
     journal::for_each(&mut env.store, doc, |span| documents.previews.hides(doc, span), note);
     reports.losses.report_written_off(env, documents.name(doc), text);
+    reports.losses.note_doubt(&mut env.store, doc, &documents.previews.get(doc)?.hidden);
     Some(install_base(env, documents, reports, doc, copy.into_whole(), at, &Checkpoint::default()))
 }
 

@@ -7,6 +7,7 @@ use crate::documents::{Documents, journal, preview};
 use crate::env::Env;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Span, Version};
+use std::collections::BTreeMap;
 
 const LIST: Slot = Kind::Losses.slot(0);
 const STATE: Slot = Kind::Losses.slot(1);
@@ -21,6 +22,8 @@ pub struct Losses {
     void: Version,
     /// Its edits that went with a document which was given up. That was their report, and their receipts still answer a retry.
     given_up: Version,
+    /// In each document that a write-off has cost something here, the ids of the edits that may be among that.
+    doubts: BTreeMap<DocId, Version>,
     /// There is new damage, and the receipts have yet to be held against what is left.
     is_unaudited: bool,
 }
@@ -28,15 +31,16 @@ pub struct Losses {
 impl Losses {
     pub(super) fn load(store: &mut Store) -> Losses {
         let state = store.try_load(STATE).inspect_err(|_| store.delete(STATE));
-        let (next_number, [edits, void, given_up], is_unaudited) =
-            state.unwrap_or(Some((0, <[Version; 3]>::default(), true))).unwrap_or_default();
+        let (next_number, [edits, void, given_up], doubts, is_unaudited) =
+            state.unwrap_or(Some((0, <[Version; 3]>::default(), BTreeMap::new(), true))).unwrap_or_default();
         let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
         let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
-        Losses { list, next_number, edits, void, given_up, is_unaudited }
+        Losses { list, next_number, edits, void, given_up, doubts, is_unaudited }
     }
 
     fn save(&self, store: &mut Store) {
-        store.save(STATE, &(self.next_number, [&self.edits, &self.void, &self.given_up], self.is_unaudited));
+        let edits = [&self.edits, &self.void, &self.given_up];
+        store.save(STATE, &(self.next_number, edits, &self.doubts, self.is_unaudited));
     }
 
     /// Oldest first, leaving out the edits that another peer has brought back, and a double of which one never came.
@@ -111,13 +115,30 @@ impl Losses {
             let missing = copy.missing_from(newer, |id| ids.contains(id) && is_new(id));
             text.extend(missing.into_iter().map(|(_, text)| text));
         }
+        let back = undeleted(env, documents, doc, newer, first);
+        if !text.is_empty() || back.as_ref().is_none_or(|back| !back.is_empty()) {
+            self.note_doubt(&mut env.store, doc, &ids);
+        }
         self.report_written_off(env, documents.name(doc), text);
-        match undeleted(env, documents, doc, newer, first) {
+        match back {
             Some(text) if text.is_empty() => {}
             Some(text) => self.report(env, Some(documents.name(doc)), Lost::Undeleted(text)),
             // Its own edits may have been in the part that it cannot read.
             None => self.report(env, Some(documents.name(doc)), Lost::Unknown),
         }
+    }
+
+    /// A write-off may have taken any of this document's edits among `ids`.
+    pub fn note_doubt(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+        if !ids.is_empty() {
+            self.doubts.entry(doc).or_default().merge(ids);
+            self.save(store);
+        }
+    }
+
+    /// Whether that was said of these ids.
+    pub fn is_in_doubt(&self, doc: DocId, ids: Span) -> bool {
+        self.doubts.get(&doc).is_some_and(|doubts| doubts.touches(ids))
     }
 
     /// Gives the user the text of changes for which no place could be found.

@@ -2,7 +2,7 @@
 //!
 //! What a member types in or beside another peer's stranded text is stranded with that. If it then keeps its place,
 //! nothing has happened to it that cannot happen to any edit. So its report is made like the rest, but is *quiet*: no client is
-//! told, unless the edit may have moved, or its author turns out to have been removed, or to have an old disk.
+//! told, unless the edit may have moved, or its author turns out to have been removed, or to have an old or damaged disk.
 
 use super::state::Reports;
 use crate::api::Report;
@@ -29,8 +29,8 @@ impl Reports {
         self.log.quiet(store).covers(report.ids)
     }
 
-    /// For a peer that is out of the fleet, or has been, or whose disk may be old. The fleet may have lacked whatever is not in the `cut`.
-    pub(super) fn tell_all_beyond(&mut self, store: &mut Store, cut: &Version) {
+    /// For a peer that is out of the fleet, or has been, or whose disk may be old or is damaged. The fleet may have lacked whatever is not in the `cut`.
+    pub fn tell_all_beyond(&mut self, store: &mut Store, cut: &Version) {
         let uncut = self.log.quiet(store).without(cut);
         self.log.tell(store, &uncut);
     }

@@ -12,7 +12,7 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::ledger::Spared;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Edit, Version};
+use driftline_text::{Edit, Span, Version};
 use serde::{Deserialize, Serialize};
 
 const SLOT: Slot = Kind::Losses.slot(3);
@@ -58,6 +58,11 @@ impl Rivalled {
     /// The first ids of the edits that only delete, and so are whole again after any write-off.
     pub(super) fn deletes(&self, store: &mut Store) -> Version {
         store.load_all::<Deletes>(SLOT).iter().flat_map(|deletes| deletes.plain.spans()).collect()
+    }
+
+    /// Whether the edit that was saved with these ids is one of those.
+    pub fn is_made_anew(&self, store: &mut Store, ids: Span) -> bool {
+        self.deletes(store).covers(ids)
     }
 
     /// Those that a write-off may have brought back, once every document has passed it.

@@ -288,8 +288,14 @@ impl Fleet {
             let Some([reply]) = replies else { return true };
             let has_first_try =
                 self.inspect(peer, |it| sent.tries.iter().any(|(doc, ids)| it.shows(doc, *ids))) == Some(true);
+            let doc = &sent.made_on.0;
+            let is_in_doubt = match sent.saved_as {
+                Some(ids) => self.may_be_written_off(peer, doc, ids),
+                None => sent.tries.iter().any(|(doc, ids)| self.may_be_written_off(peer, doc, *ids)),
+            };
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
+                (Err(Rejection::MaybeWrittenOff | Rejection::Damaged), _) if is_in_doubt => {}
                 (Ok(Reply::Saved { ids, .. }), None) => {
                     record.saved(self.now, sent.number, ids);
                     sent.saved_as = Some(ids);
@@ -323,10 +329,7 @@ impl Fleet {
         self.poll_for_input(peer);
         self.inspect(peer, |it| it.shows(doc, ids)).filter(|&shows| shows)?;
         // Its ids are held then, but its text need not be.
-        let is_written_off = |it: &mut Inspector| {
-            it.ledger().is_some_and(|it| it.write_offs_after(Index(0)).any(|it| it.ids.touches(ids)))
-        };
-        if self.inspect(peer, is_written_off)? {
+        if self.inspect(peer, |it| is_in_a_write_off(it, ids))? {
             return Some(());
         }
         let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
@@ -355,6 +358,11 @@ impl Fleet {
         Some(())
     }
 
+    /// Whether the peer has read of a write-off that has these ids, and shows no text of theirs.
+    fn may_be_written_off(&mut self, peer: usize, doc: &str, ids: Span) -> bool {
+        self.inspect(peer, |it| is_in_a_write_off(it, ids) && it.stretches_of(doc, ids).is_empty()) == Some(true)
+    }
+
     /// Its clients send nothing again.
     pub fn give_up_retries(&mut self, peer: usize) {
         self.machines[peer].client.sent.clear();
@@ -367,6 +375,10 @@ impl Fleet {
         sent.drain(..sent.len().saturating_sub(RETRIES_AFTER_HARM));
         sent.iter_mut().for_each(|sent| sent.may_be_forgotten = true);
     }
+}
+
+fn is_in_a_write_off(inspector: &Inspector, ids: Span) -> bool {
+    inspector.ledger().is_some_and(|it| it.write_offs_after(Index(0)).any(|it| it.ids.touches(ids)))
 }
 
 /// Whether the request could pass the fleet's limit, if each character that it deletes stands apart.

@@ -10,6 +10,10 @@ use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Standing};
 use driftline_text::Version;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// An old disk for which nobody can vouch answers reads after so long.
+const OLD_DISKS_WAIT: Duration = Duration::from_secs(240);
 
 impl Fleet {
     /// None unless the peer is awake.
@@ -119,6 +123,11 @@ impl Fleet {
         BTreeSet::from_iter(reads).len() <= 1
     }
 
+    /// Whether no peer in good standing holds back its list.
+    fn do_all_answer(&mut self) -> bool {
+        self.in_good_standing().into_iter().all(|peer| self.inspect(peer, |it| it.may_list().is_ok()) != Some(false))
+    }
+
     /// Whether only the peer that is kept away can deliver some of what the council has agreed on, since the other disks
     /// that had it are lost or shut out. A cut that no other disk ever had is the council's fault.
     pub fn is_part_of_the_cut_away(&mut self) -> bool {
@@ -170,8 +179,12 @@ impl Fleet {
         self.heal();
         let is_at_rest = |fleet: &mut Fleet| fleet.has_failed() || fleet.is_at_rest();
         let came_to_rest = self.run_until(is_at_rest) && {
-            let limit = self.elapsed() + LONG_WAIT;
-            self.run_until(|fleet| is_at_rest(fleet) && (fleet.elapsed() > limit || fleet.have_the_expelled_heard()))
+            let rested = self.elapsed();
+            self.run_until(|fleet| {
+                is_at_rest(fleet)
+                    && (fleet.elapsed() > rested + LONG_WAIT || fleet.have_the_expelled_heard())
+                    && (fleet.elapsed() > rested + OLD_DISKS_WAIT || fleet.do_all_answer())
+            })
         };
         let (members, now, setup) = (self.in_good_standing(), self.now, self.setup.clone());
         let unclaimed = |inspector: &mut Inspector| {

@@ -5,6 +5,7 @@ use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
+use driftline_protocol::store::{Harm, Region};
 use driftline_rules::Rule;
 use driftline_text::Splice;
 use rand::rngs::SmallRng;
@@ -514,6 +515,20 @@ fn a_member_that_typed_beside_stranded_text_is_reported_if_it_was_removed_meanwh
     fleet.heal();
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchecked() {
+    let (mut fleet, [.., camp]) = a_ship_that_cannot_claim();
+    fleet.append(camp, " Noted.");
+    fleet.stop(camp);
+    assert!(fleet.damage(camp, Harm::FlipBit, &[Region::Text(b"edit-1")]));
+    fleet.start(camp);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Unchecked)]);
+    assert_eq!(fleet.inspect(camp, |it| it.report_count()), Some(1));
     fleet.assert_promises_kept();
 }
 

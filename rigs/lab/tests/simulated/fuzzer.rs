@@ -41,24 +41,6 @@ fn known_issue_an_edit_that_kept_its_place_is_moved_in_a_voyage() {
 }
 
 #[test]
-#[should_panic(expected = "does not hold that document yet")]
-fn known_issue_a_returned_peer_lists_a_document_that_it_refuses_to_read() {
-    replay(689_342_123, fuzz::run_seed);
-}
-
-#[test]
-#[should_panic(expected = "to no client")]
-fn known_issue_a_report_is_for_no_client() {
-    replay(689_343_365, fuzz::run_seed);
-}
-
-#[test]
-#[should_panic(expected = "doubled or invented")]
-fn known_issue_a_retry_is_saved_a_second_time() {
-    replay(483_949_052, fuzz::run_seed);
-}
-
-#[test]
 #[should_panic(expected = "never issued again")]
 fn known_issue_an_edit_is_moved_though_it_was_never_issued_again() {
     replay(483_942_536, fuzz::run_seed);

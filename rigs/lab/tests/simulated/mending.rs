@@ -4,7 +4,8 @@ use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, 
 use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Outcome, Request, State};
+use driftline_protocol::api::{Lost, Outcome, Reply, Request, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region, Room};
@@ -866,36 +867,89 @@ fn known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has
     assert_that_a_sound_author_is_told_of_a_move(Duration::from_secs(2 * 86_400));
 }
 
-fn assert_that_a_retry_after_a_write_off_is_answered_truly(is_damaged: bool) {
-    for seed in 0..8 {
-        let (mut fleet, peers @ [_, bo, ship]) = with_a_ship_that_has_an_older_copy(seed);
+/// Its author has kept "Fog." in the ship's copy, so the new base has some of the same stream. Says how many of the edits were lost.
+fn retries_after_a_write_off(is_damaged: bool, patch: Splice, is_done: fn(&str) -> bool) -> usize {
+    let is_lost = |&seed: &u64| {
+        let (mut fleet, peers @ [ada, bo, ship]) = with_a_ship_that_has_an_older_copy(seed);
         fleet.start(ship);
         fleet.append(bo, "Fog.");
         fleet.settle();
         fleet.stop(ship);
-        let patches = vec![Splice { position: 6, deleted: 4, inserted: "Day 2.".repeat(100).into() }];
-        let request = Request::Edit { doc: Fleet::LOG.into(), id: "day-2".into(), base: None, patches };
+        let (doc, id) = (Fleet::LOG, "day-2");
+        let request = Request::Edit { doc: doc.into(), id: id.into(), base: None, patches: vec![patch.clone()] };
         assert!(matches!(fleet.ask(bo, &request), Some(Ok(_))));
+        fleet.append(ada, &"Calm.".repeat(100));
         fleet.settle();
         if is_damaged {
             fleet.flip_a_bit(bo, "Day 1");
         }
         write_off_without_the_author(&mut fleet, peers);
-        let is_saved = matches!(fleet.ask(bo, &request), Some(Ok(_)));
-        assert!(!is_saved || fleet.text(bo).contains("Day 2."), "it is called saved");
+        let before = fleet.text(bo);
+        for request in [Request::Recall { doc: doc.into(), id: id.into() }, request] {
+            let is_saved = matches!(fleet.ask(bo, &request), Some(Ok(_)));
+            assert!(!is_saved || is_done(&fleet.text(bo)), "it is called saved");
+            assert!(!is_done(&before) || fleet.text(bo) == before, "it takes effect twice");
+            // Neither of these makes it forget.
+            fleet.dismiss_losses(bo, u64::MAX);
+            restart(&mut fleet, bo);
+        }
+        !is_done(&before)
+    };
+    (0..8).filter(is_lost).count()
+}
+
+#[test]
+fn the_retry_of_an_edit_that_was_written_off_is_not_called_saved() {
+    for is_damaged in [false, true] {
+        let patch = |deleted, inserted: &str| Splice { position: 6, deleted, inserted: inserted.repeat(100).into() };
+        for deleted in [0, 4] {
+            assert!(retries_after_a_write_off(is_damaged, patch(deleted, "Day 2."), |it| it.contains("Day 2.")) > 0);
+        }
+        assert!(retries_after_a_write_off(is_damaged, patch(4, ""), |it| !it.contains("Ice.")) > 0);
     }
 }
 
 #[test]
-#[should_panic(expected = "it is called saved")]
-fn known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_sound_peer() {
-    assert_that_a_retry_after_a_write_off_is_answered_truly(false);
+fn the_retry_of_an_edit_whose_text_has_outlasted_a_write_off_is_called_saved() {
+    let mut kept = 0;
+    for seed in 0..8 {
+        let (mut fleet, peers @ [ada, bo, _]) = with_a_ship_that_has_an_older_copy(seed);
+        fleet.append(ada, &"Day 2.".repeat(100));
+        fleet.settle();
+        let ids = fleet.append_as(bo, "day-3", "Day 3.");
+        fleet.run_to_the_moment(|fleet| {
+            fleet.inspect(bo, |it| it.ledger().unwrap().newest().cut.covers(ids.unwrap())).unwrap()
+        });
+        write_off_without_the_author(&mut fleet, peers);
+        if fleet.text(bo) == "Day 1.Ice.Day 3." {
+            assert_eq!(fleet.append_as(bo, "day-3", "Day 3."), ids);
+            kept += 1;
+        }
+    }
+    assert!(kept > 0);
 }
 
+/// Only the voter's own text is lost, and that is in another document.
 #[test]
-#[should_panic(expected = "it is called saved")]
-fn known_issue_the_retry_of_an_edit_that_was_written_off_is_called_saved_on_a_damaged_peer() {
-    assert_that_a_retry_after_a_write_off_is_answered_truly(true);
+fn the_retry_of_a_delete_is_called_saved_if_a_write_off_has_cost_its_document_nothing() {
+    let (mut fleet, [ada, ship]) = Fleet::with_text([0, 1], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.create(ada, "ice");
+    fleet.ask(ada, &Request::Append { doc: "ice".into(), id: "floes".into(), text: "Floes.".into() });
+    fleet.settle();
+    fleet.stop(ship);
+    let patches = vec![Splice { position: 0, deleted: 6, inserted: "".into() }];
+    let request = Request::Edit { doc: "ice".into(), id: "melt".into(), base: None, patches };
+    let Some(Ok(Reply::Saved { ids, .. })) = fleet.ask(ada, &request) else { panic!("it is not saved") };
+    fleet.append(ada, "Day 2.");
+    fleet.settle();
+    fleet.flip_a_bit(ada, "Day 2");
+    [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(1200));
+    let is_among =
+        fleet.inspect(ada, |it| it.ledger().unwrap().write_offs_after(Index(0)).any(|it| it.ids.covers(ids)));
+    assert_eq!(is_among, Some(true));
+    assert!(matches!(fleet.ask(ada, &request), Some(Ok(Reply::Saved { ids: again, .. })) if again == ids));
 }
 
 #[test]

@@ -96,6 +96,30 @@ fn a_copy_at_sea_reads_as_soon_as_it_has_what_a_confirmed_shipmate_has() {
     fleet.assert_promises_kept();
 }
 
+/// Nobody can vouch for the voters while a member is away, so all else is at rest before they answer.
+#[test]
+fn copies_hold_back_their_lists_with_their_reads_and_are_judged_once_they_answer() {
+    for is_judged_at_once in [false, true] {
+        let (mut fleet, [base, camp, hut, _, mate]) = shore_and_ship();
+        fleet.keep_away(Some(mate));
+        fleet.isolate(&[mate]);
+        for voter in [base, camp, hut] {
+            let backup = fleet.backup(voter);
+            fleet.restore_copy(voter, &backup);
+        }
+        [base, camp, hut].into_iter().for_each(|voter| fleet.start(voter));
+        let mut answers = |after| {
+            fleet.run_for(after);
+            (fleet.inspect(camp, |it| it.may_list().is_ok()).unwrap(), reading(&mut fleet, camp).is_some())
+        };
+        assert_eq!(answers(A_MINUTE), (false, false));
+        if !is_judged_at_once {
+            assert_eq!(answers(4 * A_MINUTE), (true, true));
+        }
+        fleet.assert_promises_kept();
+    }
+}
+
 const FUEL: &str = " Fuel drawn: 200 l.";
 
 #[test]
@@ -399,18 +423,16 @@ fn an_old_disk_counts_no_restored_voter_among_those_that_confirm_it() {
 }
 
 /// A power cut leaves the first try in the log and not in its copy. The log is damaged there after the backup.
-/// About one history in sixteen has that.
-#[test]
-#[should_panic(expected = "stands twice, and its answer gave no warning")]
-fn known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since() {
-    for (seed, writes) in (0..200).flat_map(|seed| [2, 3].map(|writes| (seed, writes))) {
+/// About one history in sixteen has that. Gives the text at the end of each, whether the retry was warned, and whether a double was reported.
+fn backups_of_an_unanswered(request: &Request) -> impl Iterator<Item = (String, bool, bool)> {
+    (0..200).flat_map(|seed| [2, 3].map(|writes| (seed, writes))).filter_map(|(seed, writes)| {
         let (mut fleet, [base, ship]) = (Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "wind") }), [0, 1]);
         fleet.agree(base, Order::SetVoters(vec![base]));
         fleet.settle();
         fleet.isolate(&[ship]);
         fleet.crash_after(ship, writes);
-        if fleet.append_as(ship, "reading-1", FUEL).is_some() {
-            continue;
+        if matches!(fleet.ask(ship, request), Some(Ok(_))) {
+            return None;
         }
         fleet.mend_disk(ship);
         let backup = fleet.backup(ship);
@@ -419,17 +441,39 @@ fn known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since() 
         fleet.start(ship);
         fleet.heal();
         fleet.settle();
-        let reply =
-            fleet.ask(ship, &Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: FUEL.into() });
+        let is_warned = matches!(fleet.ask(ship, request), Some(Ok(Reply::Saved { maybe_saved_before: true, .. })));
         fleet.settle();
         fleet.restore_copy(ship, &backup);
         fleet.start(ship);
         fleet.settle();
-        if fleet.text(base) != format!("wind{FUEL}") {
-            assert_eq!(fleet.text(base), format!("wind{FUEL}{FUEL}"));
-            assert!(fleet.losses(ship).iter().any(|loss| matches!(loss.what, Lost::Doubled(_))));
-            let is_warned = matches!(reply, Some(Ok(Reply::Saved { maybe_saved_before: true, .. })));
+        let is_reported = fleet.losses(ship).iter().any(|loss| matches!(loss.what, Lost::Doubled(_)));
+        Some((fleet.text(base), is_warned, is_reported))
+    })
+}
+
+#[test]
+#[should_panic(expected = "stands twice, and its answer gave no warning")]
+fn known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since() {
+    let append = Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: FUEL.into() };
+    for (text, is_warned, is_reported) in backups_of_an_unanswered(&append) {
+        if text != format!("wind{FUEL}") {
+            assert_eq!(text, format!("wind{FUEL}{FUEL}"));
+            assert!(is_reported);
             assert!(is_warned, "it stands twice, and its answer gave no warning");
+        }
+    }
+}
+
+/// It leaves no stub, so nothing shows that the two are one.
+#[test]
+#[should_panic(expected = "stands twice, with no warning and no report")]
+fn known_issue_a_backup_brings_back_an_unanswered_keystroke_and_no_double_is_reported() {
+    let patches = vec![Splice { position: 0, deleted: 0, inserted: "!".into() }];
+    let key = Request::Edit { doc: Fleet::LOG.into(), id: "key".into(), base: None, patches };
+    for (text, is_warned, is_reported) in backups_of_an_unanswered(&key) {
+        if text != "!wind" {
+            assert_eq!(text, "!!wind");
+            assert!(is_warned || is_reported, "it stands twice, with no warning and no report");
         }
     }
 }

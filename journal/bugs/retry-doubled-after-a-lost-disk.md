@@ -32,6 +32,10 @@ With 40 peers at 8 stations and 1,000 edits a second for a minute, `bytes_per_ed
 The gate of the peak scenarios is 8 bytes, and their typists name no base. They were not run with it. By reading, keystrokes would also count among a document's 200,000 stubs, and push out those of appends within the day.
 So it was taken out. Next would be to refuse a patch without `base`, which changes the API and the scenarios' typists, or to send keystrokes' stubs only to the author's parent, which helps only while that peer is asked again.
 
+**Refusing such a keystroke** was built next: while a peer may lack receipts, it answered every keystroke that has no `base` and no receipt with `base-too-old` and `maybe_saved_before`. That is three lines, and no bytes.
+The keystroke's test then shows no double. But a first try looks just like a retry, so a laptop took no such keystroke for a day after any restore, copy or damage to its records, and for as long as it stayed unconfirmed at sea.
+227 of the fuzzer's first 600 seeds failed, and each failure that was read was "rejected the valid edit". That breaks S6 for every such client, to spare one character that comes with a warning. So it was taken out.
+
 A preview carries only its receiver's stubs if there are over 256, so a shipmate that is passed that preview gets its own with the markers. Until then it is as in the first case.
 
 **Independent reading.** It found that [another edit could pass for a retry](another-edit-passed-for-a-retry.md), and that [a day's stubs filled the memory](a-days-stubs-filled-the-memory.md).

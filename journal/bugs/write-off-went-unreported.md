@@ -21,6 +21,7 @@ A retry of an edit that is wrongly named would double it. So the peer does not g
 as `base-too-old` with `maybe_saved_before` (`recall` in `clients/edit.rs`). So is that of an edit which the leader could not place. Those ids are kept with the state of its losses, and outlast a restart and `losses --dismiss`, but not damage to that state.
 To go by the write-off's ids alone was simpler, but refused deletes that were known to be kept, in every document.
 On real peers a damaged member's lost replacement was answered "saved" at 14b8a757, and is refused now. The cost is the same answer for such an edit that was kept, if it only deleted or its text has been deleted since. A peer that has not heard of the write-off still answers "saved", and reports the loss once it has.
+The fuzzer does not draw such a retry: 2,000 seeds from 980939105 passed, and none had one.
 
 **Independent reading.** The tester of the disk fixes found the same silence apart, in the simulator and on real peers. The case `write_off_on_a_damaged_member` is broken at 9b56c233, and holds without its trigger.
 

@@ -32,4 +32,6 @@ So the author's copies are the same as after a true second move. Claims would ha
 
 **Tried, and undone.** 73b31799 had a carrier's claim list the edits that `stayed` with a passage which it issued in place. That mended the second test, on real peers too. But it gave [a false `exact`](carrier-says-that-a-follower-stayed.md), which is worse than a needless `moved`.
 
-Voyage 3778253389 had a needless `moved`, with and without that change. Its edit was typed on a merged old copy, into a passage whose left neighbour a shipmate had just deleted there. It was not traced further, and has no test of its own.
+Voyage 3778253389 had a needless `moved`, with and without that change. Its edit was typed on a merged old copy, into a passage whose left neighbour a shipmate had just deleted there. It has another history by now, and was not traced.
+A script from that account gives a needless `moved` if the shore deletes the same neighbour, and `exact` if it does not: `known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_its_passage`.
+By reading, the shore's delete makes the passage `moved`, and the author's old copy never showed that as a move, so nothing counts as in place. No fix was tried.

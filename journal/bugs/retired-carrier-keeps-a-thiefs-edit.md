@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the fix for last copies
 - Cases: `chores.py retired_carrier_keeps_a_thiefs_edit`
-- Test: `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` in `rigs/lab/tests/simulated/last_copies.rs`
+- Test: `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` and `a_retired_laptop_keeps_what_was_typed_in_a_thiefs_text_when_it_hears_of_the_theft_later` in `rigs/lab/tests/simulated/last_copies.rs`
 
 **How it showed.** On real peers at 34004ff2, a stolen laptop replaced all the text aboard, with a dead shipmate's entries, and was revoked. Their only carrier was retired. It went on showing just the thief's text,
 while `status` said that it had dropped that edit, and advised an export. The entries were in no text or report. A carrier that is only removed brings them home.

@@ -101,6 +101,34 @@ fn a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log() {
     }
 }
 
+/// The carrier is retired first, and so has made its old copy before it hears of the theft.
+#[test]
+fn a_retired_laptop_keeps_what_was_typed_in_a_thiefs_text_when_it_hears_of_the_theft_later() {
+    let (mut fleet, [base, dead, mate, thief]) = Fleet::with_text([0, 1, 1, 1], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[dead, mate, thief]);
+    fleet.append(dead, " Soundings.");
+    fleet.settle();
+    fleet.delete(thief, " Soundings.");
+    fleet.append(thief, " All well.");
+    fleet.settle();
+    fleet.insert_after(dead, " All", " not");
+    fleet.settle();
+    [dead, thief].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(base, Order::Remove(vec![dead, thief]));
+    fleet.agree(base, Order::Retire(vec![mate]));
+    fleet.append(base, " Signed.");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(mate), "Day 1. All not well.");
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    assert!(fleet.run_until(|fleet| fleet.standing(mate, thief) == Some(Standing::Revoked)));
+    assert_eq!(fleet.text(mate), "Day 1. not Soundings.");
+    assert_eq!(outcomes(&mut fleet, mate), [(" All well.".into(), Outcome::Refused)]);
+}
+
 #[test]
 fn a_carrier_that_has_moved_names_its_author_until_the_edits_have_left() {
     let (mut fleet, [_, dead, mate, _]) = fleet_with_a_vessel("Day 1.");

@@ -235,6 +235,39 @@ fn known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_wa
     assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
 }
 
+/// The last edit is typed into a passage whose left neighbour the mate has deleted aboard. The shore deletes that too.
+#[test]
+#[should_panic(expected = "it is where it was typed")]
+fn known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_its_passage() {
+    let told = [false, true].map(|is_deleted_ashore| {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        let is_stranded = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().stranded) > Some(0);
+        fleet.isolate(&[ship, mate]);
+        fleet.append(ship, " Ice ahead.");
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| is_stranded(fleet, ship) && is_stranded(fleet, mate));
+        fleet.isolate(&[ship, mate]);
+        fleet.settle();
+        fleet.delete(mate, " Fog.");
+        if is_deleted_ashore {
+            fleet.delete(base, " Fog.");
+        }
+        fleet.settle();
+        assert_eq!(fleet.text(ship), "Log. Day 1. Ice ahead.");
+        fleet.insert_after(ship, " Ice", " far");
+        fleet.isolate(&[ship]);
+        call_ashore(&mut fleet, mate);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Log. Day 1. Ice far ahead.");
+        outcomes(&mut fleet, ship)[1].1
+    });
+    assert_eq!(told[0], Outcome::Exact);
+    assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
+}
+
 #[test]
 fn it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end() {
     let at_a_refresh = |fleet: &mut Fleet, camp| {

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: the check from outside
 - Cases: none
-- Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place`, `known_issue_a_numbered_row_that_both_sides_changed_stands_twice` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** In the story `imports`. A colleague made "11:00 -11.0 4 ok" end in "iced", and the file changed the column to -11.5. The row stood
 twice, with a warning. The old merge gave "11:00 -11.5 4 iced". And a corrected last row could put the file's new rows before a colleague's.

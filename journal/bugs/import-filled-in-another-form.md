@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_fills_in_a_form_whose_name_has_grown`
-- Test: `so_is_a_change_to_the_only_form`, `known_issue_the_only_form_is_not_named_if_just_its_number_has_changed` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `so_is_a_change_to_the_only_form`, `the_only_form_is_named_though_just_its_number_has_changed`, `or_its_heading_has_only_grown_or_has_no_mark`, `known_issue_a_list_is_not_named_if_just_its_number_has_changed` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** A colleague made "## Crane" of "## Boat", and the file made "fuel: LEAK" of "fuel: ok" below it. The leak became the crane's, unnamed.
 
@@ -13,6 +13,8 @@
 **Fix.** A change is also named if its `#` heading has lost a word that is not a number. The text is as before: nothing tells a new name from a new form.
 
 **Cost.** Of 21,724 of the tester's random merges, which often change headings, 875 more have a warning, and none has another text.
-The only form of a document is still not named if just a number in its heading has changed, since that is how [the date of a list](import-doubled-a-job-in-a-plain-list.md) changes.
 
-**Independent test.** On a real peer, Boat to Crane and "Tank A" to "Tank B" are named. As before, a heading that only gains a word, as in "Spare Boat", or has no `#`, is not: `import_fills_in_a_form_whose_name_has_grown`.
+**Independent test.** On a real peer, Boat to Crane and "Tank A" to "Tank B" are named. A heading that only gained a word, as in "Spare Boat", or had no `#`, was not: `import_fills_in_a_form_whose_name_has_grown`.
+
+**Since then** an added or changed line is named if the other side has changed any word of its heading. For a field, such as "fuel: ok", a number counts too, and so does the first line of its paragraph.
+Above other lines they do not, since that is how [the date of a list](import-doubled-a-job-in-a-plain-list.md) changes, or its first entry. To name those too would fail `a_list_merges_though_its_title_or_its_first_job_is_new`, whose texts have the very same shape.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_leaves_a_note_whose_item_is_gone`
-- Test: `a_note_that_has_lost_its_item_is_named` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+- Test: `a_note_that_has_lost_its_item_is_named`, `known_issue_a_note_does_not_move_with_its_item` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
 
 **How it showed.** The file added an indented "DO NOT USE" under "- Boat", which a colleague had moved or deleted. It stood under "- Mast", with no warning. So it does under a colleague's new item in a list with empty lines between the items.
 
@@ -14,4 +14,4 @@
 
 **Cost.** More warnings. No text changes. A line with no letters is taken for padded figures, and is not named.
 
-**Independent test.** Of 250 random merges of lists on a real peer, none lost the note, and each whose item was dropped or moved alone was right or named. It is not named [if another item takes that place](import-hands-a-note-to-another-item.md), or if only the item's first line goes and the note follows its other lines.
+**Independent test.** Of 250 random merges of lists on a real peer, none lost the note, and each whose item was dropped or moved alone was right or named. It was not named [if another item takes that place](import-hands-a-note-to-another-item.md), or if only the item's first line goes and the note follows its other lines. Now it is.

@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent reader
 - Cases: none
-- Test: `rows_keep_their_characters_when_a_column_of_readings_changes` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `rows_keep_their_characters_when_a_column_of_readings_changes`, `known_issue_readings_that_have_all_shifted_by_a_row_take_its_characters_along` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** An independent reader changed one column in tables of 2,000 rows that begin with a date and a time. Of 20,000 rows, 1,102 were taken
 for others and 18,883 found no partner, so that a late correction would land in the wrong row.

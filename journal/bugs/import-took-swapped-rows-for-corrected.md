@@ -4,7 +4,7 @@
 - State: partly mended
 - Found by: an independent reader
 - Cases: none
-- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two`, `known_issue_rows_that_have_swapped_times_leave_their_characters_behind` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** An independent reader swapped the tanks of "10:00 tank 1 open" and "11:00 tank 2 open", while a colleague shut tank 1. The merge gave
 "10:00 tank 2 shut", with no warning. Until [rows were known by their times](import-doubles-a-row-that-both-changed.md), both wordings had been kept and named.

@@ -12,7 +12,7 @@
 
 **Fix.** From then until the next text, the editor takes no change that deletes saved text. What was typed since can be deleted.
 
-**Cost.** Such a key does nothing, and the page does not say why. That includes typing over a selection, and lasts for as long as the peer is down.
+**Cost.** Such a key does nothing, and the page says so. That lasts for as long as the peer is down.
 By reading, keys are taken again once the text has come, even if the other tab has not yet saved the typing, and while changes are held for a composition.
 
-**Independent test.** In Chromium, Backspaces, a cut and undo took no saved text, and deleting worked again once the text had come. But [typing over a selection is dropped](woken-tab-drops-typing-over-a-selection.md).
+**Independent test.** In Chromium, Backspaces, a cut and undo took no saved text, and deleting worked again once the text had come. But [typing over a selection was dropped](woken-tab-drops-typing-over-a-selection.md), which is mended.

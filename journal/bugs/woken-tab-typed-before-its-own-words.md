@@ -1,17 +1,17 @@
 # After a takeover, the cursor stood in front of the user's own last words
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `woken_tab_types_before_its_own_words`, `woken_tab_types_before_its_words_return`
-- Test: `woken_tab_types_before_its_own_words` in `rigs/cases/page.mjs`
+- Test: `woken_tab_types_before_its_own_words` in `rigs/cases/page.mjs`, `keys that come before the text go behind the listed typing, if the text has %s` in `web/src/sync/tab.test.ts`
 
 **How it showed.** Another tab saved a paused tab's "Day 2.". The user typed on, and got "XYZDay 2.".
 
 **Cause.** The typing leaves the editor when it is listed, and comes back as if a colleague had inserted it. The cursor stays in front of such text.
 
-**Fix.** It goes behind an insert that is the listed typing, or the start of it, and comes with the next text.
+**Fix.** It goes behind an insert that is the listed typing, or the start of it, and comes with the next text. So do keys that were typed at that place before the text came.
 
-**Cost.** None. Keys that come before that text does still go in front, and so does the cursor if a colleague has written right there too.
+**Cost.** None. The cursor stays in front if a colleague has written right there too. By reading, so do early keys if their tab is closed before the text comes, or the other tab's edit is still on its way then. The list shows that typing, to be looked at.
 
-**Independent test.** In Chromium the cursor ends behind the words, also if they replaced a selection. Keys that come before the text returns go in front: `woken_tab_types_before_its_words_return` is expected to fail.
+**Independent test.** In Chromium the cursor ends behind the words, also if they replaced a selection. Keys that came before the text went in front, which has since been mended.

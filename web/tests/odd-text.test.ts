@@ -119,3 +119,11 @@ test("a preview that is kept from following the text says so", async () => {
   await page.getByRole("checkbox", { name: "Runway closed" }).waitFor();
   await warning.waitFor({ state: "detached" });
 });
+
+test("what is typed within a run of zeros is saved in its order", async () => {
+  const peer = await peerWith("\0".repeat(20));
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.press("ArrowLeft");
+  await page.keyboard.type("off");
+  await peer.comesToShow(DOC, `${"\0".repeat(19)}off\0`);
+});

@@ -224,3 +224,33 @@ test("an edit that waits for a composition is warned of, and shown once that has
   await page.keyboard.type("!");
   await peer.comesToShow(DOC, "ic¶\ne: こお!");
 });
+
+test.each([
+  ["all", 4, 11, "PlantenSail at duskEnd"],
+  ["the end", 7, 8, "Plan\ntenSail at duskEnd"],
+  ["the start", 4, 3, "PlanSail at duskten\nEnd"],
+])("a selection does not take in the text that replaces %s of it", async (_name, at, count, wanted) => {
+  const peer = await lonePeer();
+  await peer.create("plan.md", "Plan\nLeave now\nEnd");
+  const page = await openDoc(peer, "plan.md");
+  for (const key of ["ControlOrMeta+Home", "ArrowDown", "Shift+End"]) await page.keyboard.press(key);
+  // With so many patches, the page reads the text again.
+  const dots = Array.from({ length: 210 }, (): Patch => [0, 0, "."]);
+  await peer.edit("plan.md", [at, count, "Sail at dusk"], ...dots);
+  await comesToSay(page, "Sail at dusk");
+  await page.keyboard.type("ten");
+  await peer.comesToShow("plan.md", ".".repeat(210) + wanted);
+});
+
+test("a new entry leaves a line for the one above it, if that is still empty", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "Day 1.");
+  const [first, second] = [await openDoc(peer, "log.md"), await openDoc(peer, "log.md")];
+  await first.keyboard.press("F2");
+  await comesToSay(second, /## .*UTC/);
+  await second.keyboard.press("F2");
+  await second.keyboard.type("Generator is off");
+  await comesToSay(first, "Generator is off");
+  await first.keyboard.type("Wind rising");
+  await expect.poll(() => peer.text("log.md")).toMatch(/\n\nWind rising\n\n## .*\n\nGenerator is off$/);
+});

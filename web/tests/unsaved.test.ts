@@ -272,3 +272,34 @@ test("a waiting delete finds its text, though damage to an earlier edit has had 
   await visit(ship, "#/", page.context());
   await expect.poll(() => station.text(DOC)).not.toContain("The ice");
 });
+
+test.each(["keys", "a paste", "an input method"])(
+  "while shared typing is out of the editor, what %s would write over a selection is kept beside it",
+  async (way) => {
+    const { peer, profile } = await alone("Fuel is low. ");
+    const page = await openDoc(peer, DOC, profile);
+    await takeDown(peer, page);
+    await page.keyboard.type("Day 2");
+    await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain("Day 2");
+    // As another tab does, once it has saved a draft.
+    await page.evaluate(() =>
+      Object.keys(localStorage).map((key) => /draft/.test(key) && localStorage.removeItem(key)),
+    );
+    await comesToSay(page, "No selecting or deleting until your typing is back");
+    await press(page, "Control+Home", ...Array(4).fill("Shift+ArrowRight"));
+    if (way === "keys") await page.keyboard.type("水道");
+    if (way === "a paste") {
+      await page.evaluate(() => navigator.clipboard.writeText("水道"));
+      await press(page, "Control+v");
+    }
+    if (way === "an input method") {
+      const input = await profile.newCDPSession(page);
+      for (const text of ["す", "すい", "水道"])
+        await input.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
+      await input.send("Input.insertText", { text: "水道" });
+    }
+    await peer.start();
+    await peer.comesToShow(DOC, "Fuel水道 is low. ");
+    await page.getByText("No selecting").waitFor({ state: "detached" });
+  },
+);

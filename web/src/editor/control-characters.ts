@@ -48,8 +48,14 @@ class Box extends WidgetType {
   }
 }
 
-function draw({ state, visibleRanges }: EditorView): { marks: DecorationSet; isPartial: boolean } {
-  const found = visibleRanges.flatMap(({ from, to }) =>
+function draw({ state, visibleRanges }: EditorView): DecorationSet {
+  // With the cursor inside a box, each key would land at the box's end, ahead of the last.
+  const { from: start, to: end } = state.selection.main;
+  const stretches = visibleRanges.flatMap(({ from, to }) => {
+    const cuts = [from, ...[start, end].filter((at) => from < at && at < to), to];
+    return cuts.slice(1).map((to, index) => ({ from: cuts[index], to }));
+  });
+  const found = stretches.flatMap(({ from, to }) =>
     Array.from(state.sliceDoc(from, to).matchAll(INVISIBLE), ({ 0: run, index }) => ({ from: from + index, run })),
   );
   const all = found.filter(({ from }) => !splitsLineEnd(state.doc, from + 1));
@@ -63,15 +69,15 @@ function draw({ state, visibleRanges }: EditorView): { marks: DecorationSet; isP
   for (const rest of [all.slice(0, first), all.slice(first + MOST_BOXES)]) {
     if (rest.length > 0) marks.push(unboxed.range(rest[0].from, rest.at(-1)!.from + rest.at(-1)!.run.length));
   }
-  return { marks: Decoration.set(marks, true), isPartial: all.length > MOST_BOXES };
+  return Decoration.set(marks, true);
 }
 
 export const controlCharacters = ViewPlugin.define(
   (view) => ({
     drawn: draw(view),
     update({ docChanged, viewportChanged, selectionSet }: ViewUpdate) {
-      if (docChanged || viewportChanged || (selectionSet && this.drawn.isPartial)) this.drawn = draw(view);
+      if (docChanged || viewportChanged || (selectionSet && this.drawn.size > 0)) this.drawn = draw(view);
     },
   }),
-  { decorations: (plugin) => plugin.drawn.marks },
+  { decorations: (plugin) => plugin.drawn },
 );

@@ -74,6 +74,7 @@ export function EditorPage({ name }: { name: string }) {
             May be out of date
           </span>
         )}
+        {session.isGuarded.value && <span class="tag stale">No selecting or deleting until your typing is back</span>}
         {view && isReadOnly && <span class="tag">Read only</span>}
         <PrintedWhen />
         {view && (

@@ -16,6 +16,7 @@ import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
 import { HeldChanges } from "./composition";
 import { controlCharacters } from "./control-characters";
+import { dragging } from "./dragging";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
@@ -39,8 +40,7 @@ const follower = new Compartment();
 export function createEditor(parent: HTMLElement, session: Session, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
   // While changes are held for a composition, the editor has another text than the replica.
-  const isRefused = (transaction: Transaction): boolean =>
-    isTyping(transaction) && held.isEmpty && session.refuses(transaction.changes);
+  const isRefused = (changes: ChangeSet): boolean => held.isEmpty && session.refuses(changes);
   const view = new EditorView({
     parent,
     doc: session.replica.shown,
@@ -51,6 +51,8 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       lineEnds,
       controlCharacters,
       wholeCharacters(),
+      // Its filter must come first, and they run from the last.
+      dragging,
       markdown,
       authorColours,
       search({ top: true }),
@@ -68,14 +70,17 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       ]),
     ],
     dispatchTransactions(transactions) {
-      if (transactions.some(isRefused)) return;
+      if (transactions.some((it) => isTyping(it) && isRefused(it.changes))) return;
       view.update(transactions);
       for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
+      // What cannot be deleted cannot be selected, or all that is typed over it would be refused too.
+      const { empty, from, to, head } = view.state.selection.main;
+      if (!empty && isRefused(view.state.changes({ from, to }))) view.dispatch({ selection: { anchor: head } });
     },
   });
   const held = new HeldChanges(view, ({ changes, author }) =>
     view.dispatch(
-      { ...fromPeer(changes), selection: behindOwnTyping(view, session, changes) },
+      { ...fromPeer(changes), selection: behindOwnTyping(view, session, changes) ?? restOfSelection(view, changes) },
       { annotations: writtenBy.of(author) },
     ),
   );
@@ -98,6 +103,20 @@ function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet)
       selection = EditorSelection.single(end);
   });
   return selection;
+}
+
+/** Left to itself, a selection takes in whatever replaces its text, and the next key would delete all that unseen. */
+function restOfSelection(view: EditorView, changes: ChangeSet): EditorSelection | undefined {
+  const { empty, from, to, head } = view.state.selection.main;
+  if (empty || !changes.touchesRange(from, to)) return undefined;
+  const ends: number[] = [];
+  changes.iterGaps((before, after, length) => {
+    const [start, end] = [Math.max(from, before), Math.min(to, before + length)];
+    if (start < end) ends.push(start - before + after, end - before + after);
+  });
+  if (ends.length === 0) return EditorSelection.single(changes.mapPos(from, -1));
+  const [first, last] = [ends[0], ends.at(-1)!];
+  return head === to ? EditorSelection.single(first, last) : EditorSelection.single(last, first);
 }
 
 export function makeReadOnly(view: EditorView): void {

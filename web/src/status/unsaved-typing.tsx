@@ -19,6 +19,8 @@ const REASONS = {
   "no-place": "Its place has been deleted, moved or taken by another entry, or this laptop lacks it for now.",
   unknown: "It may have been saved. Look in the document before you put it back.",
   "taken-back": "You deleted some of this, but another tab may have saved all of it. Look in the document.",
+  "taken-back-in-part":
+    "This is only the end of what you typed. You deleted some, but another tab may have saved all. Look in the document.",
   "other-peer": "It was typed before Driftline was set up anew at this address.",
 };
 

@@ -88,8 +88,17 @@ export interface Placing {
   unplaced: Hunk[];
 }
 
-/** In the streams that are `incomplete`, as on an old disk, text that is missing has not been deleted and may come back. */
-export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplete: Set<string>): Placing {
+/**
+ * In the streams that are `incomplete`, as on an old disk, text that is missing has not been deleted and may come back.
+ * Typing that went on where an `earlier` hunk had been goes behind what another tab has saved of that.
+ */
+export function place(
+  copy: Copy,
+  hunks: Hunk[],
+  certainty: Certainty,
+  incomplete: Set<string>,
+  earlier: Hunk[] = [],
+): Placing {
   const mayComeBack = (span: Span) => incomplete.has(span.stream) && lengthOf(copy.runs.find(span)) < span.length;
   const parts: (Range & { insert?: string; ids?: Span })[] = [];
   const unplaced: Hunk[] = [];
@@ -103,7 +112,7 @@ export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplet
     }
     const targets = hunk.deletes.flatMap((span) => copy.runs.find(span));
     if (hunk.text !== "") {
-      const position = positionOf(hunk, targets, copy, certainty);
+      const position = behindEarlier(hunk, earlier, copy) ?? positionOf(hunk, targets, copy, certainty);
       if (position === undefined) {
         unplaced.push(hunk);
         continue;
@@ -115,6 +124,20 @@ export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplet
   parts.sort((a, b) => a.from - b.from || a.to - b.to);
   const specs = parts.map((part) => ({ ...copy.offsets(part), insert: part.insert }));
   return { changes: ChangeSet.of(specs, copy.text.length, "\n"), ids: parts.flatMap(({ ids }) => ids ?? []), unplaced };
+}
+
+/** If an earlier hunk was typed at the same place, and all of it or its start now stands there: the end of that. */
+function behindEarlier(hunk: Hunk, earlier: Hunk[], copy: Copy): number | undefined {
+  const isSame = (a?: Span, b?: Span) => a?.stream === b?.stream && a?.counter === b?.counter;
+  const own = earlier.find(({ right }) => isSame(right, hunk.right));
+  if (!own || hunk.deletes.length > 0 || own.deletes.some((span) => copy.runs.find(span).length > 0)) return undefined;
+  const left = own.left ? copy.runs.find(own.left)[0]?.to : 0;
+  const right = own.right ? copy.runs.find(own.right)[0]?.from : copy.runs.length;
+  if (left === undefined || right === undefined || left >= right) return undefined;
+  const { from, to } = copy.offsets({ from: left, to: right });
+  const between = copy.text.sliceString(from, to);
+  if (own.text.startsWith(between)) return right;
+  return own.text !== "" && between.startsWith(own.text) ? left + countCodePoints(own.text) : undefined;
 }
 
 /** `targets` are what is left of the text that the hunk replaces. */

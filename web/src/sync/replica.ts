@@ -186,10 +186,10 @@ export class Replica {
   }
 
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
-  reset(text: Watched, answer: Answer = "rejected"): Effect {
+  reset(text: Watched, answer: Answer = "rejected", earlier: Hunk[] = []): Effect {
     const copy = Copy.of(text);
     const incomplete = new Set(text.lacks?.map((ids) => parseSpan(ids).stream));
-    const effect = this.rebase(copy, answer, incomplete, text.confirmed);
+    const effect = this.rebase(copy, answer, incomplete, text.confirmed, earlier);
     this.trail = [];
     this.sharedAt = undefined;
     [this.saved, this.version] = [copy, text.version];
@@ -291,7 +291,13 @@ export class Replica {
   }
 
   /** Places what is still to be saved in `copy`, by id. */
-  private rebase(copy: Copy, answer: Answer, incomplete = new Set<string>(), isConfirmed = true): Effect {
+  private rebase(
+    copy: Copy,
+    answer: Answer,
+    incomplete = new Set<string>(),
+    isConfirmed = true,
+    earlier: Hunk[] = [],
+  ): Effect {
     const draft = this.draft();
     let [base, typing, hunks] = [this.saved, this.pending, draft.hunks];
     if (draft.sent && typeof answer === "object") {
@@ -301,7 +307,7 @@ export class Replica {
     // An id that was skipped has no receipt, so whoever goes on with an older draft would save it a second time.
     if (draft.sent && answer === "rejected") this.nextId = draft.sent.request.id;
     const certainty = answer !== "forgotten" ? "not-saved" : isConfirmed ? "perhaps-saved" : "perhaps-elsewhere";
-    const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
+    const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete, earlier);
     if (answer === "forgotten") unplaced.push(...this.deletesOfSent());
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;

@@ -6,7 +6,7 @@
 import type { ChangeSet } from "@codemirror/state";
 import { computed, signal } from "@preact/signals";
 import type { LiveMessage, Watched } from "../peer/types";
-import type { Typing } from "./hunks";
+import type { Hunk, Typing } from "./hunks";
 import type { Answer, Effect, Replica } from "./replica";
 import type { Reason } from "./unsaved";
 
@@ -47,6 +47,8 @@ export class Session {
   readonly isFresh = computed(() => this.live.value && this.isCalledFresh.value);
   /** Its user has left the document, and the peer cannot take the typing just now. */
   readonly isWaiting = signal(false);
+  /** Shared typing is out of the editor, which deletes no saved text until it is back. */
+  readonly isGuarded = signal(false);
   readonly isRevoked = signal(false);
   /** The peer's last refusal, until it takes something again. */
   readonly refusal = signal<{ code: string; detail: string }>();
@@ -62,7 +64,7 @@ export class Session {
   /** The unanswered edit may have got to the peer before. */
   private isRetry = false;
   /** Shared typing that has left the editor, and may come back with the next text. */
-  private listed: Typing[] = [];
+  private listed: Hunk[] = [];
 
   constructor(
     readonly doc: string,
@@ -92,7 +94,7 @@ export class Session {
 
   /** While shared typing is out of the editor, keys that are meant to delete it would meet its neighbours. */
   refuses(changes: ChangeSet): boolean {
-    return this.listed.length > 0 && this.replica.losesSavedTextBy(changes);
+    return this.isGuarded.peek() && this.replica.losesSavedTextBy(changes);
   }
 
   /** Whether this text, which is just coming from the peer, is the user's own, as another tab has saved it. */
@@ -136,6 +138,7 @@ export class Session {
     this.answer = undefined;
     this.reconnect(0);
     this.listed.push(...this.replica.hunks());
+    this.isGuarded.value = this.listed.length > 0;
     this.show(this.replica.giveUp(true), null, "unknown");
     this.flush();
   }
@@ -247,8 +250,9 @@ export class Session {
       // If another tab did send it, the peer would no longer notice the id.
       answer = "forgotten";
     }
-    this.show(replica.reset(text, answer), null, answer === "forgotten" ? "unknown" : "no-place");
+    this.show(replica.reset(text, answer, this.listed), null, answer === "forgotten" ? "unknown" : "no-place");
     [this.isLive, this.answer, this.listed] = [true, undefined, []];
+    this.isGuarded.value = false;
   }
 
   private show({ changes, unplaced }: Effect, author: string | null, reason: Reason): void {

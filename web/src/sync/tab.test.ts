@@ -71,7 +71,7 @@ async function shared({ isUnseen = false, typed = "Day 2." } = {}) {
     for (const key of keys) if (!key.includes("draft")) store.setItem(key, heirs.getItem(key)!);
     owner.tab.refresh();
   };
-  return { store, owner, heir, session, type, catchUp };
+  return { store, heirs, owner, heir, session, type, catchUp };
 }
 
 function saveDay2(socket: Socket) {
@@ -173,7 +173,7 @@ test("what it types after that is saved, under an id of its own", async () => {
   type("Crevasse.");
   const socket = owner.connect();
   socket.tell("Log: Day 2.", "a:0:11");
-  expect(socket.edits.map(({ patches }) => patches)).toEqual([[[5, 0, "Crevasse."]]]);
+  expect(socket.edits.map(({ patches }) => patches)).toEqual([[[11, 0, "Crevasse."]]]);
   expect(socket.edits[0].id).not.toBe(theirs.edits[0].id);
 });
 
@@ -279,16 +279,45 @@ test("a mark that comes after the typing was listed lists nothing more", async (
   expect(owner.listed()).toEqual([["unknown", "Day 2."]]);
 });
 
-test.fails(
-  "known issue: Backspaces that come before the other's writes are listed, however long the draft",
-  async () => {
+test.each([5, 60_000])(
+  "Backspaces that come before the other's writes are listed, however long the draft, down to %i",
+  async (from) => {
     const { owner, heir, session, catchUp } = await shared({ isUnseen: true, typed: "Day 2.".repeat(10_000) });
     heir.connect().tell("Log: ", "a:0:5");
-    session.type(ChangeSet.of({ from: 5, to: 60_005 }, 60_005));
+    session.type(ChangeSet.of({ from, to: 60_005 }, 60_005));
     catchUp();
-    expect(owner.listed()).toHaveLength(1);
+    expect(owner.listed()).toContainEqual(["taken-back-in-part", "Day 2.".repeat(10_000).slice(-1000)]);
+    expect(owner.listed()).toHaveLength(from === 5 ? 1 : 2);
   },
 );
+
+test.fails("known issue: and though the storage has no room for the other's mark", async () => {
+  const { owner, heir, heirs, session, catchUp } = await shared({ isUnseen: true });
+  const setItem = heirs.setItem.bind(heirs);
+  heirs.setItem = (key, value) => {
+    if (key.includes("taken")) throw new Error("the storage is full");
+    setItem(key, value);
+  };
+  saveDay2(heir.connect());
+  session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
+  catchUp();
+  expect(owner.listed()).toHaveLength(1);
+});
+
+test.each([
+  ["all of it", "Log: Day 2.", "Log: Day 2.!"],
+  ["its start", "Log: Day", "Log: Day!"],
+  ["none of it", "Log: ", "Log: !"],
+  ["all of it, and a colleague's line", "Log: Day 2.\nFog.", "Log: Day 2.!\nFog."],
+  ["only a colleague's line", "Log: \nFog.", "Log: !\nFog."],
+])("keys that come before the text go behind the listed typing, if the text has %s", async (_name, text, wanted) => {
+  const { owner, heir, session, type } = await shared();
+  heir.connect().tell("Log: ", "a:0:5");
+  owner.tab.refresh();
+  type("!");
+  owner.connect().tell(text, `a:0:${text.length}`);
+  expect(session.replica.shown.toString()).toBe(wanted);
+});
 
 test("the mark for a tab that never wakes is cleared away", async () => {
   const { store, heir } = await shared();

@@ -20,7 +20,7 @@ import { UnsavedList } from "./unsaved";
 const MOST_STORED = { places: 20_000, units: 5_000_000 };
 
 /** Most marks are for tabs that are really gone, so they must take little room, and not for long. */
-const MARK = { mostUnits: 50_000, keptMs: 3600 * 1000 };
+const MARK = { mostUnits: 50_000, endUnits: 1000, keptMs: 3600 * 1000 };
 
 export interface Browser {
   store: Store;
@@ -41,6 +41,8 @@ interface StoredDraft extends Draft {
 interface Mark extends Pick<Draft, "nextId" | "takeBacks"> {
   at: number;
   typing: Typing[];
+  /** That is only the end of it. */
+  isCut: boolean;
 }
 
 export class Tab {
@@ -126,8 +128,9 @@ export class Tab {
         if (!needsMark || this.known.get(key) === found) return;
         needsMark = false;
         const { nextId, takeBacks, hunks }: Draft = JSON.parse(found!);
-        const typing = found!.length <= MARK.mostUnits ? hunks : [];
-        this.marks.put(key, { at: browser.now(), nextId, takeBacks, typing });
+        const isCut = found!.length > MARK.mostUnits;
+        const typing = isCut ? hunks.slice(-1).map(endOf) : hunks;
+        this.marks.put(key, { at: browser.now(), nextId, takeBacks, typing, isCut });
       },
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
@@ -159,9 +162,9 @@ export class Tab {
     if (!mark) return false;
     const isNews = replica.stillCountsFrom(mark.nextId);
     const pending = replica.hunks();
-    const gone = mark.typing.filter((piece) => !pending.some((hunk) => includes(hunk, piece)));
+    const gone = mark.typing.filter((piece) => mark.isCut || !pending.some((hunk) => includes(hunk, piece)));
     if (isNews && gone.length > 0 && replica.hasTakenBackSince(mark))
-      this.unsaved.add(doc, this.browser.now(), "taken-back", gone);
+      this.unsaved.add(doc, this.browser.now(), mark.isCut ? "taken-back-in-part" : "taken-back", gone);
     this.marks.remove(key);
     return isNews;
   }
@@ -193,6 +196,13 @@ export class Tab {
 
 function tabOf(key: string): string {
   return key.split(".")[0];
+}
+
+function endOf({ text, before, deleted, after }: Typing): Typing {
+  const end = text.slice(-MARK.endUnits);
+  return end === text
+    ? { text, before, deleted, after }
+    : { text: end.toWellFormed(), before: "…", deleted: "", after };
 }
 
 function includes(typing: Typing, part: Typing): boolean {

@@ -13,6 +13,8 @@ export type Reason =
   | "unknown"
   /** Another tab may have saved it, and its user has deleted some of it since. */
   | "taken-back"
+  /** The same, of typing so long that only its end is listed. */
+  | "taken-back-in-part"
   /** It was typed for a peer that was served from this address before. */
   | "other-peer"
   | { refused: string };

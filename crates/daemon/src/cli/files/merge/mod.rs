@@ -3,7 +3,7 @@
 //! Each line of the base is settled by itself, so a clash moves no other line. The same change made twice counts once,
 //! and changes to different words of a line merge. Failing that, both sides' lines are kept whole, one after the other.
 //! A passage that one side [wrote anew](rewrites) is never split, and what depends on a choice [among twins](twins) is named.
-//! So is an addition that has [left its section](strays).
+//! So is an addition that has [left its section](strays), or a change whose heading or item has been reworded.
 
 mod gone;
 mod rewrites;

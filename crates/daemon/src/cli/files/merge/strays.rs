@@ -1,6 +1,6 @@
-//! Added lines that would pass for part of another section than the one that they were added to.
+//! Added and changed lines that would pass for part of another section than the one that they were written in.
 
-use super::super::lines::{Line, has_time, words};
+use super::super::lines::{Line, after_item_number, has_time, words};
 use super::side::Side;
 use std::collections::HashSet;
 
@@ -41,8 +41,9 @@ fn indent(line: &Line) -> usize {
     spaces.fold(0, |column, space| if space == '\t' { column / 4 * 4 + 4 } else { column + 1 })
 }
 
-/// The additions of `side` that have lost the line above them, and their heading, paragraph or item too,
-/// as indexes of `merged`. `sources` says which of the side's lines each of `merged` is.
+/// The additions of `side` that have lost their item, or the line above them and their heading or paragraph too, and
+/// whatever it wrote [under a new name](under_new_names), as indexes of `merged`.
+/// `sources` says which of the side's lines each of `merged` is.
 pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option<usize>>) -> Vec<usize> {
     let mut places = vec![None; side.lines.len()];
     sources.zip(0..).filter_map(|(source, at)| Some((source?, at))).for_each(|(source, at)| places[source] = Some(at));
@@ -57,11 +58,63 @@ pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option
         let has_left_its_paragraph =
             old_paragraphs.contains(&was.paragraph) && !kept_paragraphs.contains(&(was.paragraph, is.paragraph));
         let has_left_its_item = was.item.is_some() && !is_same(was.item, is.item);
-        !is_same(was.above, is.above)
-            && (!is_same(was.heading, is.heading) || has_left_its_paragraph || has_left_its_item)
+        has_left_its_item
+            || !is_same(was.above, is.above) && (!is_same(was.heading, is.heading) || has_left_its_paragraph)
     };
-    let firsts = side.blocks.values().filter_map(|block| block.new.clone().find(|&at| !side.lines[at].is_blank()));
-    Vec::from_iter(firsts.filter_map(|at| places[at].filter(|&place| has_strayed(&before[at], &after[place]))))
+    let firsts = || side.blocks.values().filter_map(|block| block.new.clone().find(|&at| !side.lines[at].is_blank()));
+    let strayed = firsts().filter_map(|at| places[at].filter(|&place| has_strayed(&before[at], &after[place])));
+
+    let wordings = places.iter().zip(side.lines).map(|(place, line)| place.map_or(line.text, |at| merged[at].text));
+    let has_a_new_name = under_new_names(side.lines, &before, wordings);
+    let changed = (0..side.base.len()).filter(|&at| side.has_changed(at)).filter_map(|at| side.partners[at]);
+    strayed.chain(firsts().chain(changed).filter(|&at| has_a_new_name[at]).filter_map(|at| places[at])).collect()
+}
+
+/// For each line, whether its heading or an item above it has other words in `wordings`, which are what the lines have
+/// become. Nothing tells a new name from a new thing in the same place.
+fn under_new_names<'a>(
+    lines: &[Line],
+    surroundings: &[Surroundings],
+    wordings: impl Iterator<Item = &'a str>,
+) -> Vec<bool> {
+    let rewordings = Vec::from_iter(lines.iter().zip(wordings).map(|(line, is)| Rewording::of(line.text, is)));
+    let mut is_in_a_new_item = vec![false; lines.len()];
+    let is_under_one = |(at, it): (usize, &Surroundings)| {
+        is_in_a_new_item[at] = it.item.is_some_and(|item| rewordings[item].is_another_item || is_in_a_new_item[item]);
+        // Above a list or a log, a number is mostly a date, and a first line just an entry. Above a form, they name it.
+        let is_a_field = lines[at].text.contains(": ") && !has_time(lines[at].text);
+        let is_a_forms_new_name = |title: usize| is_a_field && rewordings[title].has_other_words_or_numbers;
+        is_in_a_new_item[at]
+            || it.heading.is_some_and(|heading| rewordings[heading].has_other_words || is_a_forms_new_name(heading))
+            || it.title.is_some_and(is_a_forms_new_name)
+    };
+    surroundings.iter().enumerate().map(is_under_one).collect()
+}
+
+#[derive(Default)]
+struct Rewording {
+    has_other_words: bool,
+    has_other_words_or_numbers: bool,
+    /// It has not just been renumbered or ticked, or got a remark after a comma or the like.
+    is_another_item: bool,
+}
+
+impl Rewording {
+    fn of(was: &str, is: &str) -> Rewording {
+        if was == is {
+            return Rewording::default();
+        }
+        let names = |text| words(text).filter(|word| !word.starts_with(char::is_numeric));
+        let [old_item, new_item] =
+            [was, is].map(|text| after_item_number(text).replacen("[x]", "[ ]", 1).replacen("[X]", "[ ]", 1));
+        let remark = new_item.strip_prefix(old_item.trim_end());
+        let has_a_remark = remark.is_some_and(|it| it.trim_start().starts_with([',', ';', ':', '(']));
+        Rewording {
+            has_other_words: names(was).ne(names(is)),
+            has_other_words_or_numbers: words(was).ne(words(is)),
+            is_another_item: words(&old_item).ne(words(&new_item)) && !has_a_remark,
+        }
+    }
 }
 
 /// The depth of a line that is no heading.
@@ -80,6 +133,8 @@ struct Surroundings {
     /// For a heading, the one of which it is a part.
     heading: Option<usize>,
     paragraph: usize,
+    /// The first line of its paragraph, if that could be a heading with no "#".
+    title: Option<usize>,
     /// The nearest line above that is indented less. Figures alone are only padded, and have none.
     item: Option<usize>,
 }
@@ -87,6 +142,7 @@ struct Surroundings {
 fn surroundings(lines: &[Line]) -> Vec<Surroundings> {
     let (mut all, mut headings, mut above, mut paragraph) = (Vec::new(), Vec::new(), None, 0);
     let mut items: Vec<(usize, usize)> = Vec::new();
+    let mut title = None;
     for (at, line) in lines.iter().enumerate() {
         let mut item = None;
         if !line.is_blank() {
@@ -97,7 +153,12 @@ fn surroundings(lines: &[Line]) -> Vec<Surroundings> {
         }
         headings.retain(|&heading| depth(&lines[heading]) < depth(line));
         paragraph += usize::from(line.is_blank() || depth(line) != PLAIN);
-        all.push(Surroundings { above, heading: headings.last().copied(), paragraph, item });
+        title = title.filter(|_| !line.is_blank() && depth(line) == PLAIN);
+        all.push(Surroundings { above, heading: headings.last().copied(), paragraph, title, item });
+        let is_first = at == 0 || words(lines[at - 1].text).next().is_none();
+        if is_first && depth(line) == PLAIN && !line.text.contains(": ") {
+            title = Some(at);
+        }
         headings.extend((depth(line) != PLAIN).then_some(at));
         above = if line.is_blank() { above } else { Some(at) };
     }

@@ -163,10 +163,29 @@ fn so_is_a_change_to_the_only_form() {
 }
 
 #[test]
-#[should_panic(expected = "is not named")]
-fn known_issue_the_only_form_is_not_named_if_just_its_number_has_changed() {
+fn the_only_form_is_named_though_just_its_number_has_changed() {
     let form = |number, fuel| format!("## Tank {number}\nfuel: {fuel}\noil: ok\n");
     let (text, conflicts) = merged(&form(1, "ok"), &form(2, "ok"), &form(1, "LEAK"));
+    assert!(!conflicts.is_empty(), "{text} is not named");
+}
+
+#[test]
+fn or_its_heading_has_only_grown_or_has_no_mark() {
+    for (was, is) in [("## Boat", "## Spare Boat"), ("Boat", "Crane"), ("Tank 1", "Tank 2"), ("Boat:", "Spare Boat:")] {
+        let form = |name, fuel| format!("{name}\nfuel: {fuel}\noil: ok\n");
+        let [base, one, other] = [form(was, "ok"), form(is, "ok"), form(was, "LEAK")];
+        for got in [merged(&base, &one, &other), merged(&base, &other, &one)] {
+            assert_eq!(got, (form(is, "LEAK"), vec![2]));
+        }
+    }
+}
+
+/// Were it the date of a list of jobs, no warning would be wanted.
+#[test]
+#[should_panic(expected = "is not named")]
+fn known_issue_a_list_is_not_named_if_just_its_number_has_changed() {
+    let list = |number, state| format!("## Tank {number}\n- [{state}] drained\n");
+    let (text, conflicts) = merged(&list(1, ' '), &list(2, ' '), &list(1, 'x'));
     assert!(!conflicts.is_empty(), "{text} is not named");
 }
 
@@ -388,6 +407,37 @@ fn known_issue_a_step_with_a_label_leaves_its_characters_to_its_twin() {
     let ours = "Step 1: Isolate\nStep 2: Open A\nStep 3: Shut B\nStep 4: Shut B\n";
     let chars = patched(base, merge(base, base, ours, Sent::Never).patches);
     assert_eq!(chars[ours.rfind('B').unwrap()].1, base.rfind('B'), "a late edit would go to the twin");
+}
+
+/// Whether `row` keeps its first character, to which a late edit would hold on.
+fn is_kept_in_its_row(base: &str, ours: &str, row: &str) -> bool {
+    let chars = patched(base, merge(base, base, ours, Sent::Never).patches);
+    chars[ours.find(row).unwrap()].1 == base.find(row)
+}
+
+/// Were they days of a forecast, that would be right.
+#[test]
+#[should_panic(expected = "a late edit would follow the reading")]
+fn known_issue_readings_that_have_all_shifted_by_a_row_take_its_characters_along() {
+    let tanks = |first: usize| String::from_iter((1..6).map(|n| format!("Tank {n}: {}0\n", first + n)));
+    assert!(is_kept_in_its_row(&tanks(0), &tanks(1), "Tank 3"), "a late edit would follow the reading");
+}
+
+/// Were they two corrections, that would be right.
+#[test]
+#[should_panic(expected = "a late edit would stay with the time")]
+fn known_issue_rows_that_have_swapped_times_leave_their_characters_behind() {
+    let (base, ours) = ("10:00 tank 1 open\n11:00 tank 2 open\n", "10:00 tank 2 open\n11:00 tank 1 open\n");
+    assert!(is_kept_in_its_row(base, ours, "tank 1"), "a late edit would stay with the time");
+}
+
+#[test]
+#[should_panic(expected = "the row stands twice")]
+fn known_issue_a_numbered_row_that_both_sides_changed_stands_twice() {
+    let rows = |last: usize, rest| String::from_iter((9..=last).map(|n| format!("{n} {rest}\n")));
+    let (base, ours) = (rows(13, "-11.0 12 ok"), rows(14, "-11.5 12 ok"));
+    let text = merged(&base, &base.replace("11 -11.0 12 ok", "11 -11.0 12 iced"), &ours).0;
+    assert_eq!(text.lines().count(), 6, "the row stands twice");
 }
 
 /// Were they days of a forecast, the note would belong with the 30.

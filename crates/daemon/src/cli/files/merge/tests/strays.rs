@@ -122,3 +122,69 @@ fn a_note_that_has_lost_its_item_is_named() {
         assert!(merged(base, theirs, ours).1.is_empty(), "{theirs}");
     }
 }
+
+#[test]
+fn so_is_a_note_whose_item_has_become_another() {
+    for (base, theirs) in [
+        ("- Mast\n- Boat\n", "- Mast\n- Crane\n"),
+        ("- Mast\n- Boat\n", "- Mast\n- Boat trailer\n"),
+        ("- Mast\n- Tank 1\n", "- Mast\n- Tank 2\n"),
+        ("- Stove\n\n- Hut\n\n- Mast\n", "- Mast\n\n- Hut\n\n- Stove\n"),
+        ("- Boat\n  - Engine\n", "- Crane\n  - Engine\n"),
+        ("- Mast\n- Boat\n    Oars\n", "- Mast\n    Oars\n"),
+        ("## Boat\nHull sound\n", "## Crane\nHull sound\n"),
+    ] {
+        let ours = format!("{base}    DO NOT USE\n");
+        for (text, conflicts) in [merged(base, theirs, &ours), merged(base, &ours, theirs)] {
+            assert_eq!(conflicts, [text.lines().count()], "{text}");
+        }
+    }
+    assert_eq!(merged("- Boat\n  is fit\n", "- Crane\n  is fit\n", "- Boat\n  is not fit\n").1, [2]);
+}
+
+#[test]
+fn but_not_one_whose_item_was_ticked_or_renumbered() {
+    for (base, theirs) in [("- [ ] Boat\n", "- [x] Boat\n"), ("1. Mast\n2. Boat\n", "1. Hut\n2. Mast\n3. Boat\n")] {
+        let got = merged(base, theirs, &format!("{base}   Take oars\n"));
+        assert_eq!(got, (format!("{theirs}   Take oars\n"), vec![]));
+    }
+}
+
+#[test]
+fn a_note_stays_under_its_item_or_is_named() {
+    let mut clean = 0;
+    for seed in 0..5000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (name, gap) =
+            (*["- Hut", "- Hut ", "Red hut "].choose(&mut rng).unwrap(), ["", "\n"][rng.random_range(0..2)]);
+        let item = |n: usize| format!("{name}{n}\n{}", ["", "  dry\n", "  dry\n  shut\n"][n * seed as usize % 3]);
+        let base = Vec::from_iter((0..rng.random_range(1..6)).map(item));
+        let (mut adder, mut other, noted) = (base.clone(), base.clone(), rng.random_range(0..base.len()));
+        adder[noted] += "  DO NOT USE\n";
+        for new in (7..rng.random_range(8..10)).map(item) {
+            let [from, to] = [(); 2].map(|()| rng.random_range(0..other.len()));
+            match rng.random_range(0..4) {
+                0 => other[from] = new,
+                1 => other.swap(from, to),
+                2 if other.len() > 1 => drop(other.remove(from)),
+                _ => other.insert(to, new),
+            }
+        }
+        let [base, adder, other] = [base, adder, other].map(|items| items.join(gap));
+        for (text, conflicts) in [merged(&base, &adder, &other), merged(&base, &other, &adder)] {
+            let item = text[..text.find("  DO NOT USE").unwrap()].lines().rfind(|line| line.starts_with(name));
+            let is_right = item == Some(&format!("{name}{noted}"));
+            assert!(is_right || !conflicts.is_empty(), "seed {seed}: {base:?} {adder:?} {other:?}\n{text:?}");
+            clean += usize::from(conflicts.is_empty());
+        }
+    }
+    assert!(clean > 4000, "only {clean} merges had no conflict");
+}
+
+#[test]
+#[should_panic(expected = "the note is left behind")]
+fn known_issue_a_note_does_not_move_with_its_item() {
+    let (base, ours) = ("- Mast\n- Boat\n- Hut\n- Crane\n", "- Mast\n- Boat\n  DO NOT USE\n- Hut\n- Crane\n");
+    let text = merged(base, "- Mast\n- Hut\n- Crane\n- Boat\n", ours).0;
+    assert!(text.ends_with("- Boat\n  DO NOT USE\n"), "the note is left behind");
+}

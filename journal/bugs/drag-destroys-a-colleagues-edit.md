@@ -1,0 +1,15 @@
+# Moving text with the mouse undid a colleague's edit to it
+
+- Class: lost
+- State: mended
+- Found by: an independent tester of the clients
+- Cases: `drag_destroys_a_colleagues_edit`
+- Test: `the line moves with the change` in `web/tests/dragging.test.ts`, and the others there
+
+**How it showed.** A correction arrived in a line while that was being dragged. After the drop, everyone read the line without it. A line that was deleted meanwhile came back.
+
+**Cause.** The browser drops the text as it was when the drag began, but the text is deleted as it is now.
+
+**Fix.** A move takes its text from the document. A drag out of the editor deletes nothing.
+
+**Cost.** Dragging text into another tab or program copies it, and no longer moves it.

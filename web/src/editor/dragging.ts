@@ -1,0 +1,24 @@
+// A browser drops the text as it was when the drag began, but what it deletes is the text as it is now. Whatever a
+// colleague changed in between would be gone. So a move takes its text from the document, and a drag out of it only copies.
+
+import { EditorState } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+
+const movePresentText = EditorState.transactionFilter.of((transaction) => {
+  if (!transaction.isUserEvent("move.drop")) return transaction;
+  const parts: { from: number; to: number }[] = [];
+  transaction.changes.iterChangedRanges((from, to) => parts.push({ from, to }));
+  const [source, target] = [parts.find(({ from, to }) => from < to), parts.find(({ from, to }) => from === to)];
+  // The text has been deleted meanwhile, or was dropped where it is.
+  if (!source || !target) return [];
+  const { startState } = transaction;
+  const changes = startState.changes([source, { ...target, insert: startState.doc.slice(source.from, source.to) }]);
+  const selection = { anchor: changes.mapPos(target.from, -1), head: changes.mapPos(target.from, 1) };
+  return { changes, selection, userEvent: "move.drop" };
+});
+
+const onlyCopyToElsewhere = EditorView.domEventHandlers({
+  beforeinput: ({ inputType }) => inputType === "deleteByDrag",
+});
+
+export const dragging = [movePresentText, onlyCopyToElsewhere];

@@ -18,6 +18,8 @@ pub fn awaited_voters(node: &NodeView, ledger: &Ledger) -> Vec<PeerId> {
 /// The longest silent first.
 pub fn blockers(node: &NodeView, ledger: &Ledger) -> Vec<Blocker> {
     let (mut blockers, awaited) = (ledger.silence().blockers(), awaited_voters(node, ledger));
+    // With no council to record their answers, the table may still name those that are back.
+    blockers.retain(|blocker| awaited.is_empty() || !node.peer.network().contact().contains(blocker.peer));
     // When most of the fleet is out of contact, it is this peer that is away.
     let is_with_the_fleet = 2 * node.peer.network().contact().len() >= ledger.roster().members().count();
     let has_settled = node.clock.started.elapsed().mul_f64(node.clock.scale) > TIME_TO_CONNECT;

@@ -165,9 +165,24 @@ async fn a_silent_voter_is_named_even_when_the_council_waits_for_it() {
     bo.start().await;
     ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 3, ""]]})).await.unwrap();
     assert_eq!(ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await.markers, 3);
-    assert!(ada.says("status").contains("must hear from ship before it votes"));
+    let is_named = async || ada.says("status").contains("must hear from ship before it votes").then_some(());
+    until("it waits for the ship alone", is_named).await;
     ship.start().await;
     ada.reaches("the markers are gone", |status| status.markers == 0 && status.blockers.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_back_is_not_named_for_want_of_a_council() {
+    let [mut ada, mut bo, mut ship] = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
+    ada.reaches("all have it", |status| status.reach == Reach::Everyone).await;
+    bo.stop();
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 3, ""]]})).await.unwrap();
+    ada.reaches("bo is named", |status| status.blockers == ["bo"]).await;
+    ada.stop();
+    ship.stop();
+    ada.start().await;
+    bo.start().await;
+    ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await;
 }
 
 #[tokio::test]

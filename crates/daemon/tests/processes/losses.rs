@@ -1,7 +1,7 @@
 //! Damage that gets past the files' own protection: what a user is told, and what an operator can do.
 
 use crate::council::hears_of;
-use crate::damage::{flip, start_on_a_full_disk};
+use crate::damage::{flip, places_of, start_on_a_full_disk};
 use crate::disks::start_on_a_small_volume;
 use crate::files::{copy, keep_a_copy, write};
 use crate::station::{Station, fleet, until};
@@ -16,6 +16,12 @@ fn destroy(station: &mut Station, text: &str) {
     station.stop();
     fs::remove_file(station.folder.data().join("blobs.parity")).unwrap();
     flip(station, "blobs.redb", text);
+}
+
+/// Destroys the log's second entry. False if a compaction came first, so that the first entry has gone with it.
+fn destroy_the_second_entry(station: &mut Station) -> bool {
+    destroy(station, "Man overboard");
+    places_of(station, "blobs.redb", "Day 1. Lan overboard").1.is_empty()
 }
 
 #[tokio::test]
@@ -57,10 +63,13 @@ async fn copying_a_table_out_on_a_full_disk_carries_on_later() {
 
 /// A fleet of one, with an export in `backup`, that has lost the first of two edits after a checkpoint covered it.
 async fn alone_and_damaged() -> Station {
-    let [mut ada] = fleet(["ada"], "Day 1. ").await;
-    ada.append("2", "Man overboard. ").await.unwrap();
-    ada.says(&format!("export {}", ada.path("backup").display()));
-    destroy(&mut ada, "Man overboard");
+    let mut ada = until("only the second edit is destroyed", async || {
+        let [mut ada] = fleet(["ada"], "Day 1. ").await;
+        ada.append("2", "Man overboard. ").await.unwrap();
+        ada.says(&format!("export {}", ada.path("backup").display()));
+        destroy_the_second_entry(&mut ada).then_some(ada)
+    })
+    .await;
     ada.start().await;
     ada
 }
@@ -110,14 +119,17 @@ async fn a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_b
 
 /// Two voters on which the log is damaged, and a camp that is off.
 async fn a_damaged_council() -> [Station; 3] {
-    let [mut ada, mut shore, mut camp] = fleet(["ada", "shore", "camp"], "Day 1. ").await;
-    ada.says("voters ada shore");
-    hears_of(&ada, &["ada", "shore"]).await;
-    ada.reaches("it is compacted", |status| status.reach == Reach::Everyone).await;
-    camp.stop();
-    ada.append("2", "Man overboard. ").await.unwrap();
-    shore.shows("Day 1. Man overboard. ").await;
-    [&mut ada, &mut shore].into_iter().for_each(|station| destroy(station, "Man overboard"));
+    let [mut ada, mut shore, camp] = until("only the second edit is destroyed", async || {
+        let [mut ada, mut shore, mut camp] = fleet(["ada", "shore", "camp"], "Day 1. ").await;
+        ada.says("voters ada shore");
+        hears_of(&ada, &["ada", "shore"]).await;
+        ada.reaches("it is compacted", |status| status.reach == Reach::Everyone).await;
+        camp.stop();
+        ada.append("2", "Man overboard. ").await.unwrap();
+        shore.shows("Day 1. Man overboard. ").await;
+        ([&mut ada, &mut shore].map(destroy_the_second_entry) == [true; 2]).then_some([ada, shore, camp])
+    })
+    .await;
     ada.start().await;
     shore.start().await;
     until("it has a council", async || ada.output("invite", "").status.success().then_some(())).await;

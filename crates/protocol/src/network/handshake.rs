@@ -110,7 +110,7 @@ impl Handshake {
         let &Join { nonce, start, end, rtt_micros, insists, invitation, .. } = join;
         let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
         match neighbours.links.by_key(&from) {
-            Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
+            Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id().at_the_other_end()),
             Some(link) if !link.upward && !link.session.is_stalled() && self.twins.must_wait(now, &from, start) => {
                 return None;
             }
@@ -138,7 +138,7 @@ impl Handshake {
         self.joining.take_if(|joining| joining.key == from);
         self.twins.note_welcome(now, from, start);
         let session = SessionId(rng.random());
-        let terms = self.terms(neighbours, (from, Role::Child), session, end, rtt);
+        let terms = self.terms(neighbours, (from, Role::Child), session.at_the_other_end(), end, rtt);
         let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);
         neighbours.links.get_mut(id)?.invitation = invitation;
         if takes_turns {

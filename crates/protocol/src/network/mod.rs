@@ -145,7 +145,7 @@ impl Network {
                 matches!(packet, Packet::Segment(Segment { data: Some(Data { urgency: Urgency::Stalled, .. }), .. }));
             // The session may also be a twin's, whose turn it is.
             if is_stalled || !self.upkeep.handshake.has_asked(from) && !self.has_twin() {
-                self.neighbours.send_control(from, &Control::Reset { session });
+                self.neighbours.send_control(from, &Control::Reset { session: session.at_the_other_end() });
             }
             return;
         };

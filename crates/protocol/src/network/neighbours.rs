@@ -193,7 +193,7 @@ impl Neighbours {
     /// Ends a link, and tells the other end. If that is lost, its next packet gets the same reply.
     pub fn end_link(&mut self, id: LinkId) {
         if let Some(link) = self.forget_link(id) {
-            self.send_control(link.key, &Control::Reset { session: link.session.id() });
+            self.send_control(link.key, &Control::Reset { session: link.session.id().at_the_other_end() });
         }
     }
 

@@ -38,8 +38,16 @@ const REORDERED: u8 = 0x80;
 const REPORTS_BULK: u8 = 0x40;
 
 /// Drawn at random by the end that accepts a session, so that no packet outlives a restart of either end.
+/// A packet has the id by which its receiver knows the session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionId(pub u32);
+
+impl SessionId {
+    /// The two ends' ids differ in three bytes, so a packet that is sent back does not pass for an answer.
+    pub fn at_the_other_end(self) -> SessionId {
+        SessionId(self.0 ^ 0x01_0101)
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Packet<'a> {

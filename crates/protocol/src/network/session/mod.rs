@@ -435,7 +435,7 @@ impl Session {
 
     fn next_parity(&mut self, now: Time, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let (bytes, columns) = self.outbox.parity(&self.guard.close(now)?)?;
-        let packet = Parity { session: self.id, bytes, columns: &columns }.encode();
+        let packet = Parity { session: self.id.at_the_other_end(), bytes, columns: &columns }.encode();
         traffic.redundant += (packet.len() + OVERHEAD_BYTES) as u64;
         Some(packet)
     }
@@ -461,7 +461,7 @@ impl Session {
             is_numbered.then(|| Data { urgency, content, number: self.outbox.next_number(), offset, bytes: &[] });
         let waiting = if has_data { self.outbox.stream(channel).queued_bytes() + repeated } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
-        Segment { session: self.id, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
+        Segment { session: self.id.at_the_other_end(), ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + OVERHEAD_BYTES) as u64;
 
         if has_data {

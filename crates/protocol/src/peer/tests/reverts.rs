@@ -158,6 +158,28 @@ fn a_link_alone_can_prove_a_revert() {
     assert!(is_either(&site.agreed("log"), "ice Day 2.", [" 阀门已开", " SHUT"]));
 }
 
+/// A sound peer is sent its own packets back, in a neighbour's name, each with one byte changed.
+#[test]
+fn a_packet_that_is_sent_back_is_no_proof_of_a_revert() {
+    let (mut site, mut out) = (Site::new(0), Vec::new());
+    site.ask(VM, Request::Append { doc: "log".into(), id: "1".into(), text: " OPEN".into() });
+    for step in 1..50 {
+        site.peers[VM].poll(site.now + step * Duration::from_millis(20), Wall::default(), &mut out).unwrap();
+    }
+    site.now = site.now + Duration::from_secs(1);
+    for output in out {
+        let Output::Packet { to, bytes } = output else { continue };
+        for at in 0..bytes.len() {
+            let mut mangled = bytes.clone();
+            mangled[at] |= 0x70;
+            site.peers[VM].handle_packet(site.now, to, &mangled);
+        }
+    }
+    assert_eq!(site.agreed("log"), "ice OPEN");
+    let counts = Vec::from_iter(site.peers[VM].inspect().unwrap().counts());
+    assert!(counts.iter().all(|count| count.0 != "revert noticed"), "it is taken for reverted");
+}
+
 #[test]
 fn a_reverted_peer_gets_its_link_back() {
     let mut site = Site::reverted(0, VM, day_two, valve_open);

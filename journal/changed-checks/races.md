@@ -1,0 +1,6 @@
+# Changed checks: races in the tests of real peers
+
+| Test | What changed | Why it is as strict | Verdict |
+|---|---|---|---|
+| `a_silent_voter_is_named_even_when_the_council_waits_for_it` | It waits until `status` says that it must hear from the ship, where it had looked once. | The words are the same. A voter is in contact a moment before it has answered, and is rightly named until then. | |
+| `alone_and_damaged` and `a_damaged_council` in `losses.rs` | The set-up is made again if a compaction had put both entries in one base before the damage. | The tests are about damage to the second entry alone, and their demands are the same. The set-up is judged by the file, before the peer has seen the damage. | |

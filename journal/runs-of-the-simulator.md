@@ -155,4 +155,4 @@ From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two f
 ## At c78e7bf7
 
 Of 10,000 seeds from 483940813, three fail: 483949052 ([a doubled retry](bugs/backup-brings-back-an-unanswered-edit.md)), 483942536 ([`moved`, though never issued again](bugs/moved-without-being-issued-again.md))
-and 483950723 ([a needless `moved`](bugs/needless-moved-in-a-voyage.md)). The first and the last fail at 88f13e35 too. Six in 30,000 is three times the rate at 4dcb0fb, so some of the others may be new.
+and 483950723 ([a needless `moved`](bugs/move-spread-through-an-edit-of-several-patches.md)). The first and the last fail at 88f13e35 too. Six in 30,000 is three times the rate at 4dcb0fb, so some of the others may be new.

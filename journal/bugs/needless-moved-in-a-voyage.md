@@ -1,10 +1,18 @@
-# An edit that kept its place is `moved`
+# An edit was `moved` because its passage had passed deleted text
 
 - Class: wrong
-- State: open
-- Found by: the fuzzer, in voyage 689342502 and seed 483950723
-- Test: `known_issue_an_edit_that_kept_its_place_is_moved_in_a_voyage` and `known_issue_an_edit_that_kept_its_place_is_moved_in_a_storm` in `rigs/lab/tests/simulated/fuzzer.rs`, which replay the seeds
+- State: mended
+- Found by: the fuzzer, in voyage 689342502
+- Cases: none
+- Test: `an_edit_has_not_moved_if_its_passage_only_changes_sides_with_deleted_text` in `rigs/lab/tests/simulated/withdrawals.rs`
 
-**How it showed.** The checker found a `moved` report of an edit that had kept its place. It may be [the known bug](moved-after-the-move.md).
+**How it showed.** A refresh had moved a ship's passage, and its user typed on in the new place. That edit came home just where it was typed, and was `moved`.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** A moved passage is [in place](moved-after-the-move.md) unless it has changed sides with something, and the markers of other moved text counted. A refresh keeps an insert on its side of such a marker, since the delete may come to nothing.
+A re-issue puts it right after the nearest live character, and so before the marker.
+
+**Fix.** Text that is live in either copy is compared only with other such text. What is deleted in both is compared with all, as before.
+
+**Cost.** A few more passes over both copies at a refresh or re-issue, if something has moved before.
+
+Seed 483950723 had [another cause](move-spread-through-an-edit-of-several-patches.md).

@@ -1,10 +1,16 @@
-# Two peers in contact show passages in different orders
+# Two peers in contact showed passages in different orders, after a revocation
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the fuzzer, in voyage 689341489
-- Test: `known_issue_two_peers_in_contact_show_passages_in_different_orders` in `rigs/lab/tests/simulated/fuzzer.rs`, which replays the seed
+- Cases: none
+- Test: `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` in `rigs/lab/tests/simulated/crews.rs`
 
-**How it showed.** As `APART`, between two peers in contact. Their texts have nearly the same characters, with two passages in another order. The voyage ends there, so it is not known whether they come to agree. It fails at 88f13e35 too.
+**How it showed.** As `APART`, between two shipmates, for as long as the council was out of reach. Their texts had the same characters, with some passages in another order.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** A peer takes its parent's order, [unless its old copy has a revoked peer's void changes](revoked-peers-delivered-edit-keeps-shipmates-apart.md). This one had just started, so its parent's old copy came before the refresh that drops those.
+It kept its own order, and the parent had no reason to send again.
+
+**Fix.** It refreshes first, and then takes its parent's order.
+
+**Cost.** One refresh comes up to 45 seconds sooner.

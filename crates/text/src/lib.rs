@@ -85,7 +85,7 @@ pub use error::Error;
 pub use id::{Id, Span, StreamId};
 pub use local::delete_again;
 pub use purge::PurgeCursor;
-pub use reanchor::{Carrying, Outcome, reordered_with, stretches_around, unmoored};
+pub use reanchor::{Carrying, Outcome, live_ids, reordered_with, stretches_around, unmoored};
 pub use remote::for_each_removed_by;
 pub use rename::Renaming;
 pub use rivals::{OwnSide, Rivals};

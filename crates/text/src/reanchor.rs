@@ -155,6 +155,11 @@ impl Document {
     }
 }
 
+/// The characters that are not deleted.
+pub fn live_ids(document: &Document) -> Version {
+    Version::from(document.live_spans())
+}
+
 /// As [`Document::reordered`], but those among `markers` count though they are deleted.
 pub fn reordered_with(old: &Document, new: &Document, markers: &Version) -> Version {
     let counted = |document: &Document| {
@@ -178,7 +183,7 @@ pub fn reordered_with(old: &Document, new: &Document, markers: &Version) -> Vers
 /// The `carried` characters of `old` whose passage has lost its footing in `new`: some text is gone between them and the
 /// nearest character to their left that is not carried, or that one is.
 pub fn unmoored(old: &Document, new: &Document, carried: &Version) -> Version {
-    let live = Version::from(Vec::from_iter(new.outline().pieces.drain().filter(Piece::is_live).map(|it| it.span)));
+    let live = live_ids(new);
     let (mut unmoored, mut is_adrift) = (Vec::new(), false);
     for mut rest in old.outline().pieces.drain() {
         while rest.span.len > 0 {

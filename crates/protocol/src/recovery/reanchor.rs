@@ -5,7 +5,7 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Outcome, Version, reordered_with, unmoored};
+use driftline_text::{Carrying, Document, Outcome, Version, live_ids, reordered_with, unmoored};
 
 /// Stranded changes, as they were applied to a newer copy.
 #[derive(Default)]
@@ -60,7 +60,12 @@ pub(super) fn reanchor(
     let mut in_place = Version::default();
     if is_true && !provenance.moved.is_empty() && documents.has_stranded_own(doc) {
         // What was typed on from a character goes where that goes, even if both have been deleted since.
-        let shifted = reordered_with(&old, copy, &provenance.moved);
+        let mut shifted = reordered_with(&old, copy, &provenance.moved);
+        // But text has not moved by passing what is deleted in both copies: a refresh keeps that order, and a re-issue does not.
+        let mut text = live_ids(&old);
+        text.merge(&live_ids(copy));
+        shifted = shifted.without(&text);
+        shifted.merge(&reordered_with(&old, copy, &provenance.moved.intersection(&text)));
         in_place = provenance.moved.without(&unmoored(&old, copy, &documents.stranded[doc].ids)).without(&shifted);
     }
     let mut applied = applied.into_iter();

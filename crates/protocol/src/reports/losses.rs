@@ -200,6 +200,11 @@ impl Losses {
         self.save(store);
     }
 
+    /// Whether the edit that was saved under these ids has been named as written off.
+    pub(super) fn is_void(&self, ids: Span) -> bool {
+        self.void.touches(ids)
+    }
+
     pub(super) fn given_up(&self) -> &Version {
         &self.given_up
     }

@@ -78,6 +78,7 @@ impl Reports {
             Version::from_iter(changes.iter().map(Change::span).filter(|&it| self.outcomes.is_claimed_to_move(it)));
         changes.retain(|change| documents.is_ours(change.span()));
         self.rivalled.keep(&mut env.store, documents, doc, &changes);
+        changes.retain(|change| !self.is_written_off(documents, doc, change, copy));
         // After damage, the fleet's own changes are stranded too.
         let stranded = stranded::changes(&mut env.store, doc);
         let own_side = self.absence.own_side(documents, &stranded, self.absence.last_removal.as_ref());

@@ -83,6 +83,18 @@ impl Reports {
         self.log.write(store, documents, &self.receipts, doc, changes.into_iter().zip(outcomes).collect(), base);
         self.log.settle(store, documents, ids, &Version::default());
     }
+
+    /// Whether the document holds only the ids of this change. It is a loss then, and has no outcome. `copy` is the fleet's.
+    pub(super) fn is_written_off(&self, documents: &Documents, doc: DocId, change: &Change, copy: &Document) -> bool {
+        let span = change.span();
+        let lacks_its_text = || {
+            let insert = change.edits.iter().find(|edit| matches!(edit, Edit::Insert { .. }));
+            let has_markers = documents.is_whole(doc) && !documents.purge_level(doc).cut.touches(span);
+            has_markers && insert.is_some_and(|insert| copy.position_of(insert.id()).is_none())
+        };
+        documents.progress.write_offs(Index(0), documents.level(doc).index).iter().any(|it| it.ids.covers(span))
+            && (self.losses.is_void(documents.renames.original(span)) || lacks_its_text())
+    }
 }
 
 /// Stands in for a change that went with the damaged base. Its text is what the new one has left of it.

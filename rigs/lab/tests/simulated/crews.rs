@@ -798,6 +798,45 @@ fn shipmates_agree_on_an_order_though_a_revoked_peers_delivered_edit_is_stranded
     fleet.assert_promises_kept();
 }
 
+/// One laptop has seen the sun come before the fog went. The other was off meanwhile, with a thief's text in its old copy.
+#[test]
+fn a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order() {
+    for [on, off] in [[1, 2], [2, 1]] {
+        let (mut fleet, [base, ship, mate, thief, hut, camp]) = Fleet::with_text([0, 1, 1, 1, 2, 3], "Day 1. Fog.");
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[ship, mate, thief]);
+        fleet.append(thief, " Lie.");
+        fleet.settle();
+        fleet.append(ship, " Ice ahead.");
+        fleet.settle();
+        fleet.isolate(&[thief]);
+        fleet.agree(base, Order::Revoke(vec![thief]));
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        fleet.insert_after(base, "Day 1.", " Sun.");
+        fleet.settle();
+        fleet.isolate(&[hut]);
+        fleet.delete(base, " Fog.");
+        fleet.settle();
+        hear_from(&mut fleet, hut, &[ship, mate]);
+        assert!(stranded(&mut fleet, off) > 0);
+        fleet.stop(off);
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!(fleet.text(on), "Log. Day 1. Sun. Fog. Ice ahead.");
+        fleet.isolate(&[hut]);
+        hear_from(&mut fleet, camp, &[on]);
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!(fleet.text(on), "Log. Day 1. Sun. Ice ahead.");
+        fleet.isolate(&[ship, mate]);
+        fleet.start(off);
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!(fleet.text(off), fleet.text(on));
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}
+
 #[test]
 fn a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back() {
     let (mut fleet, [.., camp]) = a_ship_that_cannot_claim();
@@ -1003,6 +1042,31 @@ fn an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_it
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Sun. Ie. Calm.");
     assert_eq!(outcomes(&mut fleet, camp), [("y".into(), Outcome::Moved)], "it has passed the sun");
+    fleet.assert_promises_kept();
+}
+
+/// One edit of the mate's types in two places, and only one of them is in the passage that moves.
+#[test]
+fn an_edit_does_not_follow_a_move_that_another_part_of_its_anchors_edit_has_made() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice");
+    fleet.settle();
+    let now = fleet.read(mate, Fleet::LOG).unwrap();
+    let insert = |(position, text): (usize, &str)| Splice { position, deleted: 0, inserted: text.into() };
+    assert!(fleet.edit(mate, &now, [(15, " ahead"), (3, " no")].map(insert).into()));
+    fleet.settle();
+    fleet.insert_after(ship, " no", ".");
+    fleet.append(ship, "!");
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day no. 1. Ice ahead!");
+    assert_eq!(outcomes(&mut fleet, mate), [(" ahead no".into(), Outcome::Moved)]);
+    assert_eq!(outcomes(&mut fleet, ship)[1..], [(".".into(), Outcome::Exact), ("!".into(), Outcome::Moved)]);
     fleet.assert_promises_kept();
 }
 

@@ -700,6 +700,42 @@ fn a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it() {
     fleet.assert_promises_kept();
 }
 
+/// The hole in the author's journal strands its last edit, and the write-off's cut still has that one's ids.
+#[test]
+fn a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report() {
+    for was_once_removed in [false, true] {
+        let mut losses = 0;
+        for seed in 0..8 {
+            let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1, 2], "Day 1.") });
+            let peers @ [ada, bo, ship] = [0, 1, 2];
+            fleet.agree(ada, Order::SetVoters(vec![ada]));
+            if was_once_removed {
+                fleet.isolate(&[bo]);
+                fleet.agree(ada, Order::Remove(vec![bo]));
+                fleet.heal();
+            }
+            fleet.settle();
+            fleet.stop(ship);
+            for day in ["Day 2.", "Day 3.", "Day 4."] {
+                fleet.append(bo, day);
+                fleet.settle();
+            }
+            [(ada, "Day 3"), (ada, "Day 4"), (bo, "Day 3")].into_iter().for_each(|(it, day)| fleet.flip_a_bit(it, day));
+            write_off_without_the_author(&mut fleet, peers);
+            let text = fleet.text(bo);
+            // In some histories the damage costs less.
+            if !text.contains("Day 4.") {
+                let is_handed_back = |what: &Lost| matches!(what, Lost::Text(text) if text.contains("Day 4."));
+                assert!(fleet.losses(bo).iter().any(|loss| is_handed_back(&loss.what)));
+                assert_eq!(fleet.reports(bo).iter().find(|it| it.text == "Day 4."), None, "seed {seed}");
+                losses += 1;
+            }
+            fleet.assert_promises_kept();
+        }
+        assert!(losses > 0);
+    }
+}
+
 #[test]
 fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
     let mut moves = 0;

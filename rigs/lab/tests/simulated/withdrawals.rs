@@ -1,6 +1,6 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
-use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun};
+use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Inspector;
@@ -149,8 +149,18 @@ fn a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported()
     fleet.assert_promises_kept();
 }
 
-/// The ship is admitted and loses the council. Its old copy is refreshed from the camp's, which moves its passage. It
-/// types on, and so does the camp. Gives what the ship is told.
+/// The ship is admitted and loses the council. Its old copy is refreshed from the camp's.
+fn return_and_refresh(fleet: &mut Fleet, ship: usize, camp: usize) {
+    call_ashore(fleet, ship);
+    let has_returned = |it: &mut Inspector| it.ledger().unwrap().history().last().unwrap().event == EpochKind::Returned;
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, has_returned) == Some(true));
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[ship, camp]);
+    fleet.run_for(Duration::from_secs(600));
+}
+
+/// That moves the ship's passage. It types on, and so does the camp. Gives what the ship is told.
 fn types_on_after_a_refresh(meanwhile: impl FnOnce(&mut Fleet, usize), text: &str) -> Vec<Outcome> {
     let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
@@ -159,13 +169,7 @@ fn types_on_after_a_refresh(meanwhile: impl FnOnce(&mut Fleet, usize), text: &st
     fleet.agree(base, Order::Remove(vec![ship]));
     fleet.delete(base, " Fog.");
     fleet.settle();
-    call_ashore(&mut fleet, ship);
-    let has_returned = |it: &mut Inspector| it.ledger().unwrap().history().last().unwrap().event == EpochKind::Returned;
-    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, has_returned) == Some(true));
-    fleet.isolate(&[ship]);
-    fleet.isolate(&[camp]);
-    fleet.connect(&[ship, camp]);
-    fleet.run_for(Duration::from_secs(600));
+    return_and_refresh(&mut fleet, ship, camp);
     assert_eq!(fleet.text(ship), "Day 1. Ice ahead.");
     fleet.append(ship, " Sun.");
     meanwhile(&mut fleet, camp);
@@ -181,6 +185,27 @@ fn types_on_after_a_refresh(meanwhile: impl FnOnce(&mut Fleet, usize), text: &st
 fn an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed() {
     let told = types_on_after_a_refresh(|_, _| {}, "Day 1. Ice ahead. Sun.");
     assert_eq!(told, [Outcome::Moved, Outcome::Moved, Outcome::Exact]);
+}
+
+/// The refresh puts the ice after the snow's marker, and the re-issue before it. Nobody can see that.
+#[test]
+fn an_edit_has_not_moved_if_its_passage_only_changes_sides_with_deleted_text() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog. Calm.");
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "Fog.", " Snow.");
+    fleet.delete(ship, " Snow.");
+    fleet.append(ship, " Ice");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog. Calm.");
+    fleet.settle();
+    return_and_refresh(&mut fleet, ship, camp);
+    assert_eq!(fleet.text(ship), "Day 1. Ice");
+    fleet.append(ship, " ahead.");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice ahead.");
+    assert_eq!(outcomes(&mut fleet, ship)[2..], [(" Ice".into(), Outcome::Moved), (" ahead.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
 }
 
 /// The passage loses a neighbour that it only got after the last edit was typed.
@@ -200,36 +225,49 @@ fn known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage() 
     assert_eq!(told[2], Outcome::Exact, "it is where it was typed");
 }
 
-/// The passage moved in an earlier return, before the last edit was typed. The mate brings both home, and nothing moves.
+/// The passage moved in an earlier return, before the last edit was typed. Both have died again, and the mate is to bring
+/// them home while the ship is away.
+fn a_moved_passage_dies_again() -> (Fleet, [usize; 3]) {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+    fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.append(ship, " ahead.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    assert!(!fleet.text(base).contains("Ice"));
+    fleet.isolate(&[ship]);
+    (fleet, [base, ship, mate])
+}
+
+fn told_of_the_last_edit(mut fleet: Fleet, ship: usize) -> Outcome {
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    let told = outcomes(&mut fleet, ship)[1].1;
+    fleet.assert_promises_kept();
+    told
+}
+
+/// Nothing moves.
 #[test]
 #[should_panic(expected = "it is where it was typed")]
 fn known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_was_home() {
     let told = [None, Some(" 1.")].map(|deleted| {
-        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
-        let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
-        fleet.isolate(&[ship]);
-        fleet.append(ship, " Ice");
-        remove_and_outrun(&mut fleet, &[ship]);
-        fleet.delete(base, " Fog.");
-        fleet.settle();
-        fleet.isolate(&[mate]);
-        call_ashore(&mut fleet, ship);
-        fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
-        fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
-        fleet.isolate(&[ship]);
-        fleet.connect(&[ship, mate]);
-        fleet.append(ship, " ahead.");
-        remove_and_outrun(&mut fleet, &[ship, mate]);
-        assert!(!fleet.text(base).contains("Ice"));
-        fleet.isolate(&[ship]);
+        let (mut fleet, [base, ship, mate]) = a_moved_passage_dies_again();
         call_ashore(&mut fleet, mate);
         fleet.settle();
         assert!(fleet.text(base).ends_with("Day 1. Ice ahead."));
         deleted.into_iter().for_each(|words| fleet.delete(base, words));
-        fleet.settle();
-        fleet.heal();
-        fleet.settle();
-        outcomes(&mut fleet, ship)[1].1
+        told_of_the_last_edit(fleet, ship)
     });
     assert_eq!(told[0], Outcome::Exact);
     assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
@@ -266,6 +304,26 @@ fn known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_it
     });
     assert_eq!(told[0], Outcome::Exact);
     assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
+}
+
+#[test]
+fn it_has_moved_if_that_text_went_before_the_mate_issued_the_passage() {
+    for has_heard in [false, true] {
+        let (mut fleet, [base, ship, mate]) = a_moved_passage_dies_again();
+        let is_stranded = |fleet: &mut Fleet| fleet.inspect(mate, |it| it.health().stranded) > Some(0);
+        fleet.delete(base, " 1.");
+        fleet.settle();
+        call_ashore(&mut fleet, mate);
+        if has_heard {
+            fleet.run_to_the_moment(is_stranded);
+            run_until_caught_up(&mut fleet, mate);
+            fleet.isolate(&[mate]);
+            fleet.run_for(Duration::from_secs(600));
+            assert!(is_stranded(&mut fleet) && !fleet.text(mate).contains(" 1."), "its old copy is refreshed");
+            call_ashore(&mut fleet, mate);
+        }
+        assert_eq!(told_of_the_last_edit(fleet, ship), Outcome::Moved, "{has_heard}");
+    }
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 #![cfg(target_os = "linux")]
 
+use driftline::Client;
+use driftline::http::status::Status;
 use driftline::local::Scratch;
+use driftline_node::Folder;
 use serde_json::Value;
 use std::fs;
 use std::process::{Child, Command, Output};
@@ -30,6 +33,19 @@ load = { rate = 30, alphabet = "unique" }
 expect = { saved = { min = 1000 }, refused = { max = 0 } }
 "#;
 
+/// Their folders.
+const FOUNDERS: [&str; 9] = [
+    "0/base.0.0",
+    "0/base.0.1",
+    "0/base.0.2",
+    "0/ship.2.0",
+    "0/ship.2.1",
+    "1/ship.0.0",
+    "1/ship.0.1",
+    "2/ship.1.0",
+    "2/ship.1.1",
+];
+
 /// It is killed when this is dropped, and its peers stop with it.
 struct Runner(Child);
 
@@ -40,37 +56,77 @@ impl Drop for Runner {
     }
 }
 
+/// One try at the run, with its own folder and addresses.
+struct Run {
+    scratch: Scratch,
+    hosts: String,
+    /// In seconds from 1970.
+    start: u64,
+}
+
+impl Run {
+    /// Hosts are told their start before they set up, which takes hundreds of syncs. If they are late for it, the faults
+    /// hit a fleet that has yet to form, so this begins again with longer notice. Returns at the start.
+    fn with_all_hosts_ready() -> (Run, [Runner; 3]) {
+        let attempt = |notice| {
+            let scratch = Scratch::new(&std::env::temp_dir(), "driftline-hosts-").unwrap();
+            fs::write(scratch.path().join("scenario.toml"), SCENARIO).unwrap();
+            let [a, b] = driftline_node::random();
+            let hosts = [1, 2, 3].map(|host| format!("127.{}.{b}.{host}:7400", 1 + a % 250)).join(",");
+            let run = Run { scratch, hosts, start: driftline_node::since_1970().as_secs() + notice };
+            let runners = [0, 1, 2].map(|host| run.begin(host));
+            run.wait_until(0);
+            run.has_formed().then_some((run, runners))
+        };
+        [4, 8, 16, 32, 64, 128].into_iter().find_map(attempt).expect("the fleet does not form")
+    }
+
+    /// What a run on one host waits for by itself.
+    #[tokio::main(flavor = "current_thread")]
+    async fn has_formed(&self) -> bool {
+        for peer in FOUNDERS {
+            let folder = Folder::new(&self.scratch.path().join(peer));
+            let status = async { Client::of(&folder)?.get::<Status>("/v1/status?members=false").await };
+            let status = tokio::time::timeout(Duration::from_secs(1), status).await;
+            if !matches!(status, Ok(Ok(status)) if status.confirmed && status.in_contact == FOUNDERS.len()) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn lab(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline-lab"));
+        command.args(words.split(' ')).current_dir(self.scratch.path());
+        command
+    }
+
+    fn begin(&self, host: usize) -> Runner {
+        let Run { hosts, start, .. } = self;
+        let words = format!("host scenario.toml --hosts {hosts} --index {host} --start {start} --dir {host} --notes .");
+        Runner(self.lab(&words).spawn().unwrap())
+    }
+
+    fn wait_until(&self, seconds: u64) {
+        sleep(Duration::from_secs(self.start + seconds).saturating_sub(driftline_node::since_1970()));
+    }
+}
+
 #[test]
 #[ignore = "it waits for a minute, so `make test` runs it beside the other real runs"]
 fn three_hosts_pass_though_one_is_cut_short_and_one_destroyed() {
-    let scratch = Scratch::new(&std::env::temp_dir(), "driftline-hosts-").unwrap();
-    let folder = scratch.path();
-    fs::write(folder.join("scenario.toml"), SCENARIO).unwrap();
-    let lab = |words: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline-lab"));
-        command.args(words.split(' ')).current_dir(folder);
-        command
-    };
-    let [a, b] = driftline_node::random();
-    let hosts = [1, 2, 3].map(|host| format!("127.{}.{b}.{host}:7400", 1 + a % 250)).join(",");
-    let start = driftline_node::since_1970().as_secs() + 4;
-    let wait_until = |seconds| sleep(Duration::from_secs(start + seconds).saturating_sub(driftline_node::since_1970()));
-    let begin = |host: usize| {
-        let words = format!("host scenario.toml --hosts {hosts} --index {host} --start {start} --dir {host} --notes .");
-        Runner(lab(&words).spawn().unwrap())
-    };
-
-    let [mut first, second, third] = [0, 1, 2].map(begin);
-    wait_until(9);
+    let (run, [mut first, second, third]) = Run::with_all_hosts_ready();
+    let folder = run.scratch.path();
+    run.wait_until(9);
     drop(second);
-    wait_until(11);
-    let mut second = begin(1);
-    wait_until(14);
+    run.wait_until(11);
+    let mut second = run.begin(1);
+    run.wait_until(14);
     drop(third);
     assert!(first.0.wait().unwrap().success() && second.0.wait().unwrap().success());
 
     let merge = |words: &str| {
-        let Output { status, stdout, stderr } = lab(&format!("merge scenario.toml {words}")).output().unwrap();
+        let Output { status, stdout, stderr } = run.lab(&format!("merge scenario.toml {words}")).output().unwrap();
         (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
     };
     let (passed, said) = merge("2.record 0.record 1.record --destroyed 2 --report report.json --html report.html");

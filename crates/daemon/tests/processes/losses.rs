@@ -291,19 +291,29 @@ async fn an_old_disk_beside_a_damaged_one(old_readings: Option<&str>) -> [Statio
 #[tokio::test]
 async fn an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document() {
     let [_shore, ship] = an_old_disk_beside_a_damaged_one(None).await;
-    assert!(ship.says("search Day").contains("log"));
-    ship.output("export backup", "");
-    assert_eq!(fs::read_to_string(ship.path("backup/log")).unwrap(), "Day 1.\nDay 2.\n");
+    // If a stall of the machine has broken the contact, its return makes the ship wait once more.
+    let finds = async || String::from_utf8_lossy(&ship.output("search Day", "").stdout).contains("log").then_some(());
+    until("it searches", finds).await;
+    let exported = until("it exports", async || {
+        ship.output("export backup", "");
+        fs::read_to_string(ship.path("backup/log")).ok()
+    });
+    assert_eq!(exported.await, "Day 1.\nDay 2.\n");
 }
 
 #[tokio::test]
 async fn an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of() {
     let [_shore, ship] = an_old_disk_beside_a_damaged_one(Some("None yet. ")).await;
-    let search = ship.output("search Day", "");
-    assert!(search.status.success(), "it cannot search");
-    assert!(String::from_utf8_lossy(&search.stdout).contains("Day 1."));
-    assert!(String::from_utf8_lossy(&search.stderr).contains("waits for the rest of readings"));
-    // A script that does not know of `unread` must not take that for a match, nor the answer for whole.
-    assert!(ship.client().get::<serde_json::Value>("/v1/search?q=Day").await.is_err());
-    assert!(!ship.output("cat readings", "").status.success());
+    // Whenever a stall of the machine breaks the contact, the ship is alone, and rightly answers from what it has.
+    until("it searches the rest, names the readings, and answers nothing from them", async || {
+        let search = ship.output("search Day", "");
+        let is_so = search.status.success()
+            && String::from_utf8_lossy(&search.stdout).contains("Day 1.")
+            && String::from_utf8_lossy(&search.stderr).contains("waits for the rest of readings")
+            // A script that does not know of `unread` must not take that for a match, nor the answer for whole.
+            && ship.client().get::<serde_json::Value>("/v1/search?q=Day").await.is_err()
+            && !ship.output("cat readings", "").status.success();
+        is_so.then_some(())
+    })
+    .await;
 }

@@ -26,6 +26,8 @@ const SITES: [(&str, LinkSpec, [&str; CREW]); 4] = [
     ("dome-north", SATELLITE, ["elena", "yuki", "anders"]),
     ("hobart", FIBRE, ["priya", "sam", "wiremu"]),
 ];
+/// Below the ports that the kernel hands out.
+const FIRST_PORT: u16 = 7610;
 const WARM_UP_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Deserialize)]
@@ -166,7 +168,7 @@ fn place_members(emulator: &Emulator, folder: &Path, origin: &str) -> Result<Vec
     for (site_name, link, crew) in SITES {
         let site = emulator.fabric(|fabric| fabric.add_site(link));
         for name in crew {
-            let listen = placeholders.push_mut(UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?).local_addr()?;
+            let listen = placeholders.push_mut(reserve_port(members.len() as u16)?).local_addr()?;
             let front = emulator.attach(emulator.fabric(|fabric| fabric.add_peer(site)), listen)?;
             let settings = Settings {
                 listen,
@@ -181,4 +183,25 @@ fn place_members(emulator: &Emulator, folder: &Path, origin: &str) -> Result<Vec
         }
     }
     Ok(members)
+}
+
+/// Nobody must take the port before its peer starts, so it is at a loopback address of this process's own. Where there is
+/// only 127.0.0.1, any free port must do.
+fn reserve_port(peer: u16) -> std::io::Result<UdpSocket> {
+    // After the prefix 127.64/10 comes the process's id.
+    let own = Ipv4Addr::from_bits(0x7f40_0000 | std::process::id() & 0x3f_ffff);
+    UdpSocket::bind((own, FIRST_PORT + peer)).or_else(|_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_port_is_one_that_another_program_could_be_handed() {
+        let emulator = Emulator::start(Fabric::new(0), 1.0, 1).unwrap();
+        for (_, settings, _) in place_members(&emulator, Path::new("demo"), "").unwrap() {
+            assert!(settings.listen.ip() != Ipv4Addr::LOCALHOST && settings.listen.port() < 32_768);
+        }
+    }
 }

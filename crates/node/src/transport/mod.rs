@@ -273,7 +273,14 @@ impl Transport {
 
     /// Each address of each key that is wanted and that UDP does not reach, in no order.
     pub fn attempts(&self) -> Vec<Attempt> {
-        self.dialler.attempts()
+        let mut attempts = self.dialler.attempts();
+        // A tunnel outlasts the dialler's memory of opening it.
+        let in_use = self.routes.values().filter_map(|handle| self.connections[handle].tunnel());
+        for open in in_use.filter_map(|id| self.tunnels.as_connected(id)) {
+            attempts.retain(|it| (it.key, it.carrier, &it.address) != (open.key, open.carrier, &open.address));
+            attempts.push(open);
+        }
+        attempts
     }
 
     /// Where keys have answered a dial, since the last call.

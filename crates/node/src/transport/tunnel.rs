@@ -3,7 +3,7 @@
 //! A tunnel is only another wire. The same handshake runs inside it, so it proves the same, and strangers meet the same
 //! limits. QUIC knows the other end by a socket address, so each tunnel is given one from a range that no network uses.
 
-use super::attempt::Carrier;
+use super::attempt::{Attempt, Carrier, Outcome};
 use driftline_protocol::identity::Key;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -95,6 +95,13 @@ impl Tunnels {
 
     pub fn dialled(&self, id: TunnelId) -> Option<&(Key, String)> {
         self.open.get(&id)?.dialled.as_ref()
+    }
+
+    /// The try that opened it, if it is ours.
+    pub fn as_connected(&self, id: TunnelId) -> Option<Attempt> {
+        let Tunnel { since, dialled } = self.open.get(&id)?;
+        let (key, address) = dialled.clone()?;
+        Some(Attempt { key, address, carrier: Carrier::Tcp, at: *since, outcome: Outcome::Connected })
     }
 
     /// Whether no newer tunnel has been dialled to the same place.

@@ -34,6 +34,24 @@ fn packets_take_a_tunnel_while_udp_is_blocked_and_no_longer() {
 }
 
 #[test]
+fn a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep() {
+    for has_slept in [false, true] {
+        let mut sky = Sky::new(2);
+        sky.ends[1].set_addresses([(key(0), Listing::default())]);
+        (sky.loss, sky.open_port) = (1.0, Some(443));
+        sky.seconds_to_deliver(0, 1);
+        talk(&mut sky, 10);
+        if has_slept {
+            sky.ends[0].start_afresh(sky.now)
+        } else {
+            sky.run(310.0)
+        }
+        assert!(talk(&mut sky, 60) >= 59);
+        assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: connected".into()), "{:?}", sky.outcomes(0));
+    }
+}
+
+#[test]
 fn packets_take_a_tunnel_while_udp_is_blocked_in_one_direction() {
     for muted in [0, 1] {
         let mut sky = Sky::connected();

@@ -6,17 +6,17 @@ use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
 use crate::http::documents::{Append, Created, Document, Progress, Saved};
 use crate::http::status::Status;
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::folder::Folder;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{Ids, hex, random};
 use futures_util::FutureExt;
 use std::cell::OnceCell;
 use std::io::{self, ErrorKind, Read, Write};
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{self, Receiver};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// About the most that goes into one edit.
 const EDIT_BYTES: usize = 1 << 20;
@@ -38,10 +38,9 @@ pub async fn append(folder: &Folder, mut peer: Client, doc: &str) -> Result<()> 
         _ => {}
     }
     let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(), unsaved: Vec::new() });
-    let (stop, too_late) = (signal.clone().then(|()| sleep(PAUSE)), signal.then(|()| sleep(TIME_TO_STOP)));
-    let stop = pin!(stop.fuse());
+    let too_late = signal.clone().then(|()| sleep(TIME_TO_STOP));
     let ending = tokio::select! {
-        ending = input.save_all(folder, &mut peer, doc, stop) => ending,
+        ending = input.save_all(folder, &mut peer, doc, signal) => ending,
         () = too_late => Err(anyhow!("it was stopped before the peer had taken all of the input")),
     };
     input.reads.close();
@@ -59,18 +58,18 @@ struct Input {
 }
 
 impl Input {
-    /// The input ends early at `stop`.
+    /// The input ends early, just after the `signal`.
     async fn save_all(
         &mut self,
         folder: &Folder,
         peer: &mut Client,
         doc: &str,
-        mut stop: Pin<&mut impl Future<Output = ()>>,
+        signal: impl Future<Output = ()> + Clone,
     ) -> Result<()> {
         let path = document_path(doc);
         let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
         patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
-        let mut last = None;
+        let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);
         loop {
             let first = tokio::select! {
                 biased;
@@ -80,7 +79,7 @@ impl Input {
                 }
                 first = self.reads.recv() => first,
             };
-            let mut ending = first.is_none().then_some(Ok(()));
+            let (mut ending, mut is_cut_short) = (first.is_none().then_some(Ok(())), false);
             for bytes in first.into_iter().chain(std::iter::from_fn(|| self.reads.try_recv().ok())) {
                 match bytes {
                     Ok(bytes) => self.unsaved.extend(bytes),
@@ -90,7 +89,12 @@ impl Input {
                     break;
                 }
             }
-            let ready = if ending.is_some() { self.unsaved.len() } else { ready_bytes(&self.unsaved) };
+            if ending.is_some() && self.unsaved.last().is_some_and(|byte| !b"\r\n".contains(byte)) {
+                // A shutdown may reach the instrument a moment before it reaches this.
+                let patience = if last.is_some() { PAUSE } else { Duration::ZERO };
+                is_cut_short = timeout(patience, signal.clone()).await.is_ok();
+            }
+            let ready = if ending.is_some() && !is_cut_short { self.unsaved.len() } else { ready_bytes(&self.unsaved) };
             if ready > 0 {
                 let text = String::from_utf8_lossy(&self.unsaved[..ready]).into_owned();
                 let append = Append { id: hex(&random::<12>()), text };
@@ -106,6 +110,7 @@ impl Input {
                 self.unsaved.drain(..ready);
             }
             if let Some(ending) = ending {
+                ensure!(!is_cut_short, "it was stopped in the middle of a line");
                 return ending.context("cannot read the input");
             }
         }

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::random;
-use driftline_protocol::identity::{Invitation, PeerId};
+use driftline_protocol::identity::{Invitation, PeerId, looks_like_a_key};
 use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
@@ -53,9 +53,12 @@ pub(super) async fn ask<T>(
 }
 
 /// This peer's ledger may be old. Once it has the answer to a motion that changes nothing, it is not.
-pub(super) async fn catch_up(app: &App, wait: Wait) -> Result<(), Problem> {
+/// Returns what is left of the `wait`.
+pub(super) async fn catch_up(app: &App, wait: Wait) -> Result<Wait, Problem> {
+    let began = Instant::now();
     let nothing = app.engine.submit(Motion::Remove { peers: Vec::new(), reason: String::new() });
-    ask(app, wait, nothing, "so nothing is changed, and you must ask again").await
+    ask(app, wait, nothing, "so nothing is changed, and you must ask again").await?;
+    Ok(Wait { wait: Some(wait.wait.unwrap_or(WAIT_SECONDS).saturating_sub(began.elapsed().as_secs() as u32)) })
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -155,7 +158,7 @@ pub(super) async fn revoke(
     expel(app, wait, it, EpochKind::Revoked).await
 }
 
-async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expelled> {
+async fn expel(app: App, mut wait: Wait, it: Expel, event: EpochKind) -> Answer<Expelled> {
     let Expel { names, sites, reason, preview } = it;
     let whom = Whom { names, sites, event };
     let look = |whom: Whom, earlier: Option<Vec<PeerId>>| {
@@ -168,18 +171,16 @@ async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expe
     if preview {
         return Ok(Json(expelled));
     }
-    let (began, mut seconds) = (Instant::now(), wait.wait.unwrap_or(WAIT_SECONDS));
     if !whom.are_all_keys() {
-        catch_up(&app, wait).await?;
+        wait = catch_up(&app, wait).await?;
         (expelled, peers) = look(whom, Some(peers)).await?;
-        seconds = seconds.saturating_sub(began.elapsed().as_secs() as u32);
     }
     let motion = match event {
         EpochKind::Revoked => Motion::Revoke { peers, reason },
         EpochKind::Retired => Motion::Retire { peers, reason },
         _ => Motion::Remove { peers, reason },
     };
-    let _ = submit(&app, Wait { wait: Some(seconds) }, motion).await?;
+    let _ = submit(&app, wait, motion).await?;
     expelled.epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
     Ok(Json(expelled))
 }
@@ -217,6 +218,7 @@ pub(super) async fn set_voters(
     Query(wait): Query<Wait>,
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
+    let wait = if it.names.iter().all(|name| looks_like_a_key(name)) { wait } else { catch_up(&app, wait).await? };
     let voters = app
         .engine
         .inspect(move |node| it.names.iter().map(|name| whom::named(node.ledger()?.roster(), name)).collect());

@@ -50,7 +50,8 @@ impl Wait {
         let them = if whom.is_empty() { "the other members".into() } else { list(&whom) };
         let mut advice = advice(cause.remedy(), &them);
         if *cause == Cause::NoMemberInReach && what.contains(&Work::Join) {
-            advice += " If they have been removed meanwhile, one of them must return to the fleet first.";
+            advice += " If they have been removed meanwhile, one of them must return to the fleet first. \
+                       If they are retired or gone for good, stop this peer, and run `driftline join` with a new ticket.";
         }
         Wait {
             since: node.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(node.clock.scale).as_secs()),

@@ -1,6 +1,7 @@
 //! `import`, `export` and `append`, as people and their scripts use them.
 
 use crate::api::Socket;
+use crate::disks::start_on_a_small_volume;
 use crate::station::{Station, fleet, until};
 use driftline::client::document_path;
 use driftline::http::documents::{Compared, Created, Listed, Progress, Saved};
@@ -516,7 +517,7 @@ async fn a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_jus
 #[tokio::test]
 async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
     let [mut ada] = fleet(["ada"], "0\n").await;
-    for (peer_runs, saved) in [(true, "0\n1\n"), (false, "0\n1\nhalf1\n")] {
+    for (peer_runs, saved) in [(true, "0\n1\n"), (false, "0\n1\n1\n")] {
         let mut append = ada.command("append log").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut pipe = append.stdin.take().unwrap();
         pipe.write_all(b"1\nhalf").unwrap();
@@ -526,9 +527,21 @@ async fn an_append_that_is_stopped_saves_what_it_has_read_or_prints_it() {
         }
         kill_process(Pid::from_child(&append), Signal::TERM).unwrap();
         let output = append.wait_with_output().unwrap();
-        assert_eq!(output.status.success(), peer_runs);
-        assert_eq!(String::from_utf8(output.stderr).unwrap().contains("saved:\nhalf\n"), !peer_runs);
+        assert!(!output.status.success());
+        assert!(String::from_utf8(output.stderr).unwrap().contains("saved:\nhalf\n"));
     }
+}
+
+#[tokio::test]
+async fn an_append_that_is_stopped_after_a_whole_line_saves_it_and_succeeds() {
+    let [ada] = fleet(["ada"], "0\r").await;
+    let mut append = ada.command("append log").stdin(Stdio::piped()).spawn().unwrap();
+    let mut pipe = append.stdin.take().unwrap();
+    pipe.write_all(b"1\r2\r").unwrap();
+    ada.shows("0\r1\r").await;
+    kill_process(Pid::from_child(&append), Signal::TERM).unwrap();
+    assert!(append.wait().unwrap().success());
+    assert_eq!(ada.read("log").await.unwrap().text, "0\r1\r2\r");
 }
 
 #[tokio::test]
@@ -764,4 +777,96 @@ async fn append_waits_for_its_earlier_lines_on_an_old_disk_that_has_met_nobody_y
     bo.start().await;
     assert!(append.wait().unwrap().success());
     bo.shows("1\n2\n3\n4\n").await;
+}
+
+const FUEL: &str = "Fuel: 40 drums\nUse the north ramp\n";
+
+async fn correct_the_fuel(station: &Station) {
+    let edit = json!({"id": "fuel", "patches": [[15, 19, ""], [6, 2, "12"]]});
+    until("there is room", async || station.client().post::<Saved>("/v1/docs/log/edits", &edit).await.ok()).await;
+}
+
+/// It needs a small volume of its own, and is skipped where a process may not mount one.
+#[tokio::test]
+async fn a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work() {
+    let [mut ada, _bo] = fleet(["ada", "bo"], FUEL).await;
+    ada.stop();
+    if !start_on_a_small_volume(&mut ada).await {
+        return;
+    }
+    ada.reaches("it has caught up", |status| status.confirmed).await;
+    ada.says("export work");
+    put_file(&ada, "work/log", "");
+    let filler = format!("/proc/{}/root{}/filler", ada.pid().as_raw_nonzero(), ada.folder.data().display());
+    fs::write(&filler, vec![1; 36 << 20]).unwrap();
+    ada.refuses("import work", "nearly full");
+    fs::remove_file(&filler).unwrap();
+    put_file(&ada, "work/log", FUEL);
+    correct_the_fuel(&ada).await;
+    assert_eq!(ada.says("import work"), "Imported 1 document, of which 1 had no changes.\n");
+    assert_eq!(ada.read("log").await.unwrap().text, "Fuel: 12 drums\n");
+}
+
+/// Another peer has no receipt to go by, as the same has none after a day.
+#[tokio::test]
+async fn nor_when_the_next_import_is_on_another_peer() {
+    let [mut ada, bo] = fleet(["ada", "bo"], FUEL).await;
+    ada.says("export work");
+    put_file(&ada, "work/log", "");
+    prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current: Some(1), maximum: None }).unwrap();
+    ada.refuses("import work", "");
+    ada.kill();
+    put_file(&ada, "work/log", FUEL);
+    correct_the_fuel(&bo).await;
+    bo.says(&format!("import {}", ada.path("work").display()));
+    assert_eq!(bo.read("log").await.unwrap().text, "Fuel: 12 drums\n");
+}
+
+#[tokio::test]
+async fn an_import_leaves_out_a_peers_own_folder() {
+    let [ada] = fleet(["ada"], "one").await;
+    put_file(&ada, "home/notes", "Ice.\n");
+    fs::create_dir(ada.path("home/peer")).unwrap();
+    for file in ["key", "api-token", "config.toml"] {
+        copy(&ada, &format!("peer/{file}"), "home/peer");
+    }
+    assert!(warnings(&ada, "import home").contains("a peer's own folder"));
+    for line in ["import peer", "import peer/key", "import home/peer --replace"] {
+        ada.refuses(line, "a peer's own folder");
+    }
+    assert_eq!(everything(&ada).await, [("log".into(), "one".into()), ("notes".into(), "Ice.\n".into())]);
+}
+
+#[tokio::test]
+async fn a_file_with_no_base_adds_to_no_document_while_its_site_is_cut_off() {
+    let [mut ada, bo] = fleet(["ada", "bo"], "Day 1.\n").await;
+    ada.stop();
+    bo.reaches("it is cut off", |status| status.confirmed && status.in_contact == 1).await;
+    put_file(&bo, "log", "Day 1.\nDay 2.\n");
+    bo.refuses("import log", "no other site is in contact");
+    put_file(&bo, "new", "Ice.\n");
+    assert!(warnings(&bo, "import new").contains("will stand twice"));
+    assert_eq!(bo.read("new").await.unwrap().text, "Ice.\n");
+    assert_eq!(bo.read("log").await.unwrap().text, "Day 1.\n");
+    bo.says("import log --force");
+    assert_eq!(bo.read("log").await.unwrap().text, "Day 1.\nDay 2.\n");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the soundings stand twice")]
+async fn known_issue_a_new_file_that_is_imported_on_two_peers_apart_stands_once() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    bo.stop();
+    put_file(&ada, "sea", "Soundings.\n");
+    ada.says("import sea");
+    ada.stop();
+    bo.start_at_sea(["ada"]).await;
+    put_file(&bo, "sea", "Soundings.\n");
+    bo.says("import sea --force");
+    write(&bo, "sea", "End.\n").await;
+    bo.stop();
+    ada.start().await;
+    bo.start().await;
+    let text = until("they meet", async || ada.read("sea").await.ok().filter(|it| it.text.contains("End"))).await.text;
+    assert_eq!(text.matches("Soundings").count(), 1, "the soundings stand twice");
 }

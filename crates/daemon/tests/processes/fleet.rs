@@ -339,6 +339,51 @@ async fn an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_rev
 }
 
 #[tokio::test]
+async fn an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter() {
+    let [ada, mut old] = fleet(["ada", "old"], "one").await;
+    ada.says("voters ada");
+    let mut op = join("op", &ada.says("invite --operator"), "").await;
+    op.shows("one").await;
+    ada.says("retire old");
+    op.reaches("it has read of that", |status| status.member_count == 2).await;
+    [&mut op, &mut old].into_iter().for_each(Station::stop);
+    let heir = join("old", &ada.says("invite"), "").await;
+    heir.shows("one").await;
+    [&heir, &ada].into_iter().for_each(|it| rustix::process::kill_process(it.pid(), Signal::STOP).unwrap());
+
+    op.start().await;
+    let asking = op.command("voters ada old --wait 2m").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let is_asking = |status: &Status| status.waits.iter().any(|wait| wait.what.contains(&Work::Motion));
+    op.reaches("it waits for the council", is_asking).await;
+    [&heir, &ada].into_iter().for_each(|it| rustix::process::kill_process(it.pid(), Signal::CONT).unwrap());
+    let answer = asking.wait_with_output().unwrap();
+    assert!(answer.status.success(), "{answer:?}");
+    until("the heir is named", async || {
+        ada.client().get::<Fleet>("/v1/fleet").await.ok().filter(|it| it.council.named.contains(&"old".into()))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_newcomer_whose_ticket_names_only_a_retired_laptop_is_told_to_get_another() {
+    let [ada] = fleet(["ada"], "one").await;
+    let ticket = ada.says("invite --uses 2 --operator");
+    let bo = join("bo", &ticket, "").await;
+    bo.shows("one").await;
+    until("it is retired", async || {
+        bo.output("retire ada", "");
+        (ada.status().await.state == State::Retired).then_some(())
+    })
+    .await;
+    let mut cy = join("cy", &ticket, "").await;
+    cy.reaches("it says so", |status| status.waits.iter().any(|wait| wait.advice.contains("a new ticket"))).await;
+    cy.stop();
+    cy.says(&format!("join {} {}", bo.says("invite"), place(&cy)));
+    cy.start().await;
+    cy.shows("one").await;
+}
+
+#[tokio::test]
 async fn the_briefest_contact_is_remembered() {
     let [ada] = fleet(["ada"], "one").await;
     ada.says("voters ada");

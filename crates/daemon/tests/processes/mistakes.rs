@@ -1,6 +1,7 @@
 //! Wrong addresses, copied folders, taken names and the wrong ticket.
 
 use crate::council::hears_of;
+use crate::fleet::join;
 use crate::station::{Station, fleet, until};
 use driftline::http::fleet::{Fleet, Member};
 use driftline_node::Settings;
@@ -99,6 +100,20 @@ async fn a_taken_name_is_a_problem_and_does_not_hold_up_a_move() {
 
     ada.says("retire old");
     spare.reaches("the name is its own", |status| status.name == "old" && status.problem.is_none()).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_joins_once_the_bearer_of_its_name_is_renamed() {
+    let [ada, mut old] = fleet(["ada", "old"], "one").await;
+    ada.says("voters ada");
+    hears_of(&old, &["ada"]).await;
+    // With the bearer off, the newcomer keeps one link throughout.
+    old.stop();
+    let newcomer = join("old", &ada.says("invite"), "").await;
+    newcomer.reaches("it is refused", |status| status.refused).await;
+    old.folder.save_settings(&Settings { name: "spare".into(), ..old.settings.clone() }).unwrap();
+    old.start().await;
+    newcomer.shows("one").await;
 }
 
 #[tokio::test]

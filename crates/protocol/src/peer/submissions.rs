@@ -24,7 +24,7 @@ pub enum Purpose {
 pub struct Applicant {
     pub key: Key,
     pub motion: Motion,
-    /// Where the tickets had last changed when the council was asked.
+    /// Where the tickets or the roster had last changed when the council was asked.
     pub tried: Option<Index>,
 }
 

@@ -38,7 +38,8 @@ impl Peer {
     fn sponsor(&mut self, link: LinkId, mut applicant: Applicant) {
         let me = self.me().filter(|me| me.is_member()).map(|me| me.id);
         if let Some((me, ledger)) = me.zip(self.council.ledger()) {
-            let tickets = Some(ledger.tickets_index());
+            // A refusal may end with a change of the tickets, or of somebody's name or site.
+            let grounds = Some(ledger.tickets_index().max(ledger.roster_index()));
             match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
                 // It may have heard before this peer that it was let in, and removed again. So this request waits its turn.
                 (Motion::Return { .. }, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => {}
@@ -57,9 +58,9 @@ impl Peer {
                     self.deny(link, Denial::BadTicket);
                 }
                 (Motion::Join { .. }, None)
-                    if applicant.tried == tickets || self.submissions.is_pending(Purpose::Guest(link)) => {}
+                    if applicant.tried == grounds || self.submissions.is_pending(Purpose::Guest(link)) => {}
                 (Motion::Join { .. }, None) => {
-                    applicant.tried = tickets;
+                    applicant.tried = grounds;
                     self.submissions.submit(
                         self.env.now,
                         &mut self.council,

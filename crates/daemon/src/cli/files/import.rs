@@ -24,6 +24,8 @@ use std::path::{Path, PathBuf};
 
 /// A peer recognises a retry for 24 hours.
 const SECONDS_TO_RETRY: u64 = 23 * 3600;
+/// Begins the id of an edit by `--replace`.
+const REPLACE: &str = "replace";
 /// How often in a row a document may move on too far between a read and the edit.
 const MAX_TRIES: usize = 20;
 /// How many passages a warning of late edits lists.
@@ -31,6 +33,8 @@ const MAX_NAMED: usize = 20;
 /// A file with no base names no edits, so only a peer that is confirmed can tell which of its lines are new.
 const UNCONFIRMED: &str = "this peer has not caught up with another since its start, so it may lack text that would \
                            then stand twice; wait for that, or go on with --force if that text was never imported";
+const CUT_OFF: &str = "no other site is in contact, so what this file adds may be in the document there, and would then \
+                       stand twice; wait for contact, or go on with --force if that text was never imported";
 
 #[derive(Args)]
 pub struct Import {
@@ -117,7 +121,15 @@ impl Importer<'_> {
 
     async fn update(&self, text: &str) -> Result<Outcome> {
         let name = self.name;
-        if let Some(unanswered) = self.finish_stopped_import().await? {
+        if let Some(unanswered) = self.finish_stopped_import(text).await? {
+            if !self.still_stands(&unanswered, text) && self.seems_unsaved(&unanswered).await? {
+                warn(&format!(
+                    "an earlier import into {name} was never answered, and the document does not show its changes, so \
+                     only those that the file has now are brought in"
+                ));
+                let outcome = self.update_to(text, Sent::Perhaps).await?;
+                return self.with_bases(|bases| bases.withdraw(self.file)).map(|()| outcome);
+            }
             let outcome = self.update_to(&unanswered.text, Sent::Perhaps).await?;
             self.with_bases(|bases| bases.withdraw(self.file))?;
             if let Outcome::Warning(warning) = outcome {
@@ -179,6 +191,14 @@ impl Importer<'_> {
             self.name
         );
         ensure!(text == held.text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
+        if text != held.text && self.is_cut_off() && !self.options.force {
+            // A longer text is just what a copy of the document from elsewhere would have.
+            ensure!(held.text.is_empty(), CUT_OFF);
+            warn(&format!(
+                "no other site is in contact; if {} was made there too, its text will stand twice",
+                self.name
+            ));
+        }
         self.bring_in(&held.text.clone(), &[], text, held, None, sent).await
     }
 
@@ -191,6 +211,14 @@ impl Importer<'_> {
              wait for that, or go on with --force if they are lost for good"
         );
         Ok(())
+    }
+
+    /// The fleet has members at other sites, and none of them is in contact.
+    fn is_cut_off(&self) -> bool {
+        let members = self.fleet.members.iter().filter(|it| !it.standing.is_final());
+        let site = members.clone().find(|it| it.key == self.key).map(|it| &it.site);
+        let mut elsewhere = members.filter(|it| Some(&it.site) != site).peekable();
+        elsewhere.peek().is_some() && !elsewhere.any(|it| it.in_contact)
     }
 
     fn expects_no_edits(&self) -> bool {
@@ -297,7 +325,8 @@ impl Importer<'_> {
             // Two imports that read the same version, and want the same of it, are one edit.
             let request = serde_json::to_vec(&(held.version, &patches))?;
             ensure!(request.len() < MAX_REQUEST_BYTES / 2, Code::TooLarge.because("the edit is too large"));
-            let id = format!("import-{}", &blake3::hash(&request).to_hex()[..24]);
+            let kind = if self.options.replace { REPLACE } else { "import" };
+            let id = format!("{kind}-{}", &blake3::hash(&request).to_hex()[..24]);
             next.edit = Some((Edit { id, base: Some(held.version), patches }, since_1970().as_secs()));
             self.with_bases(|bases| bases.propose(self.file, &next))?;
         }
@@ -319,7 +348,8 @@ impl Importer<'_> {
     }
 
     /// Asks again for an edit that was never answered. Returns its base, if the peer cannot tell whether it has that edit.
-    async fn finish_stopped_import(&self) -> Result<Option<Base>> {
+    /// The file now says `text`.
+    async fn finish_stopped_import(&self, text: &str) -> Result<Option<Base>> {
         let proposed = self.bases.map_or(Ok(None), |bases| bases.proposed(self.file))?;
         let Some(mut proposed) = proposed.filter(|it| it.fleet == self.fleet.id) else { return Ok(None) };
         ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
@@ -328,6 +358,12 @@ impl Importer<'_> {
         };
         if !proposed.edit.as_ref().is_none_or(is_remembered) {
             return Ok(Some(proposed));
+        }
+        if !self.still_stands(&proposed, text)
+            && let Some((edit, _)) = &mut proposed.edit
+        {
+            // Only ask. The peer knows a saved edit by its id, and otherwise refuses a patch that fits no text.
+            edit.patches = vec![Patch(u32::MAX as usize, 0, "?".into())];
         }
         match self.send(&mut proposed).await {
             Err(error) if error.downcast_ref::<Problem>().is_some_and(|it| it.maybe_saved_before) => {
@@ -344,6 +380,22 @@ impl Importer<'_> {
             }
             sent => sent.map(|()| None),
         }
+    }
+
+    /// Whether a file that says `text` surely still asks for the `proposed` edit. One that its user has taken back must not
+    /// be made late, since to undo it would type anew what colleagues have changed meanwhile.
+    fn still_stands(&self, proposed: &Base, text: &str) -> bool {
+        let only_grew = || self.base().is_ok_and(|base| base.is_none_or(|it| proposed.text.starts_with(&it.text)));
+        let was_a_replacement = proposed.edit.as_ref().is_some_and(|(edit, _)| edit.id.starts_with(REPLACE));
+        !was_a_replacement && (text == proposed.text || text.starts_with(&proposed.text) && only_grew())
+    }
+
+    /// Whether the document lacks some of the changes from the file's base to the `proposed` one.
+    async fn seems_unsaved(&self, proposed: &Base) -> Result<bool> {
+        let Some(base) = self.base()? else { return Ok(false) };
+        let held = compare(self.peer, self.name, None).await?;
+        let merged = merge(&base.text, &held.text, &proposed.text, Sent::Perhaps);
+        Ok(!merged.patches.is_empty() || !merged.conflicts.is_empty())
     }
 
     fn base(&self) -> Result<Option<Base>> {

@@ -27,6 +27,12 @@ impl Source {
             (false, Some(name)) => std::path::absolute(given)?.with_file_name("").canonicalize()?.join(name),
             _ => given.canonicalize()?,
         };
+        let around = if path.is_dir() { &path } else { path.parent().unwrap_or(&path) };
+        ensure!(
+            !is_a_peers(|name| around.join(name).is_file()),
+            "{} is a peer's own folder, whose key and token must stay private; keep documents in another",
+            around.display()
+        );
         let export = export_around(&path)?;
         let (folder, prefix) = match export {
             Some(export) => (export, PathBuf::new()),
@@ -76,13 +82,21 @@ fn folders_of(given: &Path) -> PathBuf {
     given.parent().filter(|_| is_plain).into_iter().flatten().filter(|part| *part != ".").collect()
 }
 
-/// Hidden files, links, other exports and the oddments of a salvage are left out.
+/// Whether a folder that `has` such files is that of a peer: this one, another, or a backup.
+fn is_a_peers(has: impl Fn(&str) -> bool) -> bool {
+    has("key") && ["key.spare", "api-token", "config.toml"].into_iter().any(has)
+}
+
+/// Hidden files, links, peers' folders, other exports and the oddments of a salvage are left out.
 fn list(root: &Dir, folder: &Path, is_salvage: bool, files: &mut Vec<PathBuf>) -> io::Result<()> {
     for entry in root.read_dir(Path::new(".").join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
         match kind {
             _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
+            kind if kind.is_dir() && is_a_peers(|name| root.is_file(path.join(name))) => {
+                eprintln!("note: {path:?} is left out, since it is a peer's own folder, with its key")
+            }
             kind if kind.is_dir() && root.exists(path.join(BASES)) => {
                 eprintln!("note: {path:?} is left out, since it has bases of its own; import it by itself")
             }

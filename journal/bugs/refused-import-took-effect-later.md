@@ -1,0 +1,19 @@
+# An import that was refused took effect later, and undid a colleague's work
+
+- Class: lost
+- State: mended
+- Found by: an independent tester of the clients, on real peers
+- Cases: `refused_import_takes_effect_later`
+- Test: `a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work` and `nor_when_the_next_import_is_on_another_peer` in `crates/daemon/tests/processes/files.rs`
+
+**How it showed.** An import that deleted lines was refused for a nearly full disk. Its user put the file back, and a colleague corrected those lines.
+The next import, of a file that equalled its base, brought the old lines back with no warning.
+
+**Cause.** An edit that may have been saved is kept, and the next import sent it again whatever the file said by then. It then typed the file's text over the result.
+
+**Fix.** The edit is sent again only if the file is as it was, or has only grown, and never if it came from `--replace`. Otherwise the peer is only asked:
+it gets the same id with a patch that fits no text, and so answers with the receipt or refuses. Where there is no receipt to go by (another peer, or after a day),
+such an edit counts as saved if the document shows its changes. If not, it is dropped with a warning, and the file is merged from its base.
+
+**Cost.** To ask does not use up the id. If a killed import's request is still on its way into the peer when the next import asks, and the file was changed in
+that instant by more than an addition at its end, both can be saved. That was not seen. A file that has only grown is sent again for that reason.

@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](../docs/promises.md) describes: 7,583 runs and 74,611,664 saved edits, of which 151 runs failed.
+All on real processes, as [promises.md](../docs/promises.md) describes: 7,628 runs and 74,967,569 saved edits, of which 159 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -75,6 +75,9 @@ The runs of batch 61 are not among those: we deleted their folders by mistake wh
 | 66 | `3f6ffeb` | 66021–66025 | 5 | 314,823 | 0 |
 | 67 | `3f6ffeb` | 50021 | 1 | 68,918 | 0 |
 | 68 | `88f13e35` | 0–59 | 60 | 549,120 | 3 |
+| 69 | `14b8a757` | 715610231–715610254 | 24 | 177,472 | 7 |
+| 70 | `14b8a757` | 715610253–715610270 | 18 | 153,748 | 1 |
+| 71 | `14b8a757` | 715610235, 715610237, 715610238 | 3 | 24,685 | 0 |
 
 In batch 18, and from 21 on, the check has searches and more stories, so a seed draws other faults than before. Seed 4229
 failed in batch 23, and was run once more to see its bug again, and once after the fix. Seeds in the 5000s were picked for
@@ -313,9 +316,18 @@ The numbers are those of [the bugs](bugs-found-from-outside.md). Each verdict is
 | 68 | 1 | `between-neighbours`, `one-order` | [a deleted edit followed a move](bugs/deleted-edit-followed-a-move-unreported.md) |
 | 68 | 46 | `comes-back` | [a starved voter](bugs/starved-voter-stalls-a-council-of-two.md) |
 | 68 | 53 | `one-order` | [old copies differed in their order](bugs/members-edits-change-sides-in-old-copies.md) |
+| 69 | 715610235 | `between-neighbours` | [the check](bugs/judge-missed-a-distant-anchor.md) |
+| 69 | 715610235 | `one-order` | a circle [through deleted characters](bugs/bystander-waits-for-a-claim.md) |
+| 69 | 715610235, 715610237 | `comes-back` | it looks like [starved voters](bugs/starved-voter-stalls-a-council-of-two.md); only the second was traced |
+| 69 | 715610237, 715610238 | `one-order` | [old copies differed in their order](bugs/members-edits-change-sides-in-old-copies.md) |
+| 69, 70 | 715610238, 715610250, 715610268 | `reports-true` | [an edit that died twice](bugs/moved-with-an-anchor-from-its-first-issue.md), as far as the records show |
+| 69 | 715610249, 715610251, 715610253 | `crowd-shuts-nobody-out` | each stranger that was evicted could cost a commit |
 
 Batch 68 was a tester's, under a load of up to 240 on 32 cores. It also ran the twelve tries of the planted bugs, twice. **The first run failed**: under that load all three controls broke `comes-back` or `waits-show`,
 and `missing-report` and `copy-unnoticed` were not caught. The second, two at a time, gave all twelve verdicts as expected.
+
+Batches 69 to 71 were [another tester's](runs-of-the-stories.md#at-14b8a757-by-another-tester), under a load of 200 to 350. The first had its folders on a busy disk, and the others in memory.
+Batch 71 ran three failed seeds again, to tell the disk from the program. Their failures stand.
 
 ## What struck and what was checked, at `3f6ffeb`
 
@@ -556,3 +568,9 @@ As `seed:saved edits`, with ✗ if it failed.
 **67.** 50021:68918
 
 **68.** 0:9380 1:5782✗ 2:5259 3:6990 4:8913 5:6813 6:7923 7:11409 8:11518 9:7433 10:9210 11:12062 12:8523 13:5314 14:9694 15:8454 16:7771 17:12968 18:8276 19:9092 20:11478 21:10762 22:5646 23:8651 24:10074 25:8742 26:6718 27:8444 28:10641 29:8555 30:9856 31:8135 32:17263 33:8150 34:8335 35:9763 36:7620 37:7865 38:7066 39:7487 40:10990 41:7022 42:7091 43:13037 44:13351 45:5937 46:8581✗ 47:10428 48:8453 49:7049 50:5467 51:11448 52:9885 53:7187✗ 54:8183 55:20625 56:8365 57:13188 58:5281 59:13517
+
+**69.** 715610231:7619 715610232:10751 715610233:8809 715610234:6784 715610235:8623✗ 715610236:6667 715610237:11280✗ 715610238:6860✗ 715610239:8099 715610240:7751 715610241:6049 715610242:7489 715610243:10624 715610244:5633 715610245:6008 715610246:5910 715610247:7167 715610248:10079 715610249:5921✗ 715610250:6309✗ 715610251:6315✗ 715610252:6303 715610253:5174✗ 715610254:5248
+
+**70.** 715610253:7930 715610254:5613 715610255:7694 715610256:9128 715610257:9158 715610258:6036 715610259:8033 715610260:8335 715610261:8527 715610262:5981 715610263:8829 715610264:13566 715610265:5474 715610266:6596 715610267:13034 715610268:12556✗ 715610269:10958 715610270:6300
+
+**71.** 715610235:8745 715610237:10217 715610238:5723

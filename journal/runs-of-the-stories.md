@@ -813,3 +813,175 @@ The frozen check, `check.py --runs 30 --jobs 10`:
 | 922176563 | `policy` | 1,093 | passed |  |
 | 922176564 | `each_other` | 1,374 | passed |  |
 | 922176565 | `lost_cut` | 1,173 | passed |  |
+
+## At 14b8a757, by another tester
+
+This tester wrote none of the product. Release builds and fresh seeds, on a machine whose load was 200 to 350 on 32 cores, and whose disk was so busy that a start or a clean stop took up to 9 s, or three minutes of a peer's clock.
+With the frozen check, **28 of the 30 runs passed, one broke F2, and one has no verdict**. 71 promises held and 12 were not checked. There were 77,078 saved edits, and none that a surviving disk had was lost.
+
+- `lost_cut`, F2: [all the disks that had some text were lost together](bugs/old-disk-passed-for-current.md). The newer judge calls all 109 breaches `only-lost-disks-had-it`.
+- `many_restarts` met the check's limit of half an hour after 1,423 of its 2,000 starts. 1,643 s of that were starts and clean stops. To trace it, the seed was run once more with its folders in memory, and passed in 225 s. So it was the disk, and that run does not replace this one.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 67421106 | `half_a_crew` | 938 | passed |  |
+| 67421107 | `newcomer` | 115 | passed |  |
+| 67421108 | `preview_drop` | 1,726 | passed |  |
+| 67421109 | `old_disk` | 1,290 | passed |  |
+| 67421110 | `empty_disk` | 1,605 | passed |  |
+| 67421111 | `retry_on_lost_disk` | 296 | passed |  |
+| 67421112 | `one_sector` | 2,379 | passed |  |
+| 67421113 | `worse_damage` | 845 | passed |  |
+| 67421114 | `lone_voter_damage` | 271 | passed |  |
+| 67421115 | `lone_voter_copy` | 875 | passed |  |
+| 67421116 | `many_restarts` |  | **no verdict** |  |
+| 67421117 | `steady_churn` | 2,025 | passed |  |
+| 67421118 | `thin_churn` | 1,812 | passed |  |
+| 67421119 | `ten_thousand` | 35,775 | passed |  |
+| 67421120 | `retirement` | 1,070 | passed |  |
+| 67421121 | `revocation` | 477 | passed |  |
+| 67421122 | `lost_council` | 743 | passed |  |
+| 67421123 | `policy` | 1,221 | passed |  |
+| 67421124 | `each_other` | 2,534 | passed |  |
+| 67421125 | `lost_cut` | 1,026 | **failed** | F2 |
+| 67421126 | `comings_and_goings` | 5,319 | passed |  |
+| 67421127 | `comings_and_a_lost_disk` | 5,332 | passed |  |
+| 67421128 | `failing_disk` | 1,165 | passed |  |
+| 67421129 | `commands` | 176 | passed |  |
+| 67421130 | `storm` | 2,417 | passed |  |
+| 67421131 | `removal` | 1,465 | passed |  |
+| 67421132 | `removed_again` | 833 | passed |  |
+| 67421133 | `good_standing` | 2,074 | passed |  |
+| 67421134 | `handed_in` | 829 | passed |  |
+| 67421135 | `no_council` | 445 | passed |  |
+
+The seed that broke T3 at 70f61a0e was run six times. None broke T3, but a seed does not fix the timing, so that does not prove the cause gone. One broke T4: five edits of `cy`, a voter that was never removed, were reported.
+They were live at first, and were typed while one shipmate handed the ship's text in and another was about to return. That fits [a second claim](bugs/needless-claim-killed-what-had-come-home.md), but the record has no claims. The last row is the run in memory.
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 76878416 | `comings_and_goings` | 4,734 | passed |  |
+| 76878416 | `comings_and_goings` | 5,548 | passed |  |
+| 76878416 | `comings_and_goings` | 5,025 | passed |  |
+| 76878416 | `comings_and_goings` | 5,488 | **failed** | T4 |
+| 76878416 | `comings_and_goings` | 4,400 | passed |  |
+| 76878416 | `comings_and_goings` | 5,387 | passed |  |
+| 67421116 | `many_restarts` | 2,423 | passed |  |
+
+The four newer stories, with their folders in memory. `backups_of_three_days` [breaks F2 in every run](bugs/old-disk-passed-for-current.md).
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 427049239 | `give_up` | 1,863 | passed |  |
+| 427049240 | `imports` | 58 | passed |  |
+| 427049241 | `short_contacts` | 163 | passed |  |
+| 427049242 | `backups_of_three_days` | 2,787 | **failed** | F2 |
+
+`driftline-promises`, on the 40 seeds from 715610231: **8 of 42 runs failed**, and no saved edit was lost. The busy disk was too slow for all, so the last 18 seeds ran with their folders in memory.
+Two seeds ran in both ways. The run on disk was then ended, with four more of those seeds under way, which have no verdict there.
+
+- `crowd-shuts-nobody-out`, three times: a new client had no answer in 8 s. **This is new.** The server gives way to the engine after each stranger that it evicts, and each such turn can cost a commit.
+- `reports-true`, three times: [an edit that kept its place is `moved`](bugs/moved-with-an-anchor-from-its-first-issue.md). All seven edits that were looked at were typed at the very start of their document.
+- `one-order`, three times. In 715610237 and 715610238, [members' unreported edits at one place changed sides](bugs/members-edits-change-sides-in-old-copies.md) while the council was silent.
+  In 715610235 no two live characters were seen to, and the circle runs [through deleted ones](bugs/bystander-waits-for-a-claim.md).
+- `between-neighbours`, 715610235: a `moved` edit whose anchor was deleted landed some 45 characters beyond its right neighbour, which was live. It followed a moved passage, as it should: [the judge looked too near](bugs/judge-missed-a-distant-anchor.md).
+- `comes-back`, twice: peers were not at rest after 90 s. In 715610237 no checkpoint came for 60 minutes, the last 27 with every disk working and the typing ending. It looks like [the starved council](bugs/starved-voter-stalls-a-council-of-two.md), which is not proved.
+  An idle council of five still decided with syncs of 0.5 to 10 s, in about 80 times a sync, and took 34 minutes with syncs of 15 s.
+
+On disk:
+
+| Seed | Saved edits | Verdict | Broken |
+|---|--:|---|---|
+| 715610231 | 7,619 | passed |  |
+| 715610232 | 10,751 | passed |  |
+| 715610233 | 8,809 | passed |  |
+| 715610234 | 6,784 | passed |  |
+| 715610235 | 8,623 | **failed** | `between-neighbours`, `comes-back`, `one-order` |
+| 715610236 | 6,667 | passed |  |
+| 715610237 | 11,280 | **failed** | `comes-back`, `one-order` |
+| 715610238 | 6,860 | **failed** | `one-order`, `reports-true` |
+| 715610239 | 8,099 | passed |  |
+| 715610240 | 7,751 | passed |  |
+| 715610241 | 6,049 | passed |  |
+| 715610242 | 7,489 | passed |  |
+| 715610243 | 10,624 | passed |  |
+| 715610244 | 5,633 | passed |  |
+| 715610245 | 6,008 | passed |  |
+| 715610246 | 5,910 | passed |  |
+| 715610247 | 7,167 | passed |  |
+| 715610248 | 10,079 | passed |  |
+| 715610249 | 5,921 | **failed** | `crowd-shuts-nobody-out` |
+| 715610250 | 6,309 | **failed** | `reports-true` |
+| 715610251 | 6,315 | **failed** | `crowd-shuts-nobody-out` |
+| 715610252 | 6,303 | passed |  |
+| 715610253 | 5,174 | **failed** | `crowd-shuts-nobody-out` |
+| 715610254 | 5,248 | passed |  |
+
+In memory:
+
+| Seed | Saved edits | Verdict | Broken |
+|---|--:|---|---|
+| 715610253 | 7,930 | passed |  |
+| 715610254 | 5,613 | passed |  |
+| 715610255 | 7,694 | passed |  |
+| 715610256 | 9,128 | passed |  |
+| 715610257 | 9,158 | passed |  |
+| 715610258 | 6,036 | passed |  |
+| 715610259 | 8,033 | passed |  |
+| 715610260 | 8,335 | passed |  |
+| 715610261 | 8,527 | passed |  |
+| 715610262 | 5,981 | passed |  |
+| 715610263 | 8,829 | passed |  |
+| 715610264 | 13,566 | passed |  |
+| 715610265 | 5,474 | passed |  |
+| 715610266 | 6,596 | passed |  |
+| 715610267 | 13,034 | passed |  |
+| 715610268 | 12,556 | **failed** | `reports-true` |
+| 715610269 | 10,958 | passed |  |
+| 715610270 | 6,300 | passed |  |
+
+To tell the disk from the program, three failed seeds were run once more in memory. Their failures above stand.
+
+| Seed | Saved edits | Verdict | Broken |
+|---|--:|---|---|
+| 715610235 | 8,745 | passed |  |
+| 715610237 | 10,217 | passed |  |
+| 715610238 | 5,723 | passed |  |
+
+The tester also ran 21 stories that are not in `rigs/stories`, 15 of them new, with a copy of that judge: **33 of 75 runs failed**. No peer panicked, and no run broke S1, S3, T1 or T2.
+
+- Known issues: T4 is [beside a dead edit](bugs/bystander-waits-for-a-claim.md), by the judge's word. T3 in `x_snapshots` and `y_typing` is [two passages at one place](bugs/concurrent-edits-change-sides.md). R5 in `y_shipcouncil` looks like a needless `moved`.
+- `y_wreck`: a damaged laptop, while unconfirmed, showed [two `exact` passages in the wrong order](bugs/guessed-old-copy-swaps-passages.md) for nine minutes, and another answered without text that it had shown. Both had reported a loss by the end.
+- `y_writeoff` empties all three voters, with a cut that only they had. Its F2, F4, M5, M7 and R4 come of what went with those disks, and of the restoration that followed.
+- F2 in `x_snapshots` and `y_empty`: only the lost disk, and a laptop that had been out of reach, had that text.
+- `y_fds` leaves a peer 12 to 26 file descriptors. It then answers reads and `status` with 503, and goes on by itself afterwards.
+- The judge's or the story's own: S7 in a fleet whose members are all at one site, F1 for a spare that `x_roll` leaves off, M4 for removals a whole window apart, and M8 and M9 counted from an earlier removal. `x_expel` 2414 ended in an error of the judge.
+
+| Story | Runs | Saved edits | Failed seeds, and their broken promises |
+|---|--:|--:|---|
+| `x_expel` | 3 | 6,794 | 2408 M8, M9; 2414 no verdict |
+| `x_jumps` | 3 | 11,872 |  |
+| `x_policy` | 3 | 13,853 | 2417 M4 |
+| `x_roll` | 3 | 351 | 2401 F1; 2407 F1; 2413 F1 |
+| `x_small` | 3 | 7,285 | 2409 S7 |
+| `x_snapshots` | 3 | 8,298 | 2404 F2, T3 |
+| `y_all` | 3 | 15,989 | 1106 T4 |
+| `y_chain` | 3 | 7,192 | 1103 T4; 1114 T4 |
+| `y_crash` | 3 | 16,453 |  |
+| `y_empty` | 3 | 8,575 | 1130 F2 |
+| `y_fds` | 6 | 27,998 | 4001 S6, W4; 4005 S6, W4; 4009 S6, W4; 4013 S6, W4; 4017 S6, W4 |
+| `y_join` | 3 | 9,419 |  |
+| `y_names` | 3 | 19,671 |  |
+| `y_oneway` | 3 | 9,675 |  |
+| `y_restore` | 3 | 6,153 | 1123 T4 |
+| `y_retire` | 3 | 7,127 |  |
+| `y_shipcouncil` | 6 | 24,432 | 4003 S7; 4007 S7; 4011 R5, S7; 4015 S7; 4019 S7; 4023 S7 |
+| `y_tiny` | 3 | 5,403 |  |
+| `y_typing` | 6 | 12,154 | 4010 T3 |
+| `y_wreck` | 3 | 4,837 | 1116 T3; 1127 F2 |
+| `y_writeoff` | 6 | 12,649 | 4000 F2, F4, M5, M7, R4; 4004 F2, F4, M5, M7, R4; 4008 F2, R4; 4012 F2, M7; 4016 F2; 4020 F2, M7 |
+
+24 runs of random administration (tickets, joins, removals, retirements, revocations, renames, voters and lost data, with laptops off) all passed a checker of the tester's own.
+Of 116 ways to delete, empty, halve or put back one or more files of `data/`, six lost text in silence. Each took a log and its copy together, emptied or old. In two of them later commits were kept, so the gap could be seen. **That is new.**

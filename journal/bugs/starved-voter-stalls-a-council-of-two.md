@@ -4,7 +4,7 @@
 - State: open
 - Found by: the check from outside, seed 46 at 88f13e35
 - Cases: none
-- Test: none shows it. `the_council_grows_again_from_one_voter_through_a_one_way_partition` in `rigs/lab/tests/simulated/crews.rs` is its control, and passes
+- Test: `known_issue_voters_that_get_a_turn_only_every_two_minutes_decide_nothing` in `rigs/lab/tests/simulated/elections.rs` starves the voters by pauses. `the_council_grows_again_from_one_voter_through_a_one_way_partition` in `rigs/lab/tests/simulated/crews.rs` and `voters_that_are_starved_of_processor_time_decide_within_twenty_turns` in `elections.rs` are its controls, and pass
 
 **How it showed.** As `comes-back`. The only voter had removed all the others. As they returned and the council was to grow, a one-way partition silenced it for up to 80 s of its clock. There was then no checkpoint for 37 minutes.
 It ended by itself, 7 minutes after the typing had, and no text was lost.
@@ -14,3 +14,10 @@ Each refresh and merge goes through all of a document's. The voter's median time
 With a second voter seated, every decision needed it. So the silence made work that kept the council silent. The record has neither voters nor waits, so this is not proved.
 
 **Tried.** The same steps in the simulator, where work takes no time: the council grows, in all six runs. Nothing was changed. Refreshes and merges are paced by their size, and not by the time that they take, which the protocol cannot see.
+
+**Again, with more voters.** Seed 715610237 at 14b8a757, under a load of 200 to 350, had no checkpoint for 60 minutes, the last 27 with every disk working. Each voter ashore had 1,671 stranded changes in the end.
+In the last 18 minutes nobody typed and no voter's status changed. Yet in each five minutes every voter took 10 to 50 s of its clock over some read, and one other laptop 100 to 150 s over most. Then 40 ledger entries came within two minutes.
+With its folders in memory the seed passed. The record does not tell the processor from the disk, and has no elections.
+
+In the simulator, five voters that each run for 0.1 s in every 1 to 45 s always decided after their leader's restart. From 10 s on it took 14 such turns, so over ten minutes at 45 s. A return takes several decisions.
+With a turn every 120 s they decided nothing in two hours, and why was not traced. That fits the silence, and does not prove its cause. No fix was tried.

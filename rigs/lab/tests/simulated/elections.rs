@@ -197,3 +197,41 @@ fn markers_go_while_one_voter_keeps_restarting() {
         assert_eq!(fleet.markers(steady), 0);
     }
 }
+
+/// How long five voters take to decide once their leader has restarted, if each gets a short turn only so often.
+fn time_to_decide_with_a_turn_every(seconds: u64) -> Duration {
+    let (mut fleet, voters) = Fleet::with_text([0, 1, 2, 3, 4], "Day 1.");
+    fleet.agree(0, Order::SetVoters(voters.into()));
+    fleet.settle();
+    let decided = |fleet: &mut Fleet, voter| fleet.inspect(voter, |it| it.held());
+    let before = decided(&mut fleet, 1);
+    fleet.stop(0);
+    fleet.start(0);
+    fleet.append(1, " Fog.");
+    let (began, turn) = (fleet.elapsed(), Duration::from_millis(100));
+    voters.into_iter().for_each(|voter| fleet.pause(voter));
+    for voter in voters.into_iter().cycle() {
+        fleet.start(voter);
+        fleet.run_for(turn);
+        if decided(&mut fleet, voter) > before || fleet.elapsed() - began > 120 * MINUTE {
+            break;
+        }
+        fleet.pause(voter);
+        fleet.run_for(Duration::from_secs(seconds) / 5 - turn);
+    }
+    fleet.elapsed() - began
+}
+
+#[test]
+fn voters_that_are_starved_of_processor_time_decide_within_twenty_turns() {
+    for seconds in [10, 45] {
+        let took = time_to_decide_with_a_turn_every(seconds);
+        assert!(took < 20 * Duration::from_secs(seconds), "{took:?} with a turn every {seconds} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "they decide in the end")]
+fn known_issue_voters_that_get_a_turn_only_every_two_minutes_decide_nothing() {
+    assert!(time_to_decide_with_a_turn_every(120) < 120 * MINUTE, "they decide in the end");
+}

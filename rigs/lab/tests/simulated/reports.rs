@@ -881,3 +881,38 @@ fn an_exact_is_final_once_its_author_holds_a_cut_that_has_it_though_it_is_remove
     assert_eq!(fleet.inspect(ship, |it| it.is_provisional(&report)), Some(false));
     fleet.assert_promises_kept();
 }
+
+/// Both were typed at one place, and the ice reached the ship last. Only the old copy had their order.
+#[test]
+#[should_panic(expected = "they have changed sides")]
+fn known_issue_stranded_passages_change_sides_while_a_damaged_old_copy_is_guessed_at() {
+    let shown = [false, true].map(|is_damaged| {
+        let (mut fleet, [_, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+        fleet.isolate(&[ship]);
+        fleet.isolate(&[mate]);
+        fleet.splice(ship, 0..0, "At sea. ");
+        fleet.append(ship, " Fog.");
+        fleet.append(mate, " Ice.");
+        fleet.connect(&[ship, mate]);
+        fleet.settle();
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        fleet.isolate(&[mate]);
+        hear_from(&mut fleet, camp, &[ship]);
+        fleet.settle();
+        assert!(fleet.text(ship).ends_with("Day 1. Fog. Ice."));
+        fleet.stop(ship);
+        assert!(!is_damaged || fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::OldCopy.slot(0))]));
+        fleet.start(ship);
+        fleet.settle();
+        let shown = fleet.text(ship);
+        call_ashore(&mut fleet, mate);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert!(fleet.text(ship).ends_with("Day 1. Fog. Ice."));
+        assert_eq!(outcomes(&mut fleet, ship)[1], (" Fog.".into(), Exact));
+        shown
+    });
+    assert!(shown[0].ends_with(" Fog. Ice."));
+    assert!(shown[1].ends_with(" Fog. Ice."), "they have changed sides: {}", shown[1]);
+}

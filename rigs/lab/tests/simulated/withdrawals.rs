@@ -1,6 +1,6 @@
 //! When edits are withdrawn, what users have deleted stays away, and what they have seen stays in sight.
 
-use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun, run_until_caught_up};
+use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::Inspector;
@@ -398,5 +398,83 @@ fn an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return() {
     fleet.settle();
     let told = outcomes(&mut fleet, ship);
     assert_eq!(told[1..], [(" Ice".into(), Outcome::Moved), (" ahead.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// The ice is typed at the very start. Its first issue anchors it in the fog, which came to stand before it meanwhile.
+#[test]
+#[should_panic(expected = "it is where it was typed")]
+fn known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw() {
+    let told = [false, true].map(|dies_twice| {
+        let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1.");
+        let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
+        fleet.isolate(&[ship]);
+        fleet.splice(ship, 0..0, "Ice. ");
+        fleet.append(base, " Calm.");
+        fleet.splice(base, 0..0, "Fog. ");
+        fleet.settle();
+        fleet.isolate(&[camp]);
+        fleet.connect(&[ship, camp]);
+        fleet.settle();
+        assert_eq!(fleet.text(ship), "Fog. Ice. Day 1. Calm.");
+        fleet.isolate(&[ship]);
+        fleet.agree(base, Order::Remove(vec![ship, camp]));
+        fleet.append(base, " Sun.");
+        fleet.settle();
+        if dies_twice {
+            call_ashore(&mut fleet, ship);
+            fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+            fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
+            fleet.isolate(&[ship]);
+            fleet.agree(base, Order::Remove(vec![ship]));
+        }
+        fleet.delete(base, "Fog. ");
+        fleet.settle();
+        call_ashore(&mut fleet, ship);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Ice. Day 1. Calm. Sun.");
+        outcomes(&mut fleet, ship)[0].1
+    });
+    assert_eq!(told[0], Outcome::Exact);
+    assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
+}
+
+/// The ship has the ice before the shore's words, and its mate, which brings it home, has it after them.
+#[test]
+fn an_edit_whose_anchor_is_deleted_follows_the_nearest_text_on_its_left_past_its_right_neighbour() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice. No.");
+    fleet.splice(base, 0..0, "Our log. ");
+    fleet.append(base, " Thick fog. Calm.");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[mate, camp]);
+    fleet.settle();
+    assert_eq!(fleet.text(mate), "Our log. Day 1. Thick fog. Calm. Ice. No.");
+    remove_and_outrun(&mut fleet, &[ship, mate, camp]);
+    hear_from(&mut fleet, 2, &[ship]);
+    fleet.run_for(Duration::from_secs(600));
+    assert_eq!(fleet.text(ship), "Log. Our log. Day 1. Ice. No. Thick fog. Calm.");
+    fleet.isolate(&[ship]);
+    // The same edit deletes stranded text, so it is stranded too.
+    let now = fleet.read(ship, Fleet::LOG).unwrap();
+    let patch = |position, deleted, text: &str| Splice { position, deleted, inserted: text.into() };
+    assert!(fleet.edit(ship, &now, vec![patch(40, 0, " Snow."), patch(25, 4, "")]));
+    assert_eq!(fleet.text(ship), "Log. Our log. Day 1. Ice. Thick fog. Snow. Calm.");
+    fleet.connect(&[base, 1, mate]);
+    fleet.settle();
+    fleet.connect(&[base, 1, 2, mate, camp]);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Our log. Day 1. Thick fog. Calm. Ice. No.");
+    fleet.delete(base, " Thick fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Our log. Day 1. Calm. Ice. Snow.");
+    assert_eq!(outcomes(&mut fleet, ship)[1], (" Snow.".into(), Outcome::Moved));
     fleet.assert_promises_kept();
 }

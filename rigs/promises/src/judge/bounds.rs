@@ -1,7 +1,7 @@
 //! Each insert stands where its author put it, or, if it is reported as moved, at the nearest place that is left.
 
 use super::Verdict;
-use super::facts::{CharNo, EditNo, Facts};
+use super::facts::{CharNo, EditNo, Facts, Fate};
 use crate::layout::FOUNDERS;
 use crate::record::Moment;
 use rustc_hash::FxHashMap;
@@ -106,7 +106,10 @@ fn find_bounds(facts: &Facts, is_untold: &[bool], is_steady: &[bool], known_to_a
             let passable = after.iter().chain(&before).copied().filter(is_passable).collect();
 
             // It is anchored at the nearest character on its left that is live, so at none beyond one that is kept.
-            let anchors = &left[left.iter().rposition(|&it| is_kept(it)).unwrap_or(0)..];
+            let is_beyond_the_record = fate.was("moved") && !left.iter().any(|&it| is_kept(it));
+            let shown = is_beyond_the_record.then(|| shown_on_its_left(facts, fate, &left, text[0])).flatten();
+            let on_its_left = shown.unwrap_or(&left);
+            let anchors = &on_its_left[on_its_left.iter().rposition(|&it| is_kept(it)).unwrap_or(0)..];
             let anchors = anchors.iter().copied().filter(|&it| fate.was("moved") && !is_steady[it]).collect();
 
             let shared = Bounds { own: Vec::new(), after, before, leader, passable, anchors };
@@ -117,6 +120,14 @@ fn find_bounds(facts: &Facts, is_untold: &[bool], is_steady: &[bool], known_to_a
         }
     }
     bounds
+}
+
+/// All that stood before `first` when its author's peer first showed it, if that was still right behind the recorded `left`.
+fn shown_on_its_left<'f>(facts: &'f Facts, fate: &Fate, left: &[CharNo], first: CharNo) -> Option<&'f [CharNo]> {
+    let later = &facts.views[facts.views.partition_point(|view| view.at < fate.sent)..];
+    let mut own = later.iter().filter(|view| view.peer == fate.edit.peer && view.doc == fate.edit.doc);
+    let shown = own.find_map(|view| Some(&view.text[..view.text.iter().position(|&it| it == first)?]))?;
+    (!left.is_empty() && shown.ends_with(left)).then_some(shown)
 }
 
 /// For each character, by when every founder had shown it.

@@ -378,6 +378,28 @@ fn a_moved_insert_passes_a_kept_character_only_behind_its_anchor() {
 }
 
 #[test]
+fn the_anchor_of_a_moved_insert_may_be_beyond_the_recorded_characters_if_those_are_deleted() {
+    let report = |id: &str, outcome: &str, text: &str| json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
+    let got = json!({"text": "xabc", "version": "v", "confirmed": true, "markers": 0});
+    let follows = json!({"is": "read", "peer": 1, "doc": 0, "asked": 0, "is_live": true, "got": got});
+    let made = json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[2, 0, "y"]], "id": "e2"});
+    let ends = |deleted: &str, text: &str| {
+        let story = FOUNDERS.fold(Story::new(), |story, peer| story.shows(peer, "abc"));
+        let story = story.saves(1, "e1", "[x]", "").then(follows.clone());
+        let story = story.saves(1, "e2", "a[y]bc", "").then(made.clone()).saves(2, "e3", "", deleted);
+        let reports = [report("e1", "moved", "x"), report("e2", "moved", "y")];
+        story.then(json!({"is": "reports", "peer": 1, "reports": reports})).shows(0, text)
+    };
+    for along in ["xybc", "bxyc", "bcxy"] {
+        ends("a", along).breaks(&[]);
+    }
+    for torn_out in ["xbyc", "byxc", "bxcy"] {
+        ends("a", torn_out).breaks(&["between-neighbours"]);
+    }
+    ends("c", "abxy").breaks(&["between-neighbours"]);
+}
+
+#[test]
 fn a_moved_insert_that_passes_goes_all_the_way_to_its_anchor() {
     let report = |id: &str, outcome: &str, text: &str| json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
     let ends = |text: &str| {

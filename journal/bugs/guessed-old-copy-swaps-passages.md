@@ -1,0 +1,16 @@
+# After damage to an old copy, passages at one place stand in another order until they are home
+
+- Class: wrong
+- State: open
+- Found by: a tester's story, `y_wreck` 1116 at 14b8a757
+- Cases: none
+- Test: `known_issue_stranded_passages_change_sides_while_a_damaged_old_copy_is_guessed_at` in `rigs/lab/tests/simulated/reports.rs`
+
+**How it showed.** As T3. A removed laptop's table was damaged beyond its parity. For nine minutes of its clock it then showed two others' passages, which were typed at one place, in the other order than before and after.
+Both were `exact`. It was not `confirmed` meanwhile, reported a loss, and had the fleet's order once it was back.
+
+**Cause.** Only the old copy has the order of stranded text. If it is lost, `strand_loose` makes one from the stranded list, and puts each insert right after its anchor. Of two with one anchor, the one that arrived last then stands first.
+The script loses just that slot, and shows the same. The record does not say which slots the laptop lost.
+
+**Tried.** Nothing in code. Going by the inserts' keys would mend the script. But by reading it would swap others: after a refresh or a merge the old copy's order is not that of the keys, and the list does not say whether there was one.
+A true fix keeps the order a second time, apart from the old copy.

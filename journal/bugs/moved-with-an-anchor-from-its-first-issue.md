@@ -1,0 +1,20 @@
+# An edit that died twice is `moved` with an anchor that its author never saw
+
+- Class: wrong
+- State: open
+- Found by: the check from outside, seeds 715610238, 715610250 and 715610268 at 14b8a757
+- Cases: none
+- Test: `known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw` in `rigs/lab/tests/simulated/withdrawals.rs`
+
+**How it showed.** As `reports-true`: edits that were typed at the very start of a document, and had changed sides with nothing, were `moved`. No text was lost.
+The start is only where the judge sees it. Elsewhere the author's own left neighbour has often been deleted too, which is a reason to move.
+
+**Cause.** A re-issue anchors an insert at the nearest live character on its left in the old copy, which may have come there after it was typed. If that version dies too, it is stranded with the new anchor, and judged by it.
+So a delete or a move of text that its author never saw beside it makes it `moved`. A member's first `exact` is [quiet](bystander-waits-for-a-claim.md), so its client hears only the `moved`.
+The judge has long excused this, but only after an `exact` that it has heard. It was left as it is.
+
+The script shows this, with `exact` in a control that dies once. The records have no claims, so for the three runs it is an inference, from one edit of each. In 715610238 and 715610250 the author came home, had edits
+stranded again, and only then reported. In 715610268 the text to its left went from `exact` to `moved` in the same seconds.
+
+**Tried.** Nothing in code. The first anchor is nowhere once the edit is live again: each re-issued change would have to carry it, to every holder that may come to claim it.
+[The last attempt](carrier-says-that-a-follower-stayed.md) to spare a needless `moved` gave a false `exact`, which is worse.

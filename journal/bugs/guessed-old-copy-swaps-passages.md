@@ -12,5 +12,6 @@ Both were `exact`. It was not `confirmed` meanwhile, reported a loss, and had th
 **Cause.** Only the old copy has the order of stranded text. If it is lost, `strand_loose` makes one from the stranded list, and puts each insert right after its anchor. Of two with one anchor, the one that arrived last then stands first.
 The script loses just that slot, and shows the same. The record does not say which slots the laptop lost.
 
-**Tried.** Nothing in code. Going by the inserts' keys would mend the script. But by reading it would swap others: after a refresh or a merge the old copy's order is not that of the keys, and the list does not say whether there was one.
+**Tried, and left out.** Putting the inserts in by their keys, when the old copy is lost. In four scripts where the passages had met before they were stranded, the swaps fell from two to none.
+In four where two old copies had been merged, two still swapped, and one of those had been right before: a merged copy's order is not that of the keys. So it is only a better guess, and it was not fuzzed.
 A true fix keeps the order a second time, apart from the old copy.

@@ -139,7 +139,7 @@ waiting for an edit to reach the ship. Why is not known. Run again by itself, it
 
 ## At 70f61a0e
 
-From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two fail; and 2,000 with backups, which pass. None is traced, and the run of 200,000 is still to be made.
+From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two fail; and 2,000 with backups, which pass. The run of 200,000 was not made at this commit.
 
 | Seed | What failed |
 |---|---|

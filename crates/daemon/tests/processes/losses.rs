@@ -204,10 +204,7 @@ async fn a_give_up_that_was_cut_short_is_finished_by_running_it_again_even_after
 
 #[tokio::test]
 async fn a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read() {
-    let [mut ada] = fleet(["ada"], "Day 1. ").await;
-    ada.append("2", "Man overboard. ").await.unwrap();
-    destroy(&mut ada, "Man overboard");
-    ada.start().await;
+    let ada = alone_and_damaged().await;
     let readings = "-41 °C\n".repeat(600_000);
     for id in ["3", "4"] {
         until("it takes edits", async || ada.append(id, &readings).await.ok()).await;

@@ -376,6 +376,56 @@ def old_first_sector_of_the_log(is_old=TRIGGER):
         expect(not (lost := harmed(ship, docs)), f"{summary(ship, lost, docs)}; the doctor said “{said}”")
 
 
+def older_log_is_emptied_in_a_flush(is_emptied=TRIGGER):
+    """A peer is killed while both logs have commits that the table lacks. The older and its copy are then cut to nothing."""
+    with fleet("a", scale=1) as (a,):
+        def sizes():
+            return sorted(((a.dir / f"data/{it}.copy").stat().st_size, it) for it in ("log", "other-log"))
+        for turn in range(200):
+            a.write("log", f"Entry {turn}.\n")
+            a.write(f"bulk-{turn}", os.urandom(400_000).hex())
+            a.write(f"other-{turn}", "Later.\n")
+            if 0 < sizes()[0][0] < 4000 and sizes()[1][0] > 2 << 20:
+                break
+        a.write("last", "The newest commit.\n")
+        saved = a.text()
+        a.stop(signal.SIGKILL)
+        older = sizes()[1][1]
+        for name in (older, f"{older}.copy") if is_emptied else ():
+            os.truncate(a.dir / "data" / name, 0)
+        start(a)
+        expect(soon(lambda: a.status()["losses"] or a.text() == saved, 3), "saved edits are gone, and no loss is reported")
+
+
+def crowd_holds_up_a_busy_peer(crowd=700 if TRIGGER else 500):
+    """Three people type, each sync takes 120 ms, and more silent connections come than the peer keeps. It needs `rustc`."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+    with fleet("a", scale=1) as (a,):
+        rustc, shim = shutil.which("rustc") or Path.home() / ".cargo/bin/rustc", a.root / "bad-disk.so"
+        sh(rustc, "--edition=2024", "--crate-type=cdylib", "-O", "-Cpanic=abort", "rigs/promises/src/fleet/bad_disk.rs", "-o", shim)
+        stop(a)
+        ailing = {**os.environ, "LD_PRELOAD": str(shim), "BAD_DISK": str(a.dir.resolve())}
+        a.process = subprocess.Popen([PROGRAM, "run", "--dir", a.dir], env=ailing, stderr=subprocess.DEVNULL)
+        until("it answers", a.status)
+        (a.dir / "ailment").symlink_to("slow")
+        def keep_typing():
+            link = http.client.HTTPConnection(a.http)
+            headers = {"Authorization": "Bearer " + (a.dir / "api-token").read_text().strip(), "Content-Type": "application/json"}
+            with suppress(OSError, http.client.HTTPException):
+                while True:
+                    link.request("POST", path("log") + "/append", json.dumps({"id": uuid.uuid4().hex, "text": "x"}), headers)
+                    link.getresponse().read()
+        for _ in range(3):
+            threading.Thread(target=keep_typing, daemon=True).start()
+        time.sleep(1)
+        silent, began = [socket.create_connection(a.http.split(":")) for _ in range(crowd)], time.time()
+        a.status()
+        waited = time.time() - began
+        for connection in silent:
+            connection.close()
+        expect(waited < 8, f"a new client waited {waited:.1f} s")
+
+
 def old_table_among_new_files(count=20 if TRIGGER else 1):
     """Only `blobs.redb` is put back from a backup. In the control so little has changed that the parity brings it forward."""
     with fleet("a", "ship", voters=["a"], scale=2) as (a, ship):
@@ -605,4 +655,5 @@ if __name__ == "__main__":
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
          damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk,
-         large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut)
+         large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut,
+         older_log_is_emptied_in_a_flush, crowd_holds_up_a_busy_peer)

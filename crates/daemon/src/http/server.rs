@@ -20,6 +20,8 @@ use tokio::time::sleep;
 
 /// Accepting fails when the process is out of files, and that takes a moment to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// However fast a flood comes, a newcomer has about so many turns to show its token, unless there are fewer strangers.
+const TURNS_FOR_A_NEWCOMER: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -50,6 +52,7 @@ impl Permit {
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
     // Oldest first.
     let mut permits: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
+    let mut evicted = 0;
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(PAUSE_AFTER_ERROR).await;
@@ -62,8 +65,13 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
                 continue;
             };
             permits.remove(stranger).1.abort();
-            // Lets that socket close, and the last newcomers show their tokens, however fast a flood comes.
-            tokio::task::yield_now().await;
+            evicted += 1;
+            // Lets those sockets close, and newcomers show their tokens. The engine has a turn too, and that can take a
+            // commit, so the queue would crawl with one for each stranger.
+            if evicted * TURNS_FOR_A_NEWCOMER >= permits.iter().filter(|(permit, _)| is_a_strangers(permit)).count() {
+                evicted = 0;
+                tokio::task::yield_now().await;
+            }
         }
         let permit = Permit::default();
         permits.push((
@@ -164,6 +172,25 @@ mod tests {
     fn headers_that_never_end_close_the_connection() {
         let address = start(Limits { connections: 8, stranger: NEVER, headers: SOON });
         assert!(is_closed(send(address, &[OWNER, b"GET /owner HTTP/1.1\r\nhost: "].concat())));
+    }
+
+    #[tokio::test]
+    async fn the_owner_does_not_wait_a_turn_for_each_stranger_in_the_queue() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let _strangers = [(); 120].map(|()| send(address, b""));
+        let mut owner = send(address, OWNER);
+        let limits = Limits { connections: 64, stranger: NEVER, headers: NEVER };
+        let (mut server, mut turns) = (Box::pin(serve(listener, Router::new(), limits)), 0);
+        let counted = std::future::poll_fn(|context| {
+            turns += 1;
+            server.as_mut().poll(context)
+        });
+        tokio::select! {
+            () = counted => {}
+            answer = tokio::task::spawn_blocking(move || status(&mut owner)) => assert_eq!(answer.unwrap(), "404"),
+        }
+        assert!(turns < 40, "{turns} turns for 57 evictions");
     }
 
     #[test]

@@ -7,6 +7,8 @@
 //! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
 //! the copy, and that each frame says how much of the log had been synced before it was written. Why the two must not be confused
 //! is shown by Alagappan and others, "Protocol-Aware Recovered for Consensus-Based Storage" (FAST 2018).
+//!
+//! A log's first frame says that of the log before it, so the end of that one cannot go missing unseen.
 
 use super::disk::{Disk, DiskError, LogHealth};
 use driftline_rules::Rule;
@@ -39,16 +41,19 @@ pub struct Wal {
     pub frame: Frame,
     pub bytes: u64,
     pub synced_bytes: u64,
+    /// How much of the other log was synced when this one took over.
+    bytes_before: u64,
 }
 
 impl Wal {
     pub fn new() -> Wal {
-        Wal { generation: 1, log: 0, frame: Frame::new(), bytes: 0, synced_bytes: 0 }
+        Wal { generation: 1, log: 0, frame: Frame::new(), bytes: 0, synced_bytes: 0, bytes_before: 0 }
     }
 
     /// Appends the frame, and returns once it is durable.
     pub fn sync_frame(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
-        let (start, frame) = (self.bytes, self.frame.finish(self.generation, self.synced_bytes));
+        let synced = if self.bytes == 0 { self.bytes_before } else { self.synced_bytes };
+        let (start, frame) = (self.bytes, self.frame.finish(self.generation, synced));
         disk.append_log(frame)?;
         self.bytes += frame.len() as u64;
         if Rule::SyncFirst.holds() {
@@ -64,7 +69,7 @@ impl Wal {
 
     /// Empties a log, and makes it the one in use.
     pub fn empty_log(&mut self, disk: &mut dyn Disk, log: usize) -> Result<(), DiskError> {
-        (self.log, self.bytes, self.synced_bytes) = (log, 0, 0);
+        (self.log, self.bytes, self.bytes_before) = (log, 0, std::mem::take(&mut self.synced_bytes));
         disk.choose_log(log);
         disk.truncate_log(0)
     }
@@ -135,6 +140,11 @@ impl LogFiles {
         // Only the copy is searched. The log may end in a torn frame, whose text could be made to look like a header.
         let in_copy = || (0..self.copy.len()).find_map(|at| header(&self.copy[at..]));
         header(&self.log).or_else(in_copy).map(|header| field(header, 0))
+    }
+
+    /// How long the log before it was, at least.
+    pub fn bytes_before(&self) -> u64 {
+        header(&self.log).or_else(|| header(&self.copy)).map_or(0, |header| number(&header[8..16]))
     }
 
     /// Hands over the writes of every whole frame. Returns where the last one before any torn tail ends.

@@ -105,7 +105,8 @@ impl Recovered {
         for (log, expected) in [(first, self.wal.generation), (1 - first, self.wal.generation.wrapping_add(1))] {
             let found = self.read_log(log)?;
             let generation = found.generation().unwrap_or(expected);
-            if generation > expected {
+            let is_after_a_gap = log != first && generation == expected && self.wal.bytes < found.bytes_before();
+            if generation > expected || is_after_a_gap && !self.orphans.last().is_some_and(Result::is_err) {
                 self.lose_commit();
             }
             // An old log is not searched for frames. It is full of text that could be made to look like one.

@@ -237,3 +237,35 @@ fn the_older_log_is_kept_until_a_sound_head_stands_for_it() {
     let mut store = open(&disk).unwrap();
     assert_eq!((store.loss(), journals.map(|slot| shown(&mut store, slot))), (None, ["wind"; 3].map(String::from)));
 }
+
+#[test]
+fn an_older_log_that_is_cut_short_with_its_copy_in_the_middle_of_a_flush_is_a_loss() {
+    let disk = MemoryDisk::new();
+    let (mut store, mut ends) = (open(&disk).unwrap(), Vec::new());
+    store.commit().unwrap();
+    let older = store.wal.log;
+    for (text, flush_bytes) in [("wind", 1 << 20), (" 40", 1), (" kn", 1 << 20)] {
+        ends.push(store.wal.bytes);
+        store.flush_after(flush_bytes, 0);
+        store.append(JOURNAL, text.as_bytes());
+        store.commit().unwrap();
+    }
+    assert_eq!((store.wal.log, open(&disk.fork()).unwrap().loss()), (1 - older, None));
+    for (end, kept) in [(ends[0], ""), (ends[1], "wind")] {
+        let mut disk = disk.fork();
+        disk.choose_log(older);
+        disk.truncate_log(end).unwrap();
+        let mut store = open(&disk).unwrap();
+        let orphan = Orphan { slot: JOURNAL, write: Write::Append, bytes: b" kn".into() };
+        assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (Some(StoreLoss::Commit), kept.into()));
+        assert_eq!(store.take_orphans(), [Err(Damaged), Ok(orphan)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "they pass for new ones")]
+fn known_issue_the_newest_log_and_its_copy_are_emptied_unseen() {
+    let mut disk = logged();
+    disk.truncate_log(0).unwrap();
+    assert!(open(&disk).unwrap().loss().is_some(), "they pass for new ones");
+}

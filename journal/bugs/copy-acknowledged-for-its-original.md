@@ -17,6 +17,7 @@ profiles, which was already noticed. The first to notice marks the line as dispu
 
 **Tried.** A copy still acknowledges until its original has read of it, and so for as long as that is away. No program can do better: it is then just what a restored backup is, which must
 go on without an operator. The original comes back as an old disk does, and its edits are kept and reported.
+`known_issue_a_copy_of_a_folder_acknowledges_while_its_original_is_away` shows it.
 
 **Independent reading.** Twelve quick restores of one peer, under twelve timings, raised no false alarm, and cleanup went on. A copy with no data and the same parent did not acknowledge; with another parent that was not tried.
 By reading, a copy's profile is refused only if its settings are invalid, since a taken name is left as it was.

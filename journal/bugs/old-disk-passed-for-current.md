@@ -28,6 +28,7 @@ others are, a restored laptop answers reads with 503 for four minutes after it f
   back, and they must be confirmed in the end. So 7 of 12 runs still break it. In the three that were traced, no surviving peer had shown any of what
   the confirmed texts lacked.
 - A disk that is rolled back beneath the file system is, byte for byte, a restart. A running neighbour that is just as stale confirms it, until a newer ledger comes.
+  `known_issue_a_disk_that_is_rolled_back_without_a_trace_is_confirmed_by_a_stale_shipmate_that_runs` shows it.
 
 **Independent reading.** In 37 runs of `lost_cut` no old answer came while in contact, the seeds that had given one included. Those earlier runs, as far as their logs were found, came before
 the half minute was added, and left no record to trace. 16 of the 37 had a confirmed text without what it had shown. By the code, a socket still gets an old disk's text at once, as unconfirmed.

@@ -4,9 +4,9 @@
 - State: cannot be mended
 - Found by: a reading of the code
 - Cases: none
-- Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs` shows the report
+- Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs` shows the report, and `known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another` the order
 
-**How it showed.** By reading; `docs/protocol.md` says so.
+**How it showed.** By reading, and later in the simulator; `docs/protocol.md` says so.
 
 **Cause.** An insert names only the character on its left. If the edit that typed that is on no disk, nothing says where it stood: two histories that
 differ only in the lost edit's anchor leave the same bytes, and have the passages in different orders.

@@ -16,5 +16,6 @@
 
 **Tried.** If that sync fails too, as it should on a volume that errors have made read-only, it still serves nothing. The kernel may hold writes that never reached the disk, and to show those could show text that the next boot takes back (S4).
 Only a read-only mount was tested, and no such volume.
+`known_issue_a_peer_that_starts_on_a_volume_whose_syncs_fail_serves_no_reads` shows it, with copies of the logs that cannot be synced.
 
 **A tester's try.** A member was killed six times amid writes, and each time started on a read-only mount. It showed all 464 saved edits, was neither `confirmed` nor `fresh`, and saved nothing. It went on with the same text once it could write, with or without a restart.

@@ -4,7 +4,7 @@ use crate::council::hears_of;
 use crate::files::{copy, write};
 use crate::fleet::{join, place};
 use crate::station::{Station, code, fleet, until};
-use driftline_node::problem::Code;
+use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Reach;
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use std::fs::{self, File};
@@ -203,4 +203,19 @@ async fn a_peer_that_starts_on_a_read_only_volume_serves_reads() {
     .await;
     assert_eq!(ada.read("log").await.unwrap().text, "one two");
     assert_eq!(code(ada.append("3", " three").await), Code::DiskFailed);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it serves no reads")]
+async fn known_issue_a_peer_that_starts_on_a_volume_whose_syncs_fail_serves_no_reads() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    for copy in ["peer/data/log.copy", "peer/data/other-log.copy"].map(|name| ada.path(name)) {
+        // That reads as empty, and cannot be synced.
+        fs::remove_file(&copy).and_then(|()| std::os::unix::fs::symlink("/dev/null", &copy)).unwrap();
+    }
+    ada.launch_with(|_| {});
+    let problem = until("it answers", async || ada.append("2", " two").await.err()?.downcast::<Problem>().ok()).await;
+    assert_eq!(problem.code, Code::DiskFailed);
+    assert_eq!(ada.read("log").await.expect("it serves no reads").text, "one");
 }

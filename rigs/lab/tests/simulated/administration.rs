@@ -340,6 +340,21 @@ fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
     fleet.assert_promises_kept();
 }
 
+#[test]
+#[should_panic(expected = "markers went that the original has not seen")]
+fn known_issue_a_copy_of_a_folder_acknowledges_while_its_original_is_away() {
+    let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    let copy = fleet.backup(ship);
+    fleet.pause(ship);
+    fleet.start_exact_twin(ship, &copy);
+    fleet.settle();
+    fleet.delete(base, "40 ");
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 3, "markers went that the original has not seen");
+}
+
 /// Each could take the parent's link from the other before a round trip is over. Whether they fall into that step depends on
 /// the moment at which the copy starts, so this tries many.
 #[test]

@@ -72,6 +72,25 @@ fn a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what
     }
 }
 
+/// The two histories differ only in where the lost edit was typed, so no program can get both right.
+#[test]
+#[should_panic(expected = "the passages have changed order")]
+fn known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another() {
+    let texts = [0, "Day 1.".len()].map(|at| {
+        let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
+        for (at, text) in [(at, "Gale."), (at + "Gale.".len(), "Fog.")] {
+            fleet.splice(ada, at..at, text);
+            fleet.settle();
+        }
+        fleet.flip_a_bit(ada, "Gale");
+        [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+        fleet.text(ship)
+    });
+    assert!(texts.iter().all(|text| text.replacen("Fog.", "", 1) == "Day 1.Day 2.Day 3.Day 4.Day 5."), "{texts:?}");
+    let places = texts.map(|text| text.find("Fog.").expect("it is kept"));
+    assert_eq!(places, [0, "Day 1.".len()], "the passages have changed order");
+}
+
 #[test]
 fn a_lone_voter_whose_base_is_ahead_keeps_that_or_else_the_edits_after_it() {
     for damaged in ["Day 1", "Day 6"] {

@@ -46,6 +46,22 @@ fn an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other() {
 }
 
 #[test]
+#[should_panic(expected = "its old text is confirmed")]
+fn known_issue_a_disk_that_is_rolled_back_without_a_trace_is_confirmed_by_a_stale_shipmate_that_runs() {
+    let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    fleet.isolate(&[mate]);
+    fleet.append(base, " 40 kn");
+    fleet.run_to_the_moment(|fleet| fleet.text(ship) == "wind 40 kn");
+    fleet.restore(ship, &backup);
+    fleet.heal();
+    fleet.isolate(&[ship, mate]);
+    fleet.start(ship);
+    fleet.run_for(10 * A_MINUTE);
+    assert_ne!(reading(&mut fleet, ship), Some(("wind".into(), true)), "its old text is confirmed");
+}
+
+#[test]
 fn restored_voters_are_confirmed_only_by_the_rest() {
     let (mut fleet, [base, camp, hut, ship, _]) = shore_and_ship();
     let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));

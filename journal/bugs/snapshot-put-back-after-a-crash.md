@@ -1,25 +1,28 @@
 # A snapshot that was written back in place after a crash passed for a restart
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the operator's tools
 - Cases: `rsync_of_a_snapshot_passes_for_a_restart`, `rsync_of_the_voters_snapshots_forks_the_fleet`
-- Test: `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` in `crates/daemon/tests/processes/chores.rs`
+- Test: `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` and `a_snapshot_from_just_before_the_last_edit_is_a_copy_though_it_is_put_back_without_its_times` in `crates/daemon/tests/processes/chores.rs`
 
 **How it showed.** A running peer was backed up by a snapshot, crashed, and was restored with `rsync -a --inplace`. It called its old text `confirmed`, and decided alone. Three voters that were restored so forked their fleet.
 
 **Cause.** The birthmarks and `format` had not changed since the start, so the tool skipped them, and the table kept its birth.
 
-**Fix.** There are two signs now, each with a test in `crates/node/src/folder/storage_id.rs`.
+**Fix.** At first there were two signs, each with a test in `crates/node/src/folder/storage_id.rs`.
 The note is made anew every minute, so any tool that puts back an older snapshot writes over it.
 And a write sets a file's two times together, so a log whose inode changed over two seconds from its last write was put back with its old time.
 The note lists such changes that it already knows of, so that one restore, or a `chmod` after a clean stop, does not make a copy of every later crash.
 
-**What is left.** A snapshot from the last minute before the crash, written in place by a tool that skips equal files and keeps no times (`rsync -r --inplace`), or within two seconds of its last write.
-The files are then as the peer itself could have left them. Only a new note with every commit would show it, at four more syncs for each. `known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart` shows it.
+That left a snapshot from the last minute before the crash, written in place by a tool that skips equal files and keeps no times (`rsync -r --inplace`).
+So a third note, `birthmark.latest`, is made anew after every commit, before anyone hears of that. It takes one sync, of its name: if a power cut spoils its contents, it still differs from any snapshot's, and the other two stand in.
+A rollback beneath the file system remains [another bug](old-disk-passed-for-current.md). If the note cannot be written, as on a full disk, the peer goes on with the old one.
 
-**Cost.** Two small files are written and synced each minute, and the peer stands still for that. A `chmod` or `touch` of a single log counts as a copy after a crash, as `chmod -R` did already.
+**Cost.** A third sync and a new small file with each commit. On a busy ext4 disk the median save took 17 to 21 ms, where it had taken 9 to 12. Without that sync it took 15 to 18. It was not measured with 600 peers on one disk.
+On a disk so busy that `save_p99` was 2.7 s, one real run of `smoke` ended with markers left, as runs without the note have on such a disk. Four runs beside a build without it then passed, with `save_p99` at 0.3 to 1.5 s against 0.2 to 1.2.
+A `cp` of a running peer's folder can now meet a file that vanishes. Three small files are written and synced each minute, and the peer stands still for that. A `chmod` or `touch` of a single log counts as a copy after a crash, as `chmod -R` did already.
 
-**Independent reading.** On real peers, a lone voter under load was killed 27 times, also after pauses, after `chmod -R` at rest, and twice just as its note was renewed. It never took itself for a copy, and kept all 899 saved edits.
+**Independent reading,** before the third note. On real peers, a lone voter under load was killed 27 times, also after pauses, after `chmod -R` at rest, and twice just as its note was renewed. It never took itself for a copy, and kept all 899 saved edits.
 Nor did it on a volume that stayed full for over a minute. Snapshots that were put back by `rsync -a`, with and without `--inplace`, `-c` and `--delete`, were seen as copies, and so were those by `rsync -r --inplace` after a minute.
 Nothing was found. Power cuts were not tried, nor file systems other than ext4 and tmpfs.

@@ -21,7 +21,7 @@ async fn a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy() {
     ada.kill();
     for old in fs::read_dir(ada.path("snapshot/data")).unwrap().map(Result::unwrap) {
         let (file, bytes) = (ada.folder.data().join(old.file_name()), fs::read(old.path()).unwrap());
-        if fs::read(&file).unwrap() != bytes {
+        if fs::read(&file).ok().as_ref() != Some(&bytes) {
             let an_hour_earlier = old.metadata().unwrap().modified().unwrap() - Duration::from_secs(3600);
             fs::write(&file, bytes).and_then(|()| File::open(&file)?.set_modified(an_hour_earlier)).unwrap();
         }
@@ -33,6 +33,26 @@ async fn a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy() {
     ada.kill();
     ada.start().await;
     ada.says("invite");
+}
+
+#[tokio::test]
+async fn a_snapshot_from_just_before_the_last_edit_is_a_copy_though_it_is_put_back_without_its_times() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.append("2", " two").await.unwrap();
+    kill_process(ada.pid(), Signal::STOP).unwrap();
+    let files = fs::read_dir(ada.folder.data()).unwrap().map(|file| file.unwrap().path());
+    let snapshot = Vec::from_iter(files.filter_map(|file| Some((fs::read(&file).ok()?, file))));
+    kill_process(ada.pid(), Signal::CONT).unwrap();
+    // Times of birth are only as fine as the kernel's tick.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    ada.append("3", " three").await.unwrap();
+    ada.kill();
+    for (bytes, file) in snapshot.iter().filter(|(bytes, file)| fs::read(file).ok().as_ref() != Some(bytes)) {
+        fs::write(file, bytes).unwrap();
+    }
+    ada.start().await;
+    let status = ada.reaches("it knows", |status| status.confirmed || status.problem.is_some()).await;
+    assert!(!status.confirmed, "it passes for a restart");
 }
 
 #[tokio::test]

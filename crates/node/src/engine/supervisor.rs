@@ -35,6 +35,7 @@ pub struct Supervisor {
     opened: Instant,
     /// When the note of the storage id was last renewed.
     noted: Instant,
+    noted_commit: Option<(u32, u64)>,
     pub failures: u64,
     /// The disk has been synced since this process began. From then on, a write that fails is taken back.
     has_synced: bool,
@@ -67,6 +68,7 @@ impl Supervisor {
             backoff,
             opened,
             noted: opened,
+            noted_commit: None,
             failures: 0,
             has_synced: false,
             is_short_of_room: false,
@@ -117,7 +119,12 @@ impl Supervisor {
                     self.noted = Instant::now();
                 }
                 self.rationing.review(peer.space(), &self.folder.data(), clock.now(), clock.wall())?;
-                peer.poll_by(|| clock.now(), clock.wall(), out)
+                peer.poll_by(|| clock.now(), clock.wall(), out)?;
+                let newest = peer.space().newest_commit();
+                if self.noted_commit.replace(newest) != Some(newest) {
+                    let _or_the_old_one_stays = self.folder.note_commit();
+                }
+                Ok(())
             }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {
                 let polled = peer.poll(*then, clock.wall(), out);

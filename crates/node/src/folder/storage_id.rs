@@ -7,8 +7,9 @@
 //!
 //! That note is kept twice, and made anew at each start and clean stop, and every minute in between. The one inside the
 //! data so differs from that in a backup, and shows a restore that writes over the files in place. If one is damaged, the
-//! other stands in. A snapshot from the last minute before a crash has the same note, but its logs give it away: a tool
-//! that puts them back with their old times changes their inodes long after they seem to have been written.
+//! other stands in. A third is made anew after every commit, for the sake of a snapshot from the last minute. If a tool
+//! skips that too, the logs give it away: one that puts them back with their old times changes their inodes long after
+//! they seem to have been written.
 //!
 //! `chmod` and `chown` change an inode too. So a clean stop also notes when each file was made and last written, and
 //! data that is found like that is the same, whatever has happened to its inodes.
@@ -90,6 +91,14 @@ impl Folder {
         self.note().map_or(Ok(()), |note| self.write_note(note).map(drop))
     }
 
+    /// Call it after each commit, before anyone hears of that. Only its name is synced: a power cut may leave it
+    /// damaged, but never as it was.
+    pub(crate) fn note_commit(&self) -> Result<()> {
+        let ([.., latest], Some(note)) = (self.notes(), self.note()) else { return Ok(()) };
+        write_draft(&latest, note)?;
+        Ok(disk::rename(&draft_of(&latest), &latest)?)
+    }
+
     /// Call it once the data is closed.
     pub fn note_clean_stop(&self) -> Result<()> {
         let Some(note) = self.note() else { return Ok(()) };
@@ -130,11 +139,11 @@ impl Folder {
     }
 
     /// In the order in which they are written.
-    fn notes(&self) -> [PathBuf; 2] {
-        [self.data().join(NOTE), self.path.join(NOTE)]
+    fn notes(&self) -> [PathBuf; 3] {
+        [self.data().join(NOTE), self.path.join(NOTE), self.data().join(NOTE).with_extension("latest")]
     }
 
-    /// None if either is missing or is a copy, if they are of different data, or if both are damaged.
+    /// None if any is missing or is a copy, if they are of different data, or if all are damaged.
     fn note(&self) -> Option<Note> {
         let mut newest: Option<Note> = None;
         for path in self.notes() {
@@ -161,13 +170,21 @@ fn read(path: &Path) -> Option<Note> {
 }
 
 fn write(path: &Path, note: Note) -> Result<()> {
-    let draft = path.with_extension("new");
+    write_draft(path, note)?.sync_all()?;
+    Ok(disk::rename(&draft_of(path), path)?)
+}
+
+fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension("new")
+}
+
+fn write_draft(path: &Path, note: Note) -> Result<File> {
+    let draft = draft_of(path);
     let _unless_there_is_none = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;
     let json = serde_json::to_string(&Note { born: born(&file.metadata()?), ..note })?;
     file.write_all(format!("{} {json}", checksum(&json)).as_bytes())?;
-    file.sync_all()?;
-    Ok(disk::rename(&draft, path)?)
+    Ok(file)
 }
 
 /// Whether the last change to its inode was no write. The clock may have been set back in between.
@@ -245,7 +262,7 @@ mod tests {
     fn a_renewed_note_makes_no_copy_but_the_one_before_it_does() {
         for is_put_back in [false, true] {
             let (_home, folder) = new_folder();
-            let (id, [note, _]) = (run(&folder, false), folder.notes());
+            let (id, [note, ..]) = (run(&folder, false), folder.notes());
             let snapshot = fs::read(&note).unwrap();
             std::thread::sleep(Duration::from_millis(20));
             folder.renew_note().unwrap();
@@ -257,13 +274,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes for a restart")]
-    fn known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart() {
-        let (_home, folder) = new_folder();
-        let (id, log) = (run(&folder, false), folder.data().join("log"));
-        let snapshot = fs::read(&log).unwrap();
-        fs::write(&log, "A later commit.").and_then(|()| fs::write(&log, snapshot)).unwrap();
-        assert_ne!(run(&folder, false), id, "it passes for a restart");
+    fn a_recent_snapshot_that_is_put_back_without_its_times_is_a_copy_even_after_a_power_cut() {
+        for (has_lost_power, is_put_back) in [(false, false), (true, false), (false, true), (true, true)] {
+            let (_home, folder) = new_folder();
+            let (id, [.., latest]) = (run(&folder, false), folder.notes());
+            let paths = fs::read_dir(folder.data()).unwrap().map(|file| file.unwrap().path());
+            let snapshot = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+            std::thread::sleep(Duration::from_millis(20));
+            fs::write(folder.data().join("log"), "A later commit.").unwrap();
+            folder.note_commit().unwrap();
+            if has_lost_power {
+                fs::write(latest, "").unwrap();
+            }
+            for (bytes, path) in snapshot.iter().filter(|(old, path)| is_put_back && fs::read(path).unwrap() != *old) {
+                fs::write(path, bytes).unwrap();
+            }
+            assert_eq!(run(&folder, false) == id, !is_put_back);
+        }
     }
 
     #[test]
@@ -306,7 +333,7 @@ mod tests {
         for stops_cleanly in [true, false] {
             let (_home, folder) = new_folder();
             let id = run(&folder, stops_cleanly);
-            for name in ["birthmark", "data/birthmark", "data/format"] {
+            for name in ["birthmark", "data/birthmark", "data/birthmark.latest", "data/format"] {
                 fs::write(folder.path.join(name), [0; 100]).unwrap();
                 assert_eq!(run(&folder, stops_cleanly), id, "{name}");
             }

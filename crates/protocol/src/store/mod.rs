@@ -94,6 +94,11 @@ impl Store {
         self.loss
     }
 
+    /// Changes with every commit that writes anything.
+    pub(crate) fn newest_commit(&self) -> (u32, u64) {
+        (self.wal.generation, self.wal.bytes)
+    }
+
     /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
     pub(crate) fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
         std::mem::take(&mut self.orphans)

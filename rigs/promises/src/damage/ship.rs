@@ -46,7 +46,7 @@ impl Snapshot {
         Ok(Snapshot([read_files(&peer.folder)?, read_files(&peer.folder.join("data"))?].concat()))
     }
 
-    /// Files are written in place, and only if they differ, and the `birthmark` file is left alone, so that the peer does not
+    /// Files are written in place, and only if they differ, and the `birthmark` files are left alone, so that the peer does not
     /// take them for a copy.
     fn put_back(&self, peer: &Peer) -> Result<()> {
         peer.cut_power()?;
@@ -60,7 +60,7 @@ impl Snapshot {
                 path => fs::remove_file(path)?,
             }
         }
-        let files = self.0.iter().filter(|(path, _)| !path.ends_with("birthmark"));
+        let files = self.0.iter().filter(|(path, _)| path.file_stem() != Some("birthmark".as_ref()));
         let mut changed = files.filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes));
         Ok(changed.try_for_each(|(path, bytes)| fs::write(path, bytes))?)
     }

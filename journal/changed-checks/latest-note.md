@@ -1,0 +1,8 @@
+# Changed checks: a note with every commit
+
+| What changed | Why it is as strict |
+|---|---|
+| `known_issue_a_recent_snapshot_that_is_put_back_without_its_times_passes_for_a_restart` became `a_recent_snapshot_that_is_put_back_without_its_times_is_a_copy_even_after_a_power_cut`. | Its commit now makes the note, as a real one does, and every file that differs is put back. It gained a power cut and controls. A test on a real peer shows that the note is made. |
+| `driftline-promises damage` leaves `birthmark.latest` alone when it puts a disk back, as it does `birthmark`. | Its trials must not pass for copies, as before. No judgement changed. |
+| `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` also puts back a file that has gone since. | The snapshot may hold a note's draft. The assertions are the same. |
+| The test of a damaged birthmark damages the third too. | Stricter. |

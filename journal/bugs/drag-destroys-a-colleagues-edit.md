@@ -13,3 +13,6 @@
 **Fix.** A move takes its text from the document. A drag out of the editor deletes nothing.
 
 **Cost.** Dragging text into another tab or program copies it, and no longer moves it.
+
+**Independent reading.** In Chromium, moves kept CRLF and emoji whole, could be undone, and took along each of five kinds of change, also after a re-read. But if the text was replaced with all around it,
+CodeMirror threw, and the browser dropped the deleted words. Now that drop does nothing: `nor does text that was replaced with all around it`.

@@ -14,3 +14,5 @@
 It is older than [the warning for notes](import-leaves-a-note-whose-item-is-gone.md) of 84d0ca1e.
 
 **Cost.** More warnings, as for a note under an item whose spelling was corrected. No text changes.
+
+**Independent reading.** On a real peer, a note under a replaced item is named, also in Chinese. [A figure alone is not](import-heeds-only-the-nearest-heading.md).

@@ -13,3 +13,5 @@
 **Fix.** After a change from the peer, a selection runs from the first to the last of its old characters that are left, or is a cursor.
 
 **Cost.** None. What a colleague writes in the middle of a selection is still selected with it.
+
+**Independent reading.** Both cases hold in Chromium. [An undo could still bring such a selection back](undo-selected-a-colleagues-passage.md), which is mended.

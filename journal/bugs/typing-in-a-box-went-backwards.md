@@ -13,3 +13,5 @@
 **Fix.** A box ends at the cursor. That also holds if the run forms around the cursor.
 
 **Cost.** While a screen has boxes, they are worked out again at each move of the cursor.
+
+**Independent reading.** In Chromium, keys kept their order in runs of zeros, carriage returns and zero-width spaces: after a selection, a delete, a click, a colleague's edit and an input method.

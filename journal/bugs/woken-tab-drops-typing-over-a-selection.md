@@ -16,3 +16,5 @@ An input method's result goes the same way, and a cut and paste leaves the text 
 **Cost.** Until the text is back, saved text cannot be copied either, and the old word stays beside the new.
 
 **Tried.** To keep only what the refused change inserts left an input method's first draft in the text.
+
+**Independent reading.** The case holds in Chromium. The fix could [stop the page from saving](page-stopped-saving-after-a-replace.md), which is mended.

@@ -15,3 +15,5 @@
 **Cost.** None. The cursor stays in front if a colleague has written right there too. By reading, so do early keys if their tab is closed before the text comes, or the other tab's edit is still on its way then. The list shows that typing, to be looked at.
 
 **Independent test.** In Chromium the cursor ends behind the words, also if they replaced a selection. Keys that came before the text went in front, which has since been mended.
+
+**Independent reading.** Both cases hold in Chromium, and reading found no way to lose a key. A second takeover before the text is back was not tried.

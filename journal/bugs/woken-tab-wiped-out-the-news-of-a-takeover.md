@@ -18,3 +18,5 @@ Keys that made it "Day 2!" were neither saved nor listed, if a colleague had del
 **Left.** A full storage takes no mark, so Backspaces in that moment are not listed. It was not tried to make the other tab wait for room: the draft of a tab that is really gone would then never be saved, and it may be what fills the storage.
 
 **Independent test.** In Chromium, Backspaces and keys that all waited behind a long task are listed. But [Backspaces that go on as the tab wakes](woken-tab-deletes-saved-text.md) deleted saved text, and [saved typing could be listed as deleted](woken-tab-says-that-typing-was-deleted.md). Both are mended.
+
+**Independent reading.** The mark of a long draft was only read, and not tried in a browser. No fault was seen.

@@ -92,7 +92,16 @@ def import_fills_in_a_form_whose_name_has_grown(trigger=True):
         expect(not is_silent(ran), repr(text))
 
 
+def import_fills_in_a_part_of_another_form(trigger=True):
+    """A colleague rewords the upper of two headings, or as a control the lower."""
+    with fleet("a") as (a,):
+        base = "# Boat\n## Engine\nfuel: ok\n"
+        text, ran = merged(a, base, [[2, 4, "Crane"] if trigger else [10, 6, "Stove"]], base.replace("ok", "LEAK"))
+        expect(not is_silent(ran), repr(text))
+
+
 CASES = [
+    import_fills_in_a_part_of_another_form,
     import_hands_a_note_to_the_item_in_its_place, import_hands_a_note_to_an_item_that_swapped_with_its_own,
     import_takes_any_deeper_line_for_a_note, import_leaves_a_note_whose_item_is_gone, import_fills_in_a_form_whose_name_has_grown,
     import_adds_to_a_colleagues_entry, import_adds_to_a_section_that_has_moved,

@@ -7,13 +7,14 @@ import { lonePeer } from "./support/fleet";
 
 const DOC = "log.md";
 
-/** Drags the first line to the `target`, and makes the `patch` on the way. */
-async function drag(patch: Patch, meanwhile: string, target: string) {
+/** Drags the first line, less `skipped` characters, to the `target`, and makes the `patch` on the way. */
+async function drag(patch: Patch, meanwhile: string, target: string, skipped = 0) {
   const peer = await lonePeer();
   await peer.create(DOC, "Pump 2 on\nRadio\n");
   const page = await openDoc(peer, DOC);
   await page.keyboard.press("ControlOrMeta+f");
   await page.locator(".cm-content").press("ControlOrMeta+Home");
+  for (let step = 0; step < skipped; step++) await page.keyboard.press("ArrowRight");
   await page.keyboard.press("Shift+ArrowDown");
   await page.evaluate(() => addEventListener("dragstart", () => (document.title = "Dragging")));
   const { x, y, height } = (await page.locator(".cm-line").first().boundingBox())!;
@@ -39,6 +40,13 @@ test("a line that was deleted does not come back", async () => {
   await page.locator(".cm-content").press("ControlOrMeta+End");
   await page.keyboard.type("!");
   await peer.comesToShow(DOC, "Radio\n!");
+});
+
+test("nor does text that was replaced with all around it", async () => {
+  const { peer, page } = await drag([0, 15, "Off"], "Off\n", ".cm-line", 1);
+  await page.locator(".cm-content").press("ControlOrMeta+End");
+  await page.keyboard.type("!");
+  await peer.comesToShow(DOC, "Off\n!");
 });
 
 test("a line that is dragged out of the editor stays in the document", async () => {

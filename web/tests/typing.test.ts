@@ -254,3 +254,47 @@ test("a new entry leaves a line for the one above it, if that is still empty", a
   await first.keyboard.type("Wind rising");
   await expect.poll(() => peer.text("log.md")).toMatch(/\n\nWind rising\n\n## .*\n\nGenerator is off$/);
 });
+
+test("nor does it begin where a colleague has begun a new paragraph", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "Day 1.\n\n");
+  const [first, second] = [await openDoc(peer, "log.md"), await openDoc(peer, "log.md")];
+  await second.keyboard.press("F2");
+  await comesToSay(first, /## .*UTC/);
+  await first.keyboard.type("Wind rising");
+  await expect.poll(() => peer.text("log.md")).toMatch(/\n\nWind rising\n## /);
+});
+
+test("saving goes on after the text around a selection has been replaced", async () => {
+  const peer = await lonePeer();
+  await peer.create("plan.md", "At 1200");
+  const page = await openDoc(peer, "plan.md");
+  for (const key of ["ArrowLeft", "Shift+ArrowLeft", "ControlOrMeta+f"]) await page.keyboard.press(key);
+  await page.locator("input[name=search]").clear();
+  await page.locator("input[name=search]").pressSequentially("1200");
+  await page.locator("input[name=replace]").pressSequentially("1430");
+  await page.getByRole("button", { name: "Replace all" }).click();
+  await peer.comesToShow("plan.md", "At 1430");
+  await peer.edit("plan.md", ...Array.from({ length: 210 }, (): Patch => [0, 0, "."]));
+  await comesToSay(page, ".At 1430");
+  await page.locator(".cm-content").press("ControlOrMeta+End");
+  await page.keyboard.type("!");
+  await peer.comesToShow("plan.md", `${".".repeat(210)}At 1430!`);
+});
+
+test.each([
+  ["all", 4, 11],
+  ["the end", 7, 7],
+])("an undo does not select the text that has replaced %s of an old selection", async (_name, at, count) => {
+  const peer = await lonePeer();
+  await peer.create("plan.md", "Plan\nLeave now\nEnd");
+  const page = await openDoc(peer, "plan.md");
+  for (const key of ["ControlOrMeta+Home", "ArrowDown", "Shift+End", "F2"]) await page.keyboard.press(key);
+  await expect.poll(() => peer.text("plan.md")).toContain("UTC");
+  await peer.edit("plan.md", [at, count, "Sail at dusk"]);
+  await comesToSay(page, "Sail at dusk");
+  await page.keyboard.press("ControlOrMeta+z");
+  await page.keyboard.type("ten");
+  await expect.poll(() => peer.text("plan.md")).toContain("ten");
+  expect(await peer.text("plan.md")).toContain("Sail at dusk");
+});

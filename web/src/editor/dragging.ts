@@ -1,8 +1,8 @@
 // A browser drops the text as it was when the drag began, but what it deletes is the text as it is now. Whatever a
 // colleague changed in between would be gone. So a move takes its text from the document, and a drag out of it only copies.
 
-import { EditorState } from "@codemirror/state";
-import { EditorView } from "@codemirror/view";
+import { EditorState, type SelectionRange } from "@codemirror/state";
+import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 
 const movePresentText = EditorState.transactionFilter.of((transaction) => {
   if (!transaction.isUserEvent("move.drop")) return transaction;
@@ -21,4 +21,28 @@ const onlyCopyToElsewhere = EditorView.domEventHandlers({
   beforeinput: ({ inputType }) => inputType === "deleteByDrag",
 });
 
-export const dragging = [movePresentText, onlyCopyToElsewhere];
+/** If the text around it is replaced, the dragged range turns inside out. CodeMirror would leave that drop to the browser. */
+const dropNoReplacedText = ViewPlugin.fromClass(
+  class {
+    dragged?: SelectionRange;
+
+    update({ changes }: ViewUpdate): void {
+      this.dragged = this.dragged?.map(changes);
+    }
+  },
+  {
+    eventHandlers: {
+      dragstart(_event, view) {
+        this.dragged = view.state.selection.main;
+      },
+      dragend() {
+        this.dragged = undefined;
+      },
+      drop() {
+        return this.dragged !== undefined && this.dragged.from > this.dragged.to;
+      },
+    },
+  },
+);
+
+export const dragging = [movePresentText, dropNoReplacedText, onlyCopyToElsewhere];

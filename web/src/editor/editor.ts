@@ -73,9 +73,13 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       if (transactions.some((it) => isTyping(it) && isRefused(it.changes))) return;
       view.update(transactions);
       for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
-      // What cannot be deleted cannot be selected, or all that is typed over it would be refused too.
       const { empty, from, to, head } = view.state.selection.main;
-      if (!empty && isRefused(view.state.changes({ from, to }))) view.dispatch({ selection: { anchor: head } });
+      if (empty) return;
+      // CodeMirror turns a selection inside out if the text around it is replaced.
+      const isStale = from > to || transactions.some(restoresAnOldSelection);
+      // What cannot be deleted cannot be selected, or all that is typed over it would be refused too.
+      if (isStale || isRefused(view.state.changes({ from, to })))
+        view.dispatch({ selection: { anchor: head }, annotations: Transaction.addToHistory.of(false) });
     },
   });
   const held = new HeldChanges(view, ({ changes, author }) =>
@@ -117,6 +121,15 @@ function restOfSelection(view: EditorView, changes: ChangeSet): EditorSelection 
   if (ends.length === 0) return EditorSelection.single(changes.mapPos(from, -1));
   const [first, last] = [ends[0], ends.at(-1)!];
   return head === to ? EditorSelection.single(first, last) : EditorSelection.single(last, first);
+}
+
+/** A selection from the history may have taken in a colleague's text, unless it has only what is being put back. */
+function restoresAnOldSelection(transaction: Transaction): boolean {
+  if (!["undo", "redo", "select.undo", "select.redo"].some((event) => transaction.isUserEvent(event))) return false;
+  const { from, to } = transaction.newSelection.main;
+  let isPutBack = false;
+  transaction.changes.iterChangedRanges((_from, _to, start, end) => (isPutBack ||= start <= from && to <= end));
+  return !isPutBack;
 }
 
 export function makeReadOnly(view: EditorView): void {

@@ -7,9 +7,9 @@ export function addLogEntry(view: EditorView, name: string): void {
   const { doc, readOnly } = view.state;
   if (readOnly) return;
   const ending = doc.sliceString(Math.max(0, doc.length - 4)).replaceAll("\r", "");
-  const usualGap = doc.length === 0 || ending.endsWith("\n\n") ? "" : ending.endsWith("\n") ? "\n" : "\n\n";
-  // Whoever began an entry that is still empty is about to type at the very end, and needs a line for it.
-  const gap = usualGap === "" && doc.lines > 2 && doc.line(doc.lines - 2).text.startsWith("## ") ? "\n\n" : usualGap;
+  // A colleague may be about to type at the very end, and needs a line for it.
+  const isEntryEmpty = ending.endsWith("\n\n") && doc.line(doc.lines - 2).text.startsWith("## ");
+  const gap = doc.length === 0 ? "" : ending.endsWith("\n") && !isEntryEmpty ? "\n" : "\n\n";
   const insert = `${gap}## ${utc(Date.now() / 1000)}, ${name}\n\n`;
   view.dispatch({
     changes: { from: doc.length, insert },

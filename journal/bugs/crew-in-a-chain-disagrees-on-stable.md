@@ -23,3 +23,5 @@ The refused base ends the third's subscription, not the second's. The rule is as
 In the script, the first laptop is admitted and removed once more, after a cleanup, while the other two have read only of its first removal. Only then do they take its word before its ledger.
 
 **Cost.** None: the one subscription comes later.
+
+**Independent reading.** Reading found no fault. At 2eaeb763, 300 fresh voyages from 145132051 pass, and three cases of returns hold on real peers. This history itself was not tried on real peers.

@@ -14,3 +14,5 @@ With two voters ashore it names the author. No earlier program warned either.
 **Fix.** No disk at the author's site counts (`is_cut_beyond_both`). If that site and this peer have most of the voters, some other member must have acknowledged the cut.
 
 **Cost.** It warns more often where one site has most of the voters. A laptop that is by itself then names that site's authors whose edits are not yet stable, unless it has read that a third site holds the newest cut.
+
+**Independent reading.** On real peers the author was named also after a restart, and beside a retired laptop. It is [not named](last-copy-of-a-stable-cut-is-not-named.md) if the ship's council had removed the shore.

@@ -12,3 +12,5 @@
 **Fix.** While the council waits for an absent voter, no member in contact is named.
 
 **Cost.** One that is truly behind is named only once there is a council.
+
+**Independent reading.** Reading found no fault beyond that cost. On real peers with no council, absent members were still named.

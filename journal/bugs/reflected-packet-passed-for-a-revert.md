@@ -14,3 +14,6 @@ On a quiet machine the test mostly ends before the peer has sent anything that c
 To take no acknowledgement for proof was the other way. That would lose text after a true revert, if the peer then finds another parent.
 
 **Cost.** The protocol changes, and no packet grows. A changed program can still forge such an acknowledgement, as it can [write any text](../../docs/limits.md#trust).
+
+**Independent reading.** Every segment, parity, welcome and reset has the id of its receiver. On real peers, links came back after stops and kills, and the cases of a dead parent, a sender that restarts and a snapshot with memory hold.
+No packet was sent back to a real peer.

@@ -21,3 +21,5 @@ The script needs a receiver at another site that holds a later checkpoint than t
 
 **Cost.** A neighbour whose copy is damaged asks in the same way. It no longer gets such a sender's preview, or the changes that follow it, and waits for a base as it does beside any other sender.
 The two still [write apart](shipmates-write-apart-on-a-preview.md) in the previewed document itself.
+
+**Independent reading.** Reading found no fault. At 2eaeb763, 300 fresh voyages from 145132051 pass, and three cases of returns hold on real peers. This history itself was not tried on real peers.

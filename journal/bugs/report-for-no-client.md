@@ -13,3 +13,5 @@
 **Fix.** A start that finds a hole in the receipts, the reports or the changes that await a look, or a lost commit, ends the quiet for every report. The seed passes.
 
 **Cost.** After such damage, a member sees the `exact` reports of all its edits that have ever waited with another's.
+
+**Independent reading.** The seed fails at 14b8a757 and passes at 2eaeb763. Reading found no fault. It was not tried on real peers.

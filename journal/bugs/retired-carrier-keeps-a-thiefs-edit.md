@@ -15,3 +15,6 @@ But the entries were lost then too, thief or no thief.
 **Fix.** Such a peer refreshes an old copy that has a revoked author's changes, as any other peer does while the council is silent, but at once. That makes the old copy anew without them, and keeps their text as a report.
 
 **Cost.** One pass over each such document, when the peer hears of the revocation. What others typed in the thief's text stands at the nearest place that is left.
+
+**Independent reading.** On real peers, with the carrier retired or revoked, in documents that the shore, the thief, the dead shipmate and the carrier had made, and with typing by the last two inside the thief's text.
+All their text was shown and exported, the thief's was gone and reported once, and the peer was idle afterwards. A preview or a damaged copy was not tried.

@@ -7,3 +7,16 @@
 - **The two `known_issue_the_retry_of_an_edit_that_was_written_off_…`** are one ordinary test with the same assertion. It also has an insert, a delete, a recall and a restart, and demands that some history loses the edit.
 - **`known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since`** shares its histories with a new test of a keystroke. Its assertions are the same.
 - **The replays of seeds 483949052, 689342123 and 689343365** gave way to scripts, each of which fails at 14b8a757 as its seed does.
+
+## Verdicts of an independent reader
+
+1. **`Fleet::verdict`: the old check was wrong, and the new one is as strict but for one thing.** The manual promises that wait, and 240 s is the peer's own. Seed 689342123 fails at 14b8a757 and passes at 2eaeb763.
+   But the wait is not tied to an old disk, and counts from rest and not from the last meeting. A sound peer that held back its list for three minutes would now pass.
+2. **`Fleet::retry`: the old check was wrong for a lost edit, and the new one is looser than that needs.** A write-off's ids are of all documents, kept or not, and a delete never has text.
+   So it excuses the refusal of any delete among them, also in a document that lost nothing. One script holds that case, and the fuzzer does not.
+   It also excuses [the refusal of a kept delete](../bugs/retry-of-a-kept-delete-is-refused.md), which the old check rightly failed, and `Damaged` from a peer that is not damaged. It still takes "saved" for a lost edit, so only the scripts would see the bug return.
+   Beside it, `retry_forgotten` asks nothing about any edit among those ids, which [hides a double](../bugs/write-off-elsewhere-doubles-a-retry.md).
+3. **The two tests of a written-off retry: stricter.** The assertion is the same, and there are more requests and a demand that some history loses the edit. Any refusal passes, as before.
+4. **The backup's test: as strict.** Same histories, same three assertions.
+5. **The three seeds: as strict.** All three expected a failure. 689342123 and 689343365 fail at 14b8a757 and pass at 2eaeb763. 483949052 still fails, as its journal file says, but on the ids of a later retry:
+   its script asserts the unreported double, and not that answer. The scripts were read, and not run.

@@ -204,6 +204,26 @@ def carrier_outlives_the_councils_ship():
         expect_a_warning(tender)
 
 
+def carrier_outlives_a_ship_that_removed_the_shore():
+    """The same, but the ship's council has removed the silent shore, as its policy does after a week. In the control it has not."""
+    with fleet("a", "b") as peers:
+        a, b = peers
+        dead, bridge, tender = join(peers, "dead", "ship"), join(peers, "bridge", "ship"), join(peers, "tender")
+        a.cli("voters", *(voters := ["a", "bridge", "dead"]))
+        until("the voters sit", lambda: all(it.voters() == voters for it in peers))
+        time.sleep(3)
+        stop(a, b)
+        if TRIGGER:
+            dead.cli("remove", "a", "b")
+        dead.write("log", "Weeks of log.\n")
+        until("the tender has it", lambda: "Weeks" in tender.text())
+        time.sleep(20)
+        dead.stop(signal.SIGKILL)
+        bridge.stop(signal.SIGKILL)
+        time.sleep(15)
+        expect_a_warning(tender)
+
+
 def retired_carrier_keeps_a_thiefs_edit():
     """A stolen laptop replaces all the text aboard, and is revoked. The carrier is retired. The control only removes it."""
     with fleet("a", "b", "c", voters="abc") as peers:
@@ -276,4 +296,5 @@ if __name__ == "__main__":
     main(rsync_of_a_snapshot_passes_for_a_restart, rsync_of_the_voters_snapshots_forks_the_fleet,
          chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent,
          carrier_moves_site, carrier_at_another_site, retired_carrier_drops_its_mates_log, emptied_volume_with_lost_and_found,
-         lost_commit_takes_a_report, carrier_outlives_the_councils_ship, retired_carrier_keeps_a_thiefs_edit)
+         lost_commit_takes_a_report, carrier_outlives_the_councils_ship, retired_carrier_keeps_a_thiefs_edit,
+         carrier_outlives_a_ship_that_removed_the_shore)

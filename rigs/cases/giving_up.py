@@ -4,6 +4,7 @@
 Each case has a keyword argument that takes its trigger away. CONTROL=1 runs the cases that way, and they must then hold.
 """
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -212,9 +213,48 @@ def sound_author_is_not_told_of_a_move(is_compacted=True):
         expect(soon(lambda: reports(b), 20), "its edit has moved, and it has no report")
 
 
+def write_off_elsewhere_doubles_a_retry(is_damaged=True):
+    """A member loses its disk, and the voter's `log` is written off. The member's append to another document is sound, and retried."""
+    with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
+        b.write("fuel", "Fuel.\n")
+        until("everyone holds it", lambda: b.status()["reach"] == "everyone")
+        stop(ship)
+        b.call(path("fuel") + "/append", request := {"id": "drawn", "text": LINE})
+        a.write("log", paste := os.urandom(100_000).hex())
+        until("it spreads", lambda: paste in b.text() and LINE in a.text("fuel"))
+        time.sleep(20)
+        stop(b)
+        shutil.rmtree(b.dir / "data")
+        flip_past_parity(a, paste[1000:1016]) if is_damaged else stop(a)
+        start(a, ship, b)
+        until("all are sound", lambda: a.text() == b.text() == ship.text() and b.status()["confirmed"], 240)
+        until("the first try is back", lambda: LINE in b.text("fuel"))
+        soon(lambda: b.call(path("fuel") + "/append", request), 20)
+        expect(b.text("fuel").count(LINE) == 1, f"it reads {b.text('fuel')!r}")
+
+
+def retry_of_a_kept_delete_is_refused(is_damaged=True):
+    """A write-off takes a paste, and keeps a later delete, which is retried."""
+    with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
+        stop(ship)
+        a.write("log", paste := os.urandom(100_000).hex())
+        until("it spreads", lambda: paste in b.text())
+        time.sleep(20)
+        first = b.call(path("log") + "/edits", request := {"id": "cut", "patches": [[0, 4, ""]]})
+        until("it spreads", lambda: a.text() == b.text())
+        time.sleep(3)
+        for peer in (a, b):
+            flip_past_parity(peer, paste[1000:1016]) if is_damaged else stop(peer)
+        start(a, b, ship)
+        until("all are sound", lambda: a.text() == b.text() == ship.text() and b.status()["confirmed"], 240)
+        until("the delete is kept", lambda: b.text().startswith("1."), 1)
+        expect(soon(lambda: b.call(path("log") + "/edits", request)["ids"] == first["ids"], 10), "its retry is not answered as saved")
+
+
 CASES = [interrupted_give_up_goes_on, interrupted_give_up_holds_up_the_next, interrupted_give_up_doubles_its_text,
          late_give_up_doubles_its_text, late_give_up_cannot_be_finished, second_give_up_stops_at_what_is_done,
-         second_give_up_brings_deleted_text_back, sound_author_is_not_told_of_a_move]
+         second_give_up_brings_deleted_text_back, sound_author_is_not_told_of_a_move, write_off_elsewhere_doubles_a_retry,
+         retry_of_a_kept_delete_is_refused]
 
 if __name__ == "__main__":
     main(*map(without_its_trigger, CASES) if os.environ.get("CONTROL") else CASES)

@@ -10,7 +10,9 @@
 
 **Cause.** Only hidden folders were left out. The default folder lies in one, but a `--dir` need not.
 
-**Fix.** A folder that has a file `key` beside `key.spare`, `api-token` or `config.toml` is left out, with a note. That covers other peers and backups too.
+**Fix.** A folder that has a file `key` beside `key.spare` or `api-token`, or one of a key's size beside `config.toml`, is left out, with a note. That covers other peers and backups too.
 To import such a folder itself, or a file right in it, is refused. An export inside it still works.
 
 **Cost.** A folder of documents that have those very names is refused too. A lone copy of a key is not recognised.
+
+**Independent reading.** The case holds on real peers. The fix [took some documents for a peer's files](documents-taken-for-a-peers-folder.md), which is mended.

@@ -13,3 +13,5 @@
 **Fix.** It also asks again when the roster has. A refusal changes neither, so this cannot loop.
 
 **Cost.** One motion for each refused newcomer in contact, at each change of the roster.
+
+**Independent reading.** The case holds on real peers. Read for a loop, and for a change that is missed while a request is pending. Nothing was found.

@@ -14,3 +14,5 @@ would go on once there was contact with the founder, which was running and in re
 **Fix.** The advice names both, and the way out: `join` again with a new ticket. The manual says that a ticket needs one of the members that it names.
 
 **Cost.** None. The old ticket still does not join, and the newcomer does not learn which of the two it is: for that a retired peer would have to give strangers addresses or news.
+
+**Independent reading.** The case holds on real peers. It checks only the advice. The test also follows it.

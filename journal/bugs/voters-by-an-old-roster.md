@@ -13,3 +13,5 @@
 **Fix.** It first has the council decide a motion that changes nothing, unless it was given only keys.
 
 **Cost.** Naming voters takes two decisions, and a misspelt name is refused only after the first.
+
+**Independent reading.** The case holds on real peers. With no quorum, or `--wait 0s`, a request by name is now dropped, and says so. It took no effect later.

@@ -838,12 +838,29 @@ async fn an_import_leaves_out_a_peers_own_folder() {
 }
 
 #[tokio::test]
+async fn documents_with_the_names_of_a_peers_files_are_imported() {
+    let [ada] = fleet(["ada"], "one").await;
+    for name in ["key", "config.toml", "radio/key", "radio/config.toml"] {
+        write(&ada, name, "One.\n").await;
+    }
+    ada.says("export work");
+    put_file(&ada, "work/radio/key", "Two.\n");
+    ada.says("import work");
+    assert_eq!(ada.read("radio/key").await.unwrap().text, "Two.\n");
+    for file in ["key", "config.toml"] {
+        copy(&ada, &format!("peer/{file}"), "work/radio");
+    }
+    ada.refuses("import work/radio", "a peer's own folder");
+}
+
+#[tokio::test]
 async fn a_file_with_no_base_adds_to_no_document_while_its_site_is_cut_off() {
     let [mut ada, bo] = fleet(["ada", "bo"], "Day 1.\n").await;
     ada.stop();
     bo.reaches("it is cut off", |status| status.confirmed && status.in_contact == 1).await;
     put_file(&bo, "log", "Day 1.\nDay 2.\n");
     bo.refuses("import log", "no other site is in contact");
+    bo.refuses("import log --replace", "no other site is in contact");
     put_file(&bo, "new", "Ice.\n");
     assert!(warnings(&bo, "import new").contains("will stand twice"));
     assert_eq!(bo.read("new").await.unwrap().text, "Ice.\n");

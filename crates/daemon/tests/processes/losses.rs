@@ -303,13 +303,14 @@ async fn an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_
     let [_shore, ship] = an_old_disk_beside_a_damaged_one(Some("None yet. ")).await;
     // Whenever a stall of the machine breaks the contact, the ship is alone, and rightly answers from what it has.
     until("it searches the rest, names the readings, and answers nothing from them", async || {
-        let search = ship.output("search Day", "");
+        let (search, cat) = (ship.output("search Day", ""), ship.output("cat readings", ""));
+        assert!(!cat.status.success() || String::from_utf8_lossy(&cat.stderr).contains("may be old"), "{cat:?}");
         let is_so = search.status.success()
             && String::from_utf8_lossy(&search.stdout).contains("Day 1.")
             && String::from_utf8_lossy(&search.stderr).contains("waits for the rest of readings")
             // A script that does not know of `unread` must not take that for a match, nor the answer for whole.
             && ship.client().get::<serde_json::Value>("/v1/search?q=Day").await.is_err()
-            && !ship.output("cat readings", "").status.success();
+            && !cat.status.success();
         is_so.then_some(())
     })
     .await;

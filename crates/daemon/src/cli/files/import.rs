@@ -115,6 +115,9 @@ impl Importer<'_> {
         if held.text != text {
             self.require_edits(&held)?;
             ensure!(base.is_some() || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
+            if base.is_none() && !self.bases.is_some_and(Bases::is_salvage) {
+                self.require_contact(&held)?;
+            }
         }
         self.bring_in(&held.text.clone(), &[], text, held, None, Sent::Never).await
     }
@@ -191,15 +194,22 @@ impl Importer<'_> {
             self.name
         );
         ensure!(text == held.text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
-        if text != held.text && self.is_cut_off() && !self.options.force {
-            // A longer text is just what a copy of the document from elsewhere would have.
+        if text != held.text {
+            self.require_contact(&held)?;
+        }
+        self.bring_in(&held.text.clone(), &[], text, held, None, sent).await
+    }
+
+    /// For a file that has no base. What it adds is just what a copy of the document from elsewhere would have.
+    fn require_contact(&self, held: &Compared) -> Result<()> {
+        if self.is_cut_off() && !self.options.force {
             ensure!(held.text.is_empty(), CUT_OFF);
             warn(&format!(
                 "no other site is in contact; if {} was made there too, its text will stand twice",
                 self.name
             ));
         }
-        self.bring_in(&held.text.clone(), &[], text, held, None, sent).await
+        Ok(())
     }
 
     /// Text that the peer has yet to get would count as deleted, or be typed a second time.

@@ -9,6 +9,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+/// 64 hex digits and a line break.
+const KEY_FILE_BYTES: u64 = 65;
+
 pub struct Source {
     pub root: Dir,
     /// Their paths below `root`.
@@ -29,7 +32,7 @@ impl Source {
         };
         let around = if path.is_dir() { &path } else { path.parent().unwrap_or(&path) };
         ensure!(
-            !is_a_peers(|name| around.join(name).is_file()),
+            !is_a_peers(|name| around.join(name).metadata().ok().filter(|it| it.is_file()).map(|it| it.len())),
             "{} is a peer's own folder, whose key and token must stay private; keep documents in another",
             around.display()
         );
@@ -82,9 +85,11 @@ fn folders_of(given: &Path) -> PathBuf {
     given.parent().filter(|_| is_plain).into_iter().flatten().filter(|part| *part != ".").collect()
 }
 
-/// Whether a folder that `has` such files is that of a peer: this one, another, or a backup.
-fn is_a_peers(has: impl Fn(&str) -> bool) -> bool {
-    has("key") && ["key.spare", "api-token", "config.toml"].into_iter().any(has)
+/// Whether a folder whose files have such a `size` is that of a peer: this one, another, or a backup.
+fn is_a_peers(size: impl Fn(&str) -> Option<u64>) -> bool {
+    let has = |name| size(name).is_some();
+    // Documents may well be called `key` and `config.toml`.
+    has("key") && (has("key.spare") || has("api-token")) || size("key") == Some(KEY_FILE_BYTES) && has("config.toml")
 }
 
 /// Hidden files, links, peers' folders, other exports and the oddments of a salvage are left out.
@@ -92,9 +97,10 @@ fn list(root: &Dir, folder: &Path, is_salvage: bool, files: &mut Vec<PathBuf>) -
     for entry in root.read_dir(Path::new(".").join(folder))? {
         let entry = entry?;
         let (path, kind) = (folder.join(entry.file_name()), entry.file_type()?);
+        let size = |name: &str| root.metadata(path.join(name)).ok().filter(|it| it.is_file()).map(|it| it.len());
         match kind {
             _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
-            kind if kind.is_dir() && is_a_peers(|name| root.is_file(path.join(name))) => {
+            kind if kind.is_dir() && is_a_peers(size) => {
                 eprintln!("note: {path:?} is left out, since it is a peer's own folder, with its key")
             }
             kind if kind.is_dir() && root.exists(path.join(BASES)) => {

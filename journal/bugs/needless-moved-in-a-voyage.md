@@ -16,3 +16,7 @@ A re-issue puts it right after the nearest live character, and so before the mar
 **Cost.** A few more passes over both copies at a refresh or re-issue, if something has moved before.
 
 Seed 483950723 had [another cause](move-spread-through-an-edit-of-several-patches.md).
+
+**Independent reading.** No false `exact` was found. Live text is still compared with all live text, and `unmoored` still finds a passage that has lost its footing, so only a pass that nobody can see is forgiven.
+On real peers the script's last edit is `moved` without the fix and `exact` with it. If the passage's new neighbour is deleted too, it is `moved` in both.
+The fix was also in [the random comparison](move-spread-through-an-edit-of-several-patches.md), where the one false `exact` had another cause.

@@ -14,3 +14,6 @@ It kept its own order, and the parent had no reason to send again.
 **Fix.** It refreshes first, and then takes its parent's order.
 
 **Cost.** One refresh comes up to 45 seconds sooner.
+
+**Independent reading.** It is the ordinary refresh, on a whole and undamaged copy, so it records moves as any other does. Only the peer that yields makes it, so two peers cannot keep each other refreshing.
+Voyage 689341489 fails without the fix and passes with it. It was not tried on real peers.

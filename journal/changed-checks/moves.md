@@ -12,3 +12,10 @@
 
 It was weaker in one way. It took out `it_has_if_that_text_went_before_the_mate_issued_the_passage` whole, though the half that demands `moved` holds without `stayed`, and `make test` had nothing else for a carrier's second move.
 `it_has_moved_if_that_text_went_before_the_mate_issued_the_passage` is that half, and also has a carrier whose old copy had taken in the delete.
+
+## The verdict on the table, by a reader who did not write c3b3e67d
+
+**Both are as strict.** The four seeds pass, and each of the four scripts fails with the fixes taken out. A script asserts the very report or text, and then all promises.
+The shared steps are the old ones in the old order, and the added `assert_promises_kept` cannot satisfy the expected panic, which is matched by its words.
+
+Since then [one of those fixes](../bugs/move-spread-through-an-edit-of-several-patches.md) was undone. Its script is a `known_issue_` with the same steps and outcomes, and seed 483950723 is expected to fail again.

@@ -36,12 +36,14 @@ pub(super) fn judge(
     changes.iter().map(outcome).collect()
 }
 
-/// Adds to `moved` the inserts that went along with it: those that are anchored in it, or in another that did. The rest of
-/// such a change may be elsewhere in the text. The changes come in causal order.
+/// Adds to `moved` the changes that went along with it: those that are anchored in it, or in another that did. They come
+/// in causal order.
 pub fn add_followers<'a>(moved: &mut Version, changes: impl IntoIterator<Item = &'a Change>) {
-    for edit in changes.into_iter().flat_map(|change| &change.edits) {
-        if matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if moved.contains(*anchor)) {
-            moved.insert(edit.span());
+    for change in changes {
+        let follows =
+            |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if moved.contains(*anchor));
+        if change.edits.iter().any(follows) {
+            moved.insert(change.span());
         }
     }
 }

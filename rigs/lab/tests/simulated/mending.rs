@@ -2,6 +2,7 @@
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
 use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
+use crate::reports::remove_and_outrun;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Outcome, Reply, Request, State};
@@ -753,6 +754,85 @@ fn a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report() {
         }
         assert!(losses > 0);
     }
+}
+
+/// A removed laptop's edit is brought home by its mate, and written off before it returns. Cleanup has passed the edit, or
+/// waits for the camp. Gives what the laptop is told, beside its loss.
+fn told_after_a_write_off(edit: impl FnOnce(&mut Fleet, usize), dies: bool, camp_is_waited_for: bool) -> Vec<Outcome> {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 1, 3], "Day 1. Fog.") });
+    let [ada, bo, ship, mate, camp] = [0, 1, 2, 3, 4];
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    if !dies {
+        fleet.stop(camp);
+    }
+    fleet.isolate(&[bo, mate]);
+    edit(&mut fleet, bo);
+    fleet.settle();
+    remove_and_outrun(&mut fleet, &[bo, mate]);
+    [ship, camp, bo].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.heal();
+    fleet.settle();
+    assert_ne!(fleet.text(ada), "Log. Day 1. Fog.");
+    fleet.stop(mate);
+    fleet.agree(ada, Order::Retire(vec![mate]));
+    if !camp_is_waited_for {
+        fleet.agree(ada, Order::Remove(vec![camp]));
+    }
+    fleet.append(ada, &"Day 2.".repeat(100));
+    fleet.settle();
+    write_off_without_the_author(&mut fleet, [ada, bo, ship]);
+    assert_eq!(fleet.text(bo), "Log. Day 1. Fog.");
+    assert!(!fleet.losses(bo).is_empty());
+    let told = fleet.reports(bo).iter().map(|it| it.outcome).collect();
+    come_home(&mut fleet, camp);
+    fleet.assert_promises_kept();
+    told
+}
+
+#[test]
+fn a_sound_author_has_no_report_of_a_carried_edit_that_is_written_off() {
+    assert_eq!(told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), true, true), []);
+}
+
+#[test]
+#[should_panic(expected = "it is written off")]
+fn known_issue_a_stranded_edit_that_is_written_off_is_exact_once_cleanup_has_passed() {
+    let told = told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), true, false);
+    assert!(!told.contains(&Outcome::Exact), "it is written off");
+}
+
+#[test]
+#[should_panic(expected = "it is written off")]
+fn known_issue_an_edit_that_never_died_is_exact_though_it_is_written_off() {
+    let told = told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), false, true);
+    assert!(!told.contains(&Outcome::Exact), "it is written off");
+}
+
+#[test]
+#[should_panic(expected = "it is written off")]
+fn known_issue_a_delete_is_exact_though_a_write_off_has_brought_its_text_back() {
+    let told = told_after_a_write_off(|fleet, bo| fleet.delete(bo, " Fog."), false, true);
+    assert!(!told.contains(&Outcome::Exact), "it is written off");
+}
+
+#[test]
+#[should_panic(expected = "it is written off")]
+fn known_issue_an_exact_from_before_a_write_off_stands() {
+    let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.isolate(&[bo]);
+    fleet.append(bo, "Day 2.");
+    fleet.agree(ada, Order::Remove(vec![bo]));
+    fleet.heal();
+    fleet.settle();
+    fleet.flip_a_bit(ada, "Day 2");
+    write_off_without_the_author(&mut fleet, peers);
+    assert_eq!(fleet.text(bo), "Day 1.");
+    assert!(fleet.losses(bo).iter().any(|loss| loss.what == Lost::Text("Day 2.".into())));
+    assert!(fleet.reports(bo).iter().all(|it| it.outcome != Outcome::Exact), "it is written off");
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# An edit is `exact` though it followed a shipmate's edit that moved without a claim
+
+- Class: wrong
+- State: open
+- Found by: an independent test of [a fix for needless moves](move-spread-through-an-edit-of-several-patches.md), with random scripts in the simulator
+- Cases: none
+- Test: `known_issue_an_edit_that_follows_an_unclaimed_move_is_exact` in `rigs/lab/tests/simulated/crews.rs`
+
+**How it showed.** A crew has heard of its removal. One laptop types on text that the shore deletes, and its mate types on from that while the two are apart. The first comes home, and is told `moved`.
+The mate's edit goes along, and is `exact`. No text is lost, and it still stands right after the words that it continued.
+
+**Cause.** An edit that is stranded from birth needs no claim, so `Claims::make` leaves it out of `moved`. And an author takes only a claim's word that another's edit has moved.
+A carrier claims again for an unforeseen move only if it holds the follower.
+
+**What was tried.** Nothing. A claim would have to speak of ids that it does not claim, and the last fix that changed what claims list gave a false `exact`.

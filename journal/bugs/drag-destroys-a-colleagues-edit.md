@@ -16,3 +16,5 @@
 
 **Independent reading.** In Chromium, moves kept CRLF and emoji whole, could be undone, and took along each of five kinds of change, also after a re-read. But if the text was replaced with all around it,
 CodeMirror threw, and the browser dropped the deleted words. Now that drop does nothing: `nor does text that was replaced with all around it`.
+
+**Independent reading of that.** It holds for three kinds of replacement, but then [the editor refused all drops](page-refused-drops-after-a-drag.md), which is mended.

@@ -13,3 +13,5 @@
 **Fix.** Such a selection becomes a cursor.
 
 **Cost.** None.
+
+**Independent reading.** Its test holds in Chromium. So did over 40 random runs of 40 steps on two real peers, which mixed replacing, selecting, undo, F2 and edits that force a re-read: the page threw nothing, and saved to the end.

@@ -16,3 +16,5 @@
 
 **Independent reading.** It holds with CRLF too. The two still ran together if the first writer had just begun a new paragraph, so now an entry always begins with a line end, at the cost of one more empty line there:
 `nor does it begin where a colleague has begun a new paragraph`. Only in an empty document does the heading still go right at a colleague's cursor.
+
+**Independent reading of that.** After each of eleven endings, with CRLF, a lone CR and empty entries among them, both writers kept their own lines.

@@ -13,3 +13,5 @@
 **Fix.** A selection from the history becomes a cursor, unless it lies in the text that is being put back.
 
 **Cost.** Ctrl U brings back only the cursor.
+
+**Independent reading.** Its tests hold in Chromium. Of over 500 random undos, redos and Ctrl U among a colleague's edits, none was seen to select a colleague's new text. An input method was not tried with them.

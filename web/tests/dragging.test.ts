@@ -49,6 +49,24 @@ test("nor does text that was replaced with all around it", async () => {
   await peer.comesToShow(DOC, "Off\n!");
 });
 
+test("text from elsewhere is dropped though the end of such a drag was never announced", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "Pump 2 on\n");
+  const page = await openDoc(peer, DOC);
+  for (const key of ["ControlOrMeta+Home", "ArrowRight", "Shift+ArrowRight"]) await page.keyboard.press(key);
+  await page.locator(".cm-content").dispatchEvent("dragstart");
+  await peer.edit(DOC, [0, 9, "Off"]);
+  await comesToShow(page, "Off\n");
+  await page.locator(".cm-content").evaluate((content) => {
+    const dataTransfer = new DataTransfer();
+    dataTransfer.setData("text/plain", "Crevasse");
+    const { x, y, height } = content.lastElementChild!.getBoundingClientRect();
+    const place = { clientX: x + 100, clientY: y + height / 2 };
+    content.dispatchEvent(new DragEvent("drop", { dataTransfer, ...place }));
+  });
+  await peer.comesToShow(DOC, "Off\nCrevasse");
+});
+
 test("a line that is dragged out of the editor stays in the document", async () => {
   const { peer, page } = await drag([5, 1, "3"], "Pump 3 on\nRadio\n", "input[name=replace]");
   await expect.poll(() => page.locator("input[name=replace]").inputValue()).toContain("Pump");

@@ -4,6 +4,8 @@
 import { EditorState, type SelectionRange } from "@codemirror/state";
 import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 
+const DRAG_ID = "application/x-driftline-drag";
+
 const movePresentText = EditorState.transactionFilter.of((transaction) => {
   if (!transaction.isUserEvent("move.drop")) return transaction;
   const parts: { from: number; to: number }[] = [];
@@ -25,6 +27,7 @@ const onlyCopyToElsewhere = EditorView.domEventHandlers({
 const dropNoReplacedText = ViewPlugin.fromClass(
   class {
     dragged?: SelectionRange;
+    id?: string;
 
     update({ changes }: ViewUpdate): void {
       this.dragged = this.dragged?.map(changes);
@@ -32,13 +35,17 @@ const dropNoReplacedText = ViewPlugin.fromClass(
   },
   {
     eventHandlers: {
-      dragstart(_event, view) {
+      dragstart({ dataTransfer }, view) {
         this.dragged = view.state.selection.main;
+        this.id = String(Math.random());
+        dataTransfer?.setData(DRAG_ID, this.id);
       },
       dragend() {
         this.dragged = undefined;
       },
-      drop() {
+      drop({ dataTransfer }, view) {
+        // No end of a drag is announced if its line has been drawn anew, so a drop from elsewhere would pass for it.
+        if (dataTransfer?.getData(DRAG_ID) !== this.id) view.contentDOM.dispatchEvent(new DragEvent("dragend"));
         return this.dragged !== undefined && this.dragged.from > this.dragged.to;
       },
     },

@@ -19,4 +19,4 @@
 **Since then** an added or changed line is named if the other side has changed any word of its heading. For a field, such as "fuel: ok", a number counts too, and so does the first line of its paragraph.
 Above other lines they do not, since that is how [the date of a list](import-doubled-a-job-in-a-plain-list.md) changes, or its first entry. To name those too would fail `a_list_merges_though_its_title_or_its_first_job_is_new`, whose texts have the very same shape.
 
-**Independent reading.** On a real peer, a reworded heading is named also with CRLF and in Chinese, and 1,489 random merges ran with no error. [One further up is not](import-heeds-only-the-nearest-heading.md).
+**Independent reading.** On a real peer, a reworded heading is named also with CRLF and in Chinese, and 1,489 random merges ran with no error. [One further up was not](import-heeds-only-the-nearest-heading.md), which is mended.

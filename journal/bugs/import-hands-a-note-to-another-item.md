@@ -15,4 +15,4 @@ It is older than [the warning for notes](import-leaves-a-note-whose-item-is-gone
 
 **Cost.** More warnings, as for a note under an item whose spelling was corrected. No text changes.
 
-**Independent reading.** On a real peer, a note under a replaced item is named, also in Chinese. [A figure alone is not](import-heeds-only-the-nearest-heading.md).
+**Independent reading.** On a real peer, a note under a replaced item is named, also in Chinese. [A figure alone was not](import-heeds-only-the-nearest-heading.md), which is mended.

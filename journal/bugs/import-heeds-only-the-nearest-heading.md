@@ -1,14 +1,19 @@
 # `import` does not name a change if a heading further up has been reworded
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent tester of the page's last fixes
 - Cases: `import_fills_in_a_part_of_another_form`
-- Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`
+- Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`, and `or_its_name_stands_further_up` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
 
 **How it showed.** A colleague made "# Crane" of "# Boat", and the file made "fuel: LEAK" of "fuel: ok" under "## Engine" below it. Nothing was named.
 Nor is it if the form's name is a field, as in "name: Boat", or has no `#` and an empty or a ruled line below it, or if the changed line is just a figure under an item.
 
-**Cause.** `under_new_names` looks only at the nearest heading. It is older than [that warning](import-filled-in-another-form.md).
+**Cause.** `under_new_names` looked only at the nearest heading. It is older than [that warning](import-filled-in-another-form.md).
 
-**Fix.** None was tried, for lack of time. To look at every heading above would name all changes to a document whose title was corrected.
+**Fix.** Every heading above counts. For a field, so do the first field of its paragraph and the nearest title with no `#`, also beyond an empty line. A figure belongs to the item of a list above it. No merged text changes.
+
+**Cost.** More warnings: for all of the other side's changes to a document whose `#` title was reworded, and for a field if the other side has changed the first of its paragraph.
+
+**Left.** A name that is not in the first field, or has another title with no `#` below it, is not seen: `known_issue_a_form_is_not_named_if_its_name_is_in_the_middle`. To count every field would name all work by two people on one form.
+Nobody but its author has tried the fix.

@@ -1,8 +1,9 @@
 //! Added and changed lines that would pass for part of another section than the one that they were written in.
 
-use super::super::lines::{Line, after_item_number, has_time, words};
+use super::super::lines::{Line, after_item_number, has_time, is_item, words};
 use super::side::Side;
 use std::collections::HashSet;
+use std::iter::successors;
 
 /// If the `later` lines, which were added below `above`, would pass for part of a section or an item that the `earlier`
 /// begin: how many of those come before it.
@@ -70,7 +71,7 @@ pub fn strays(side: &Side, merged: &[Line], sources: impl Iterator<Item = Option
     strayed.chain(firsts().chain(changed).filter(|&at| has_a_new_name[at]).filter_map(|at| places[at])).collect()
 }
 
-/// For each line, whether its heading or an item above it has other words in `wordings`, which are what the lines have
+/// For each line, whether a heading or an item above it has other words in `wordings`, which are what the lines have
 /// become. Nothing tells a new name from a new thing in the same place.
 fn under_new_names<'a>(
     lines: &[Line],
@@ -82,13 +83,22 @@ fn under_new_names<'a>(
     let is_under_one = |(at, it): (usize, &Surroundings)| {
         is_in_a_new_item[at] = it.item.is_some_and(|item| rewordings[item].is_another_item || is_in_a_new_item[item]);
         // Above a list or a log, a number is mostly a date, and a first line just an entry. Above a form, they name it.
-        let is_a_field = lines[at].text.contains(": ") && !has_time(lines[at].text);
+        let is_a_field = is_a_field(&lines[at]);
+        let mut headings = successors(it.heading, |&heading| surroundings[heading].heading);
         let is_a_forms_new_name = |title: usize| is_a_field && rewordings[title].has_other_words_or_numbers;
         is_in_a_new_item[at]
-            || it.heading.is_some_and(|heading| rewordings[heading].has_other_words || is_a_forms_new_name(heading))
-            || it.title.is_some_and(is_a_forms_new_name)
+            || headings.any(|heading| rewordings[heading].has_other_words || is_a_forms_new_name(heading))
+            || [it.title, it.first_field].into_iter().flatten().any(is_a_forms_new_name)
     };
     surroundings.iter().enumerate().map(is_under_one).collect()
+}
+
+fn is_listed(line: &Line) -> bool {
+    is_item(line.text) || ["- ", "* ", "+ "].iter().any(|mark| line.text.trim_start().starts_with(mark))
+}
+
+fn is_a_field(line: &Line) -> bool {
+    line.text.contains(": ") && !has_time(line.text)
 }
 
 #[derive(Default)]
@@ -133,30 +143,37 @@ struct Surroundings {
     /// For a heading, the one of which it is a part.
     heading: Option<usize>,
     paragraph: usize,
-    /// The first line of its paragraph, if that could be a heading with no "#".
+    /// The nearest first line of a paragraph that could be a heading with no "#".
     title: Option<usize>,
-    /// The nearest line above that is indented less. Figures alone are only padded, and have none.
+    /// The first field of its paragraph, which may name the form.
+    first_field: Option<usize>,
+    /// The nearest line above that is indented less. Figures alone are only padded, unless they are in a list.
     item: Option<usize>,
 }
 
 fn surroundings(lines: &[Line]) -> Vec<Surroundings> {
     let (mut all, mut headings, mut above, mut paragraph) = (Vec::new(), Vec::new(), None, 0);
     let mut items: Vec<(usize, usize)> = Vec::new();
-    let mut title = None;
+    let (mut title, mut first_field) = (None, None);
     for (at, line) in lines.iter().enumerate() {
         let mut item = None;
         if !line.is_blank() {
             let its_indent = indent(line);
             items.truncate(items.partition_point(|&(indent, _)| indent < its_indent));
-            item = items.last().map(|&(_, at)| at).filter(|_| line.text.contains(char::is_alphabetic));
+            item = items
+                .last()
+                .map(|&(_, at)| at)
+                .filter(|&at| line.text.contains(char::is_alphabetic) || is_listed(&lines[at]));
             items.push((its_indent, at));
         }
         headings.retain(|&heading| depth(&lines[heading]) < depth(line));
         paragraph += usize::from(line.is_blank() || depth(line) != PLAIN);
-        title = title.filter(|_| !line.is_blank() && depth(line) == PLAIN);
-        all.push(Surroundings { above, heading: headings.last().copied(), paragraph, title, item });
+        title = title.filter(|_| depth(line) == PLAIN);
+        first_field = first_field.filter(|_| !line.is_blank() && depth(line) == PLAIN);
+        all.push(Surroundings { above, heading: headings.last().copied(), paragraph, title, first_field, item });
+        first_field = first_field.or(is_a_field(line).then_some(at));
         let is_first = at == 0 || words(lines[at - 1].text).next().is_none();
-        if is_first && depth(line) == PLAIN && !line.text.contains(": ") {
+        if is_first && !line.is_blank() && depth(line) == PLAIN && !line.text.contains(": ") {
             title = Some(at);
         }
         headings.extend((depth(line) != PLAIN).then_some(at));

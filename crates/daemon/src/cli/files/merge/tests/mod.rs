@@ -180,6 +180,27 @@ fn or_its_heading_has_only_grown_or_has_no_mark() {
     }
 }
 
+#[test]
+fn or_its_name_stands_further_up() {
+    for top in ["# ?\n## Engine\n", "# ?\n\n## Deck\n### Winch\n", "?\n\n", "?\n====\n", "?\noil: ok\n\n", "name: ?\n"]
+    {
+        let form = |name, fuel| format!("{}fuel: {fuel}\n", top.replace('?', name));
+        let [base, one, other] = [form("Boat", "ok"), form("Crane", "ok"), form("Boat", "LEAK")];
+        for got in [merged(&base, &one, &other), merged(&base, &other, &one)] {
+            assert_eq!(got, (form("Crane", "LEAK"), vec![top.lines().count() + 1]));
+        }
+    }
+}
+
+/// Nothing tells it from any other field.
+#[test]
+#[should_panic(expected = "is not named")]
+fn known_issue_a_form_is_not_named_if_its_name_is_in_the_middle() {
+    let form = |name, fuel| format!("oil: ok\nname: {name}\nfuel: {fuel}\n");
+    let (text, conflicts) = merged(&form("Boat", "ok"), &form("Crane", "ok"), &form("Boat", "LEAK"));
+    assert!(!conflicts.is_empty(), "{text} is not named");
+}
+
 /// Were it the date of a list of jobs, no warning would be wanted.
 #[test]
 #[should_panic(expected = "is not named")]

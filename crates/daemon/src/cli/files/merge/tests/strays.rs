@@ -133,6 +133,7 @@ fn so_is_a_note_whose_item_has_become_another() {
         ("- Boat\n  - Engine\n", "- Crane\n  - Engine\n"),
         ("- Mast\n- Boat\n    Oars\n", "- Mast\n    Oars\n"),
         ("## Boat\nHull sound\n", "## Crane\nHull sound\n"),
+        ("# Boat\n## Engine\nRuns\n", "# Crane\n## Engine\nRuns\n"),
     ] {
         let ours = format!("{base}    DO NOT USE\n");
         for (text, conflicts) in [merged(base, theirs, &ours), merged(base, &ours, theirs)] {
@@ -140,6 +141,7 @@ fn so_is_a_note_whose_item_has_become_another() {
         }
     }
     assert_eq!(merged("- Boat\n  is fit\n", "- Crane\n  is fit\n", "- Boat\n  is not fit\n").1, [2]);
+    assert_eq!(merged("- Boat\n  12\n", "- Crane\n  12\n", "- Boat\n  13\n").1, [2]);
 }
 
 #[test]

@@ -34,4 +34,8 @@ So the author's copies are the same as after a true second move. Claims would ha
 
 Voyage 3778253389 had a needless `moved`, with and without that change. Its edit was typed on a merged old copy, into a passage whose left neighbour a shipmate had just deleted there. It has another history by now, and was not traced.
 A script from that account gives a needless `moved` if the shore deletes the same neighbour, and `exact` if it does not: `known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_its_passage`.
-By reading, the shore's delete makes the passage `moved`, and the author's old copy never showed that as a move, so nothing counts as in place. No fix was tried.
+By reading, the shore's delete makes the passage `moved`, and the author's old copy never showed that as a move, so nothing counts as in place.
+
+**Tried for that, and left out.** A passage also counted as in place if its anchor was already deleted in the saved old copy, and each new old copy noted in `went_along` what hung on an anchor that it was the first to show as deleted.
+That mended the script. But it gave a false `exact` where more text before the passage went after the edit was typed, both aboard and ashore.
+The note sees only the anchor, and `unmoored` passes over what is deleted in the old copy.

@@ -16,5 +16,6 @@ The judge has long excused this, but only after an `exact` that it has heard. It
 The script shows this, with `exact` in a control that dies once. The records have no claims, so for the three runs it is an inference, from one edit of each. In 715610238 and 715610250 the author came home, had edits
 stranded again, and only then reported. In 715610268 the text to its left went from `exact` to `moved` in the same seconds.
 
-**Tried.** Nothing in code. The first anchor is nowhere once the edit is live again: each re-issued change would have to carry it, to every holder that may come to claim it.
-[The last attempt](carrier-says-that-a-follower-stayed.md) to spare a needless `moved` gave a false `exact`, which is worse.
+**Tried.** An author keeps the first version of an `exact` edit until its last look. A trial had it ignore the loss of the later anchor if the first still stands: the start of the document, or a live character that is not stranded.
+That mended the script, and the simulated tests, 1,000 fresh voyages and 2,000 plain seeds from 287516666 passed. It is not in, since there was no time to test it together with later changes to the reports.
+It does not help if a shipmate carries the edit: each re-issued change would have to take its first anchor to every holder.

@@ -13,7 +13,7 @@ The next import, of a file that equalled its base, brought the old lines back wi
 
 **Fix.** The edit is sent again only if the file is as it was, or has only grown, and never if it came from `--replace`. Otherwise the peer is only asked:
 it gets the same id with a patch that fits no text, and so answers with the receipt or refuses. Where there is no receipt to go by (another peer, or after a day),
-such an edit counts as saved if the document shows its changes. If not, it is dropped with a warning, and the file is merged from its base.
+the file [is refused](unanswered-import-is-guessed-at.md).
 
 **Cost.** To ask does not use up the id. If a killed import's request is still on its way into the peer when the next import asks, and the file was changed in
 that instant by more than an addition at its end, both can be saved. That was not seen. A file that has only grown is sent again for that reason.

@@ -31,8 +31,16 @@ def import_unnoted(peer, file, text):
         raise TimeoutError("set-up: an import that is saved and fails")
 
 
+def expect_a_refusal(peer, file):
+    before = peer.text("doc"), file.read_text()
+    ran = command(peer, "import", file)
+    is_refused = ran.returncode and "cannot tell whether that was saved" in str(ran.stderr)
+    expect(is_refused and (peer.text("doc"), file.read_text()) == before,
+           f"exit {ran.returncode}, said {ran.stderr!r}, and left {peer.text('doc')!r}")
+
+
 def after_an_unnoted_import(change):
-    """A colleague rewords one of its lines, and its user makes a further `change`. The control imports on the same peer."""
+    """A colleague rewords one of its lines, and its user makes a further `change`. Only the first peer can take that."""
     with fleet("a", "b") as (a, b):
         file, first = exported(a, b), NOTES.replace("40 drums", "38 drums") + "Flight on Monday\n"
         import_unnoted(a, file, first)
@@ -40,9 +48,10 @@ def after_an_unnoted_import(change):
         b.edit("doc", [6, 2, "12"])
         until("that spreads", lambda: "12" in a.text("doc"))
         file.write_text(change(first))
-        peer = b if TRIGGER else a
-        ran = command(peer, "import", file)
-        return peer.text("doc"), f"exit {ran.returncode}, said {ran.stderr!r}, and left {peer.text('doc')!r}"
+        if TRIGGER:
+            expect_a_refusal(b, file)
+        ran = command(a, "import", file)
+        return a.text("doc"), f"exit {ran.returncode}, said {ran.stderr!r}, and left {a.text('doc')!r}"
 
 
 def line_of_an_unnoted_import_is_not_taken_back():

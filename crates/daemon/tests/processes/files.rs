@@ -818,8 +818,35 @@ async fn nor_when_the_next_import_is_on_another_peer() {
     ada.kill();
     put_file(&ada, "work/log", FUEL);
     correct_the_fuel(&bo).await;
-    bo.says(&format!("import {}", ada.path("work").display()));
+    let work = ada.path("work");
+    bo.refuses(&format!("import {}", work.display()), "cannot tell whether that was saved");
     assert_eq!(bo.read("log").await.unwrap().text, "Fuel: 12 drums\n");
+    bo.says(&format!("export {}", work.display()));
+    put_file(&ada, "work/log", "Fuel: 11 drums\n");
+    bo.says(&format!("import {}", work.display()));
+    assert_eq!(bo.read("log").await.unwrap().text, "Fuel: 11 drums\n");
+}
+
+#[tokio::test]
+async fn a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt() {
+    let [ada, bo] = fleet(["ada", "bo"], FUEL).await;
+    ada.says("export work");
+    let (saved, obstacle) = ("Fuel: 38 drums\nUse the north ramp\nFlight\n", ada.path("work/.driftline-bases/draft"));
+    put_file(&ada, "work/log", saved);
+    // The edit is saved, but that cannot be noted.
+    fs::create_dir(&obstacle).unwrap();
+    ada.refuses("import work", "cannot write in");
+    fs::remove_dir(&obstacle).unwrap();
+    bo.shows(saved).await;
+    correct_the_fuel(&bo).await;
+    ada.shows("Fuel: 12 drums\nFlight\n").await;
+    for changed in [FUEL, &format!("{saved}Mail\n")] {
+        put_file(&ada, "work/log", changed);
+        bo.refuses(&format!("import {}", ada.path("work").display()), "cannot tell whether that was saved");
+        assert_eq!(bo.read("log").await.unwrap().text, "Fuel: 12 drums\nFlight\n");
+    }
+    ada.says("import work");
+    bo.shows("Fuel: 12 drums\nFlight\nMail\n").await;
 }
 
 #[tokio::test]

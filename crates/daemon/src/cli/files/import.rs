@@ -35,6 +35,9 @@ const UNCONFIRMED: &str = "this peer has not caught up with another since its st
                            then stand twice; wait for that, or go on with --force if that text was never imported";
 const CUT_OFF: &str = "no other site is in contact, so what this file adds may be in the document there, and would then \
                        stand twice; wait for contact, or go on with --force if that text was never imported";
+const UNANSWERED: &str = "an earlier import of it was never answered, and this peer cannot tell whether that was saved, \
+                          so nothing is brought in; import it within a day of that on the same peer, or export to \
+                          another folder and copy your changes there";
 
 #[derive(Args)]
 pub struct Import {
@@ -125,11 +128,10 @@ impl Importer<'_> {
     async fn update(&self, text: &str) -> Result<Outcome> {
         let name = self.name;
         if let Some(unanswered) = self.finish_stopped_import(text).await? {
-            if !self.still_stands(&unanswered, text) && self.seems_unsaved(&unanswered).await? {
-                warn(&format!(
-                    "an earlier import into {name} was never answered, and the document does not show its changes, so \
-                     only those that the file has now are brought in"
-                ));
+            if !self.still_stands(&unanswered, text) {
+                // A colleague may have made the same change, or undone it. Another peer's edit may also be on its way.
+                let is_harmless = unanswered.peer == self.key || unanswered.text == text;
+                ensure!(is_harmless && compare(self.peer, name, None).await?.text == text, UNANSWERED);
                 let outcome = self.update_to(text, Sent::Perhaps).await?;
                 return self.with_bases(|bases| bases.withdraw(self.file)).map(|()| outcome);
             }
@@ -398,14 +400,6 @@ impl Importer<'_> {
         let only_grew = || self.base().is_ok_and(|base| base.is_none_or(|it| proposed.text.starts_with(&it.text)));
         let was_a_replacement = proposed.edit.as_ref().is_some_and(|(edit, _)| edit.id.starts_with(REPLACE));
         !was_a_replacement && (text == proposed.text || text.starts_with(&proposed.text) && only_grew())
-    }
-
-    /// Whether the document lacks some of the changes from the file's base to the `proposed` one.
-    async fn seems_unsaved(&self, proposed: &Base) -> Result<bool> {
-        let Some(base) = self.base()? else { return Ok(false) };
-        let held = compare(self.peer, self.name, None).await?;
-        let merged = merge(&base.text, &held.text, &proposed.text, Sent::Perhaps);
-        Ok(!merged.patches.is_empty() || !merged.conflicts.is_empty())
     }
 
     fn base(&self) -> Result<Option<Base>> {

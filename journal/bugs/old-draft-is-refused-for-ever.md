@@ -3,7 +3,8 @@
 - Class: hang
 - State: open
 - Found by: an independent tester of the fix for retries after a write-off
-- Test: none yet
+- Cases: `page.mjs old_draft_is_refused_for_ever`
+- Test: that case
 
 **How it showed.** In Chromium, on real peers at 67d3942e. The browser's storage was put back to before some typing was sent, as a crash can do, and a write-off had taken that typing since.
 The next tab sent the draft 1,100 times in a minute, and neither saved nor listed it. The draft stays stored.

@@ -65,6 +65,7 @@ export class Replica {
   private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
   private nextId: string;
+  private readonly inheritedId?: string;
   private takeBacks: number;
   private sharedAt?: number;
   private shownText = Copy.empty.text;
@@ -75,6 +76,7 @@ export class Replica {
   constructor(private inherited?: Draft) {
     this.sent = inherited?.sent;
     this.sharedAt = inherited?.at;
+    this.inheritedId = inherited?.nextId;
     this.nextId = inherited?.nextId ?? `${freshId()}-0`;
     this.takeBacks = inherited?.takeBacks ?? 0;
   }
@@ -95,6 +97,11 @@ export class Replica {
   /** From when on another tab may have sent the pending typing. */
   get sharedSince(): number | undefined {
     return this.sharedAt;
+  }
+
+  /** Whether the tab whose draft this was may have used its ids already. */
+  get hasInheritedIds(): boolean {
+    return this.inheritedId !== undefined && this.stillCountsFrom(this.inheritedId);
   }
 
   /** How many places the pending typing has, and how much text. */

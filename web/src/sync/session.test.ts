@@ -4,13 +4,8 @@ import { ModelPeer } from "../../tests/support/model-peer";
 import { Replica } from "./replica";
 import { Session } from "./session";
 
-/** Types a line, and has a peer that may have lost receipts turn it down. Says how often it went, and what was set aside. */
-function turnDown(isRetry: boolean) {
-  vi.useFakeTimers();
-  const [peer, sent, setAside] = [new ModelPeer("Day 1.\n"), [] as { type: string }[], vi.fn()];
-  const socket = { send: (text: string) => sent.push(JSON.parse(text)), close() {} } as unknown as WebSocket;
-  const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
-  const owner = {
+function ownerOf(socket: WebSocket, setAside = vi.fn()) {
+  return {
     openSocket: () => socket,
     now: () => 0,
     heed: () => "ours" as const,
@@ -19,7 +14,15 @@ function turnDown(isRetry: boolean) {
     setAside,
     forget() {},
   };
-  const session = new Session("log", new Replica(), owner);
+}
+
+/** Types a line, and has a peer that may have lost receipts turn it down. Says how often it went, and what was set aside. */
+function turnDown(isRetry: boolean) {
+  vi.useFakeTimers();
+  const [peer, sent, setAside] = [new ModelPeer("Day 1.\n"), [] as { type: string }[], vi.fn()];
+  const socket = { send: (text: string) => sent.push(JSON.parse(text)), close() {} } as unknown as WebSocket;
+  const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
+  const session = new Session("log", new Replica(), ownerOf(socket, setAside));
   socket.onopen!(new Event("open"));
   hear({ ...peer.read(), type: "text" });
   session.type(ChangeSet.of({ from: 7, insert: "Fuel.\n" }, 7));
@@ -39,6 +42,24 @@ test("a retry that may have been saved on a lost disk is listed, and not typed i
 
 test("a first try that is turned down is sent again, whatever the peer has lost", () => {
   expect(turnDown(false)).toEqual({ again: 1, reasons: [] });
+});
+
+test.each([1, 2])("a draft whose next %i ids a write-off has taken is saved under a later one", (taken) => {
+  vi.useFakeTimers();
+  const [peer, closed, ids] = [new ModelPeer("Day 1.\n"), new Replica(), [] as string[]];
+  closed.reset(peer.read());
+  closed.type(ChangeSet.of({ from: 7, insert: "Fuel.\n" }, 7));
+  const send = (text: string) => JSON.parse(text).type === "edit" && ids.push(JSON.parse(text).id);
+  const socket = { send, close() {} } as unknown as WebSocket;
+  const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
+  const heir = new Session("log", new Replica(closed.draft()), ownerOf(socket));
+  socket.onopen!(new Event("open"));
+  hear({ ...peer.read(), type: "text" });
+  for (let refused = 0; refused < taken; refused++) {
+    hear({ type: "error", code: "base-too-old", status: 409, maybe_saved_before: true });
+    hear({ ...peer.read(), type: "text" });
+  }
+  expect([new Set(ids).size, heir.replica.shown.toString()]).toEqual([taken + 1, "Day 1.\nFuel.\n"]);
 });
 
 test.each([

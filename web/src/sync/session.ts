@@ -224,7 +224,8 @@ export class Session {
         this.isCalledFresh.value = message.fresh && message.confirmed;
         break;
       case "error":
-        if (message.maybe_saved_before && this.isRetry) return this.takeAnswer("forgotten");
+        if (message.maybe_saved_before && (this.isRetry || replica.hasInheritedIds))
+          return this.takeAnswer("forgotten");
         if (message.code === "base-too-old") return this.takeAnswer("rejected");
         if (message.code === "no-such-edit") return this.takeAnswer("forgotten");
         this.refusal.value = message;

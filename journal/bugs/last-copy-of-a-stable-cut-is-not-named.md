@@ -11,4 +11,5 @@ The tender had the only copy, and `carries_for` was empty. Without the removal i
 
 **Cause.** `carries_for` passes over all that is stable. Here the only members that had to acknowledge it were the ship and the tender.
 
-**Fix.** None has been tried.
+**Fix.** A peer that is by itself could name a member for stable edits too, if some peer beyond that member's site is removed, and no other member is there. That would also name edits that the removed peer has.
+It was written with a simulated test, but its build did not finish in the time left. So it has never run, and is left out: it has not failed, and is still to be tried.

@@ -11,4 +11,5 @@ The answer had `maybe_saved_before`, and no loss of kind `doubled` was listed. W
 
 **Cause.** `saved_by_stub` passes over a stub whose ids any write-off has (`is_kept`). Those are the ids of all documents, kept or not.
 
-**Fix.** None has been tried. A stub could count while some of its text stands, as [a receipt now does](write-off-went-unreported.md).
+**Fix.** A stub could count while some of its text stands, as [a receipt now does](write-off-went-unreported.md). That would still leave a kept delete, and an edit whose text has gone since.
+It was written with a simulated test, but its build did not finish in the time left. So it has never run, and is left out: it has not failed, and is still to be tried.

@@ -20,3 +20,6 @@
 4. **The backup's test: as strict.** Same histories, same three assertions.
 5. **The three seeds: as strict.** All three expected a failure. 689342123 and 689343365 fail at 14b8a757 and pass at 2eaeb763. 483949052 still fails, as its journal file says, but on the ids of a later retry:
    its script asserts the unreported double, and not that answer. The scripts were read, and not run.
+
+Both checks are still as loose as verdicts 1 and 2 say. Tighter ones were written, but never run, and are left out: the wait only for a disk that was restored or damaged,
+`MaybeWrittenOff` only beside a loss that may be in that document, `Damaged` only if the document cannot be read, and `retry_forgotten` excused only where no text stands.

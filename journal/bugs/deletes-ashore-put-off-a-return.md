@@ -11,6 +11,6 @@ None of the notes came home until the last line was gone, after 465 s. With two 
 Those were real peers at ten times the pace. In the simulator it was the same at 352 kbit/s as at 12.
 
 **Cause.** [A move that the claim did not foresee](live-edit-is-passed-by-a-follower.md) needs another claim, if a second author's edit goes along. Each such delete between a claim and its issue is one, and a document is issued whole.
-It ends when the deletes pause for a claim's round trip, or no such anchor is left. Nothing is lost.
+It ends when the deletes pause for a claim's round trip, or no such anchor is left. Nothing is lost. If nobody aboard has the document open, [the next claim can be minutes away](outdated-claim-waits-its-turn.md).
 
 **Tried.** No fix was built. To undo that rule, or to limit its claims, would leave a change of order unreported, which is worse than the wait.

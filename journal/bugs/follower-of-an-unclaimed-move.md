@@ -12,4 +12,6 @@ The mate's edit goes along, and is `exact`. No text is lost, and it still stands
 **Cause.** An edit that is stranded from birth needs no claim, so `Claims::make` leaves it out of `moved`. And an author takes only a claim's word that another's edit has moved.
 A carrier claims again for an unforeseen move only if it holds the follower.
 
-**What was tried.** Nothing. A claim would have to speak of ids that it does not claim, and the last fix that changed what claims list gave a false `exact`.
+**What was tried.** Claims were left alone, since the last fix that changed what they list gave a false `exact`. Instead `report_restored` was made to judge another's stranded change that no claim lists by its anchor,
+and to count its followers as moved if that is gone. That mends the script. It would also say `moved` if the anchor went only after that change was home, and would miss one that moved by passing other text.
+It is not in, since there was no time for anyone else to try to break it.

@@ -19,3 +19,8 @@ It was weaker in one way. It took out `it_has_if_that_text_went_before_the_mate_
 The shared steps are the old ones in the old order, and the added `assert_promises_kept` cannot satisfy the expected panic, which is matched by its words.
 
 Since then [one of those fixes](../bugs/move-spread-through-an-edit-of-several-patches.md) was undone. Its script is a `known_issue_` with the same steps and outcomes, and seed 483950723 is expected to fail again.
+
+## The verdict on that undoing, by a reader who did not write 2a0e6ad2
+
+**The check is as strict, and the undoing is complete.** `add_followers` is again as it was before c3b3e67d. The script has the same steps and demands the same outcomes, and it fails at the one assertion whose words are expected.
+The true `moved` is asserted before that, so a false `exact` cannot pass for the known issue. Its last line, `assert_promises_kept`, is not reached while the bug is open. Seed 483950723 fails again, with that needless `moved`.

@@ -1243,3 +1243,48 @@ fn the_council_grows_again_from_one_voter_through_a_one_way_partition() {
         fleet.assert_promises_kept();
     }
 }
+
+/// Deletes ashore outdate one claim, the link drops for ten minutes, and they outdate another. Then they stop. Gives how
+/// long the crew's edits still wait, in full contact.
+fn wait_after_an_outdated_claim(is_watched: bool) -> Duration {
+    let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
+    let (mut fleet, [base, ship, mate]) =
+        (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
+    fleet.settle();
+    lines.iter().for_each(|line| fleet.insert_after(mate, &format!("{line} Ice"), ", hail"));
+    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    if is_watched {
+        fleet.toggle_watch(ship, Fleet::LOG, true);
+    }
+    let newest_claim = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.ledger().unwrap().newest_claim());
+    let mut lines = lines.iter();
+    for _ in 0..2 {
+        fleet.isolate(&[ship, mate]);
+        fleet.run_for(Duration::from_secs(600));
+        fleet.heal();
+        let before = newest_claim(&mut fleet);
+        while newest_claim(&mut fleet) == before {
+            fleet.delete(base, lines.next().unwrap());
+            fleet.run_for(Duration::from_millis(300));
+        }
+    }
+    let began = fleet.elapsed();
+    assert!(fleet.run_until(|fleet| fleet.text(base).contains(" Ice")));
+    let wait = fleet.elapsed() - began;
+    fleet.settle();
+    fleet.assert_promises_kept();
+    wait
+}
+
+#[test]
+#[should_panic(expected = "the next claim waits")]
+fn known_issue_an_outdated_claim_costs_a_crew_two_minutes() {
+    let [watched, unwatched] = [true, false].map(wait_after_an_outdated_claim);
+    assert!(watched < Duration::from_secs(60), "it takes {watched:?} though the document is open");
+    assert!(unwatched < Duration::from_secs(60), "the next claim waits: {unwatched:?}, against {watched:?}");
+}

@@ -478,3 +478,45 @@ fn an_edit_whose_anchor_is_deleted_follows_the_nearest_text_on_its_left_past_its
     assert_eq!(outcomes(&mut fleet, ship)[1], (" Snow.".into(), Outcome::Moved));
     fleet.assert_promises_kept();
 }
+
+/// The first issue anchors the ice in the sun, which came between it and the fog. It dies again, and the shore deletes the
+/// fog. A start has the ship look at its edits while that one is stranded. Gives what it is told.
+fn dies_twice_and_loses_its_first_anchor(restarts: bool) -> Outcome {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.append(base, " Sun.");
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.connect(&[ship, camp]);
+    fleet.settle();
+    assert_eq!(fleet.text(ship), "Log. Day 1. Fog. Sun. Ice.");
+    fleet.isolate(&[ship]);
+    remove_and_outrun(&mut fleet, &[ship, camp]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+    fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    assert!(!fleet.text(base).contains("Ice"));
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+    if restarts {
+        fleet.stop(ship);
+        fleet.start(ship);
+    }
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Log. Day 1. Sun. Ice.");
+    outcomes(&mut fleet, ship)[0].1
+}
+
+#[test]
+#[should_panic(expected = "its anchor was deleted")]
+fn known_issue_a_look_between_two_issues_forgets_the_first_anchor() {
+    assert_eq!(dies_twice_and_loses_its_first_anchor(false), Outcome::Moved);
+    assert_eq!(dies_twice_and_loses_its_first_anchor(true), Outcome::Moved, "its anchor was deleted");
+}

@@ -1,0 +1,16 @@
+# An edit that died twice is `exact` though the fleet had deleted its anchor
+
+- Class: wrong
+- State: open
+- Found by: the fuzzer, in voyage 944319077
+- Cases: none
+- Test: `known_issue_a_look_between_two_issues_forgets_the_first_anchor` in `rigs/lab/tests/simulated/withdrawals.rs`
+
+**How it showed.** A laptop's edit was issued again, and died again before any cut had it. The shore then deleted the character that it was typed after. It came home, and was `exact`. No text was lost.
+
+**Cause.** The first issue anchored it in text that had come between it and its anchor, and the second goes by [that version](moved-with-an-anchor-from-its-first-issue.md).
+Only the copy that its author keeps for the last look has the first anchor. `report_survivors` drops that copy if it takes a look while the edit is stranded.
+In the script a restart brings that look on, and without it the report is `moved`. In the voyage the look came with the laptop's second admission.
+
+**What was tried.** `report_survivors` was made to keep an edit that has died until a cut has it. That mends the script and the voyage.
+It is not in, since there was no time for anyone else to try to break it.

@@ -14,3 +14,5 @@ In the script a restart brings that look on, and without it the report is `moved
 
 **What was tried.** `report_survivors` was made to keep an edit that has died until a cut has it. That mends the script and the voyage.
 It is not in, since there was no time for anyone else to try to break it.
+
+**On real peers.** An independent reading found it too, at 2a0e6ad2, with an edit too large for a ship's thin uplink. With a restart while that was stranded a second time, the final report was `exact` in two runs of two. Without, it was `moved`.

@@ -16,7 +16,7 @@ Its author saw that for itself. But whoever typed in another's passage learns of
 **Cost.** One more claim each time. An edit that was stranded from birth then needs the council too.
 
 **Tried.** The carrier cannot know of an edit in the passage that it lacks, and that one is still not reported. To claim again after every unforeseen move would mend it. That was built, and the known issue's test passed. But a single laptop's return then waited
-for as long as the shore went on deleting. And 3 of 1,000 fresh voyages failed as `LATE` (287516996, 287517005 and 287517491), which pass without it.
+for as long as the shore went on deleting: `one_authors_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside`. And 3 of 1,000 fresh voyages failed as `LATE` (287516996, 287517005 and 287517491), which pass without it.
 They were not traced. It would hold up ordinary returns for the sake of a rare report, so it was left out. To claim again only for another author's passage was not tried.
 
 **Independent reading.** On real peers and in the simulator, while the shore kept deleting. A carrier cannot claim for ever, since each new claim takes a deleted anchor. But [a return can wait](deletes-ashore-put-off-a-return.md) for as long as such deletes go on.

@@ -37,5 +37,5 @@ A script from that account gives a needless `moved` if the shore deletes the sam
 By reading, the shore's delete makes the passage `moved`, and the author's old copy never showed that as a move, so nothing counts as in place.
 
 **Tried for that, and left out.** A passage also counted as in place if its anchor was already deleted in the saved old copy, and each new old copy noted in `went_along` what hung on an anchor that it was the first to show as deleted.
-That mended the script. But it gave a false `exact` where more text before the passage went after the edit was typed, both aboard and ashore.
+That mended the script. But it gave a false `exact` where more text before the passage went after the edit was typed, both aboard and ashore: `it_has_moved_if_more_text_went_after_it_was_typed`.
 The note sees only the anchor, and `unmoored` passes over what is deleted in the old copy.

@@ -17,5 +17,9 @@ The script shows this, with `exact` in a control that dies once. The records hav
 stranded again, and only then reported. In 715610268 the text to its left went from `exact` to `moved` in the same seconds.
 
 **Tried.** An author keeps the first version of an `exact` edit until its last look. A trial had it ignore the loss of the later anchor if the first still stands: the start of the document, or a live character that is not stranded.
-That mended the script, and the simulated tests, 1,000 fresh voyages and 2,000 plain seeds from 287516666 passed. It is not in, since there was no time to test it together with later changes to the reports.
+That mended the script, and the simulated tests, 1,000 fresh voyages and 2,000 plain seeds from 287516666 passed.
 It does not help if a shipmate carries the edit: each re-issued change would have to take its first anchor to every holder.
+
+**Independent reading.** The trial was left out, since it gave a false `exact`. On real peers it mended the needless `moved`. But [a restart can forget the first version](first-anchor-is-forgotten.md), and the trial then took the second anchor for the first.
+An edit died three times, with such a restart, and the shore deleted its first and third anchors. Its final report was `exact` with the trial and `moved` without, in two runs of each. Without the restart the trial said `moved` too.
+`an_edit_that_dies_again_has_moved_if_what_it_was_typed_after_is_gone` scripts that history. That bug must be mended first. Restored disks were not tried.

@@ -957,6 +957,30 @@ fn known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_be
     assert!(!has_waited, "it waits for as long as the deletes go on");
 }
 
+/// Each line ashore has a note of the ship's, and nobody has typed on in that. The base deletes three lines a second.
+#[test]
+fn one_authors_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside() {
+    let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
+    let (mut fleet, [base, ship, mate]) =
+        (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
+    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.heal();
+    for line in &lines {
+        fleet.delete(base, line);
+        fleet.run_for(Duration::from_millis(300));
+    }
+    let has_waited = !fleet.text(base).contains(" Ice");
+    fleet.settle();
+    assert_eq!(fleet.text(base).matches(" Ice").count(), lines.len());
+    fleet.assert_promises_kept();
+    assert!(!has_waited, "it waits for as long as the deletes go on");
+}
+
 /// Fails if the peer lacks the ice, and says that its text is confirmed, or fresh if it `is_told` of the ice. Gives the first.
 fn assert_unsure_without_the_ice(fleet: &mut Fleet, peer: usize, is_told: bool) -> bool {
     let Some(reading) = fleet.read(peer, Fleet::LOG) else { return false };

@@ -307,6 +307,38 @@ fn known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_it
 }
 
 #[test]
+fn it_has_moved_if_more_text_went_after_it_was_typed() {
+    for is_deleted_aboard in [false, true] {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        let is_stranded = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().stranded) > Some(0);
+        fleet.isolate(&[ship, mate]);
+        fleet.append(ship, " Ice ahead.");
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| is_stranded(fleet, ship) && is_stranded(fleet, mate));
+        fleet.isolate(&[ship, mate]);
+        fleet.settle();
+        fleet.delete(mate, " Fog.");
+        fleet.settle();
+        fleet.insert_after(ship, " Ice", " far");
+        fleet.settle();
+        if is_deleted_aboard {
+            fleet.delete(ship, " 1.");
+            fleet.append(mate, " Sun.");
+        }
+        fleet.delete(base, " 1. Fog.");
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        call_ashore(&mut fleet, mate);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert!(fleet.text(base).starts_with("Log. Day Ice far ahead."));
+        assert_eq!(outcomes(&mut fleet, ship)[1], (" far".into(), Outcome::Moved), "aboard too: {is_deleted_aboard}");
+    }
+}
+
+#[test]
 fn it_has_moved_if_that_text_went_before_the_mate_issued_the_passage() {
     for has_heard in [false, true] {
         let (mut fleet, [base, ship, mate]) = a_moved_passage_dies_again();
@@ -399,6 +431,58 @@ fn an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return() {
     let told = outcomes(&mut fleet, ship);
     assert_eq!(told[1..], [(" Ice".into(), Outcome::Moved), (" ahead.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
+}
+
+/// The ice is typed after the day, and dies once for each of `comes`, which comes to stand before it, and then once more.
+/// Before that last return the shore deletes what is `gone`. The ship may restart while the ice is stranded a second time.
+fn ice_dies_again(comes: &[&str], gone: &[&str], restarts: bool) -> Outcome {
+    let (mut fleet, [base, _, _, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "Day 1.");
+    let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "Day 1.", " Ice.");
+    for round in 0..=comes.len() {
+        let mut removed = vec![ship];
+        if let Some(words) = comes.get(round) {
+            let messenger = [camp, hut][round];
+            fleet.splice(base, 0..0, "Calm, calm. ");
+            fleet.append(base, words);
+            fleet.settle();
+            fleet.isolate(&[messenger]);
+            fleet.connect(&[ship, messenger]);
+            fleet.settle();
+            assert!(fleet.text(ship).ends_with(&format!("{words} Ice.")));
+            removed.push(messenger);
+        } else {
+            gone.iter().for_each(|words| fleet.delete(base, words));
+        }
+        fleet.isolate(&[ship]);
+        remove_and_outrun(&mut fleet, &removed);
+        call_ashore(&mut fleet, ship);
+        fleet.run_to_the_moment(|fleet| stranded(fleet) > Some(0));
+        if restarts && round == 1 {
+            fleet.isolate(&[ship]);
+            fleet.stop(ship);
+            fleet.start(ship);
+            fleet.settle();
+            call_ashore(&mut fleet, ship);
+        }
+        fleet.run_to_the_moment(|fleet| stranded(fleet) == Some(0));
+        fleet.isolate(&[ship]);
+    }
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(base).ends_with("Day Fog. Ice."));
+    outcomes(&mut fleet, ship)[0].1
+}
+
+#[test]
+fn an_edit_that_dies_again_has_moved_if_what_it_was_typed_after_is_gone() {
+    assert_eq!(ice_dies_again(&[" Fog."], &[" 1."], false), Outcome::Moved);
+    for restarts in [false, true] {
+        assert_eq!(ice_dies_again(&[" Fog.", " Hail."], &[" 1.", " Hail."], restarts), Outcome::Moved);
+    }
 }
 
 /// The ice is typed at the very start. Its first issue anchors it in the fog, which came to stand before it meanwhile.

@@ -13,3 +13,5 @@
 **Fix.** It gives way once it has evicted an eighth of the strangers. So a newcomer still has about eight turns to show its token, and with few strangers nothing changes.
 
 **Cost.** Up to 64 evicted sockets stay open until the next turn.
+
+**Independent reading.** The case holds on a loaded machine. By the code, a peer has at most 576 such sockets open, and a connection that has shown its token is still never evicted. Nothing was found. An endless flood was not tried.

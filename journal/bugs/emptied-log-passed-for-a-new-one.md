@@ -17,3 +17,5 @@ A document was gone, and a later commit was shown (F7). With both files deleted,
 `known_issue_the_newest_log_and_its_copy_are_emptied_unseen` shows it. `birthmark.latest` could name the newest commit, for a start to compare. There was no time to try that.
 
 **Cost.** None. A frame is as long as it was.
+
+**Independent reading.** No false loss was reported in 202 kills, emulated power cuts, full disks and failing syncs of a real peer under load, 106 of them aimed just after it had changed logs. Nor after 63 power cuts beneath a real ext4. Nothing was found.

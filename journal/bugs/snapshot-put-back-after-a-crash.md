@@ -3,7 +3,7 @@
 - Class: wrong
 - State: mended
 - Found by: an independent tester of the operator's tools
-- Cases: `rsync_of_a_snapshot_passes_for_a_restart`, `rsync_of_the_voters_snapshots_forks_the_fleet`
+- Cases: `rsync_of_a_snapshot_passes_for_a_restart`, `rsync_of_the_voters_snapshots_forks_the_fleet`, `rsync_skips_a_note_of_the_same_second`, `snapshot_of_the_drive`
 - Test: `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` and `a_snapshot_from_just_before_the_last_edit_is_a_copy_though_it_is_put_back_without_its_times` in `crates/daemon/tests/processes/chores.rs`
 
 **How it showed.** A running peer was backed up by a snapshot, crashed, and was restored with `rsync -a --inplace`. It called its old text `confirmed`, and decided alone. Three voters that were restored so forked their fleet.
@@ -16,7 +16,7 @@ And a write sets a file's two times together, so a log whose inode changed over 
 The note lists such changes that it already knows of, so that one restore, or a `chmod` after a clean stop, does not make a copy of every later crash.
 
 That left a snapshot from the last minute before the crash, written in place by a tool that skips equal files and keeps no times (`rsync -r --inplace`).
-So a third note, `birthmark.latest`, is made anew after every commit, before anyone hears of that. It takes one sync, of its name: if a power cut spoils its contents, it still differs from any snapshot's, and the other two stand in.
+So a third note, `birthmark.latest`, is made anew after every commit, before anyone hears of that. It takes one sync, after it is renamed. If a power cut spoils it before that, the other two stand in.
 A rollback beneath the file system remains [another bug](old-disk-passed-for-current.md). If the note cannot be written, as on a full disk, the peer goes on with the old one.
 
 **Cost.** A third sync and a new small file with each commit. On a busy ext4 disk the median save took 17 to 21 ms, where it had taken 9 to 12. Without that sync it took 15 to 18. It was not measured with 600 peers on one disk.
@@ -26,3 +26,11 @@ A `cp` of a running peer's folder can now meet a file that vanishes. Three small
 **Independent reading,** before the third note. On real peers, a lone voter under load was killed 27 times, also after pauses, after `chmod -R` at rest, and twice just as its note was renewed. It never took itself for a copy, and kept all 899 saved edits.
 Nor did it on a volume that stayed full for over a minute. Snapshots that were put back by `rsync -a`, with and without `--inplace`, `-c` and `--delete`, were seen as copies, and so were those by `rsync -r --inplace` after a minute.
 Nothing was found. Power cuts were not tried, nor file systems other than ext4 and tmpfs.
+
+**Independent reading,** of the third note. A lone voter under load never took itself for a copy, and lost none of 7,400 saved edits: in 202 kills, emulated power cuts, full disks and failing syncs, 55 more cuts during a start, and 63 power cuts beneath a real ext4.
+Two snapshots still passed for restarts under `rsync -r --inplace`, and both are mended:
+
+- One from the second of the last commit, since `rsync` skips a file of the same length and second. A note's length now shows the millisecond (`the_notes_of_one_second_differ_in_length`).
+- An image of the drive. Only the note's name was synced, so the image had it blank, which counts as damage. Now the file is synced instead of its folder, and a journalling file system takes the name with it. Only a case that needs root shows this.
+
+By the code, an image that is taken between a note's renaming and its sync can still have it blank. A fourth sync would close that. File systems other than ext4 and tmpfs were not tried.

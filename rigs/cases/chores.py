@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What the manual tells an operator to do. Run from the project's root, after a release build: chores.py [CASE…]
 
-The first two need `rsync`. With CONTROL=1 every case runs without its trigger, and must hold.
+The first three need `rsync`. With CONTROL=1 every case runs without its trigger, and must hold.
 """
 import shutil
 
@@ -42,6 +42,24 @@ def rsync_of_a_snapshot_passes_for_a_restart():
         expect(not read["confirmed"] or "Day 2" in read["text"],
                f"it answers {read['text']!r} as confirmed; a new edit has reach everyone: {is_everywhere}, b has {b.text()!r}; "
                f"problem {problem}; b's {b.status()['problem']}")
+
+
+def rsync_skips_a_note_of_the_same_second():
+    """A snapshot is taken between two edits of one second, and put back without its times. The control waits in between."""
+    with fleet("a", scale=1) as (a,):
+        time.sleep(1 - time.time() % 1)
+        a.write("log", "Day 2.\n")
+        a.process.send_signal(signal.SIGSTOP)
+        os.waitpid(a.process.pid, os.WUNTRACED)
+        subprocess.run(["cp", "-a", a.dir, a.root / "snapshot"], check=True)
+        a.process.send_signal(signal.SIGCONT)
+        time.sleep(0.02 if TRIGGER else 1.1)
+        a.write("log", "Day 3." + os.urandom(150_000).hex())
+        a.stop(signal.SIGKILL)
+        subprocess.run(["rsync", "-r", "--inplace", f"{a.root}/snapshot/.", a.dir], check=True)
+        a.start()
+        until("it knows", lambda: a.status()["confirmed"] or a.status()["problem"])
+        expect("Day 3" in a.text() or not a.status()["confirmed"], f"it calls {a.text()!r} confirmed")
 
 
 def rsync_of_the_voters_snapshots_forks_the_fleet():
@@ -297,4 +315,4 @@ if __name__ == "__main__":
          chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent,
          carrier_moves_site, carrier_at_another_site, retired_carrier_drops_its_mates_log, emptied_volume_with_lost_and_found,
          lost_commit_takes_a_report, carrier_outlives_the_councils_ship, retired_carrier_keeps_a_thiefs_edit,
-         carrier_outlives_a_ship_that_removed_the_shore)
+         carrier_outlives_a_ship_that_removed_the_shore, rsync_skips_a_note_of_the_same_second)

@@ -357,6 +357,28 @@ def zeroed_sector_after_the_table_shrank(paste=TRIGGER):
         expect(not (lost := harmed(a, docs)), f"{summary(a, lost, docs)}; before the damage the doctor said “{said}”")
 
 
+def snapshot_of_the_drive(is_unsynced=TRIGGER):
+    """The drive is imaged beneath a running peer. After a crash, `rsync -r --inplace` puts back the files from that image."""
+    for turn in range(3):
+        with peer_on_a_drive(scale=1) as (a, drive):
+            (old := drive.image.with_name("old")).mkdir()
+            a.write("log", "Day 1.\n")
+            a.process.send_signal(signal.SIGSTOP)
+            os.waitpid(a.process.pid, os.WUNTRACED)
+            is_unsynced or sh("sync", "-f", a.dir)
+            sh("cp", "--sparse=always", drive.image, image := drive.image.with_name("snapshot"))
+            a.process.send_signal(signal.SIGCONT)
+            time.sleep(1.1)
+            a.write("log", "Day 2.\n")
+            a.stop(signal.SIGKILL)
+            sh("mount", "-n", "-o", "loop", image, old)
+            sh("rsync", "-r", "--inplace", f"{old / a.dir.relative_to(drive.volume)}/.", a.dir)
+            sh("umount", "-n", old)
+            start(a)
+            until("it knows", lambda: a.status()["confirmed"] or a.status()["problem"])
+            expect(not a.status()["confirmed"], f"in turn {turn} it calls {a.text()!r} confirmed")
+
+
 def old_first_sector_of_the_log(is_old=TRIGGER):
     """The log's first sector reads as it did before the last flush. Its copy is sound. The control zeroes that sector."""
     with fleet("a", "ship", voters=["a"], scale=2) as (a, ship):
@@ -504,7 +526,7 @@ def snapshot_with_memory(typed_after_the_snapshot=TRIGGER):
         reverted = int(children.read_text())
         try:
             time.sleep(1)
-            disk = {file: file.read_bytes() for file in (vm.dir / "data").iterdir() if file.name != "format"}
+            disk = {file: file.read_bytes() for file in (vm.dir / "data").iterdir() if file.stem not in ("format", "birthmark")}
             vm.process.send_signal(signal.SIGCONT)
             (vm if typed_after_the_snapshot else a).write("log", "Valve OPEN\n")
             until("everyone holds it", lambda: all(it.status()["reach"] == "everyone" and "OPEN" in it.text() for it in (a, vm)))
@@ -656,4 +678,4 @@ if __name__ == "__main__":
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
          damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk,
          large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut,
-         older_log_is_emptied_in_a_flush, crowd_holds_up_a_busy_peer)
+         older_log_is_emptied_in_a_flush, crowd_holds_up_a_busy_peer, snapshot_of_the_drive)

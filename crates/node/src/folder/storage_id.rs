@@ -91,12 +91,13 @@ impl Folder {
         self.note().map_or(Ok(()), |note| self.write_note(note).map(drop))
     }
 
-    /// Call it after each commit, before anyone hears of that. Only its name is synced: a power cut may leave it
-    /// damaged, but never as it was.
+    /// Call it after each commit, before anyone hears of that. A journalling file system syncs the new name
+    /// with the file. On another, a power cut may leave the old note, which makes no copy of sound data.
     pub(crate) fn note_commit(&self) -> Result<()> {
         let ([.., latest], Some(note)) = (self.notes(), self.note()) else { return Ok(()) };
-        write_draft(&latest, note)?;
-        Ok(disk::rename(&draft_of(&latest), &latest)?)
+        let file = write_draft(&latest, note)?;
+        fs::rename(draft_of(&latest), &latest)?;
+        Ok(file.sync_all()?)
     }
 
     /// Call it once the data is closed.
@@ -182,7 +183,9 @@ fn write_draft(path: &Path, note: Note) -> Result<File> {
     let draft = draft_of(path);
     let _unless_there_is_none = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;
-    let json = serde_json::to_string(&Note { born: born(&file.metadata()?), ..note })?;
+    // `rsync` skips a file of the same length that was written in the same second.
+    let padding = " ".repeat(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_millis() as usize);
+    let json = serde_json::to_string(&Note { born: born(&file.metadata()?), ..note })? + &padding;
     file.write_all(format!("{} {json}", checksum(&json)).as_bytes())?;
     Ok(file)
 }
@@ -271,6 +274,18 @@ mod tests {
             }
             assert_eq!(run(&folder, false) == id, !is_put_back);
         }
+    }
+
+    #[test]
+    fn the_notes_of_one_second_differ_in_length() {
+        let (_home, folder) = new_folder();
+        run(&folder, false);
+        let [first, second, third] = [(); 3].map(|()| {
+            std::thread::sleep(Duration::from_millis(20));
+            folder.note_commit().unwrap();
+            folder.notes()[2].metadata().map(|file| (file.mtime(), file.len())).unwrap()
+        });
+        assert!(first != second && second != third);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Ground, Receipt, Reports, RequestHash, Stub};
-use driftline_text::Splice;
+use driftline_text::{Span, Splice};
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use std::hash::BuildHasher;
@@ -99,7 +99,7 @@ pub fn recall(
 ) -> Result<Reply, Rejection> {
     let current = documents.renames.current(ids);
     let is_in_doubt = reports.losses.is_in_doubt(doc, current) && !reports.rivalled.is_made_anew(&mut env.store, ids);
-    if is_in_doubt && look_at(env, documents, doc, |text| text.stretches_of(current).is_empty())? {
+    if is_in_doubt && !has_text(env, documents, doc, ids)? {
         env.counts.bump("retry of what a write-off may have taken");
         return Err(Rejection::MaybeWrittenOff);
     }
@@ -109,16 +109,23 @@ pub fn recall(
 /// The answer to a retry whose receipt is gone, if the fleet remembers it. That waits until a read would show the edit.
 pub fn recall_by_stub(
     env: &mut Env,
-    documents: &Documents,
+    documents: &mut Documents,
     reports: &Reports,
     doc: DocId,
     id: &str,
     request: Option<RequestHash>,
 ) -> Option<Result<Reply, Rejection>> {
-    let ids = reports.saved_by_stub(env, documents, doc, id, request)?;
+    let stands = |env: &mut Env, documents: &mut Documents, ids| has_text(env, documents, doc, ids) == Ok(true);
+    let ids = reports.saved_by_stub(env, documents, doc, id, request, stands)?;
     env.counts.bump("retry known by its stub");
     let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
     Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))
+}
+
+/// Whether any text stands of the edit that was saved with these ids.
+fn has_text(env: &mut Env, documents: &mut Documents, doc: DocId, ids: Span) -> Result<bool, Rejection> {
+    let current = documents.renames.current(ids);
+    look_at(env, documents, doc, |text| !text.stretches_of(current).is_empty())
 }
 
 /// A hash of the first ids in a stretch of the text that has all that these splices delete. None if they only insert.

@@ -265,8 +265,14 @@ impl Inspector<'_> {
                 Standing::Retired => true,
                 _ => !contact.contains(author.id),
             };
-            if !is_gone || ledger.stable().cut.covers(*ids) {
+            if !is_gone {
                 return false;
+            }
+            // Every member has them. But the author's site may have removed all who were elsewhere.
+            if ledger.stable().cut.covers(*ids) {
+                let elsewhere = ledger.roster().iter().filter(|it| it.profile.site != author.profile.site);
+                let has = |standing| elsewhere.clone().any(|it| it.id != me.id && it.standing == standing);
+                return is_by_itself && author.is_member() && has(Standing::Removed) && !has(Standing::Member);
             }
             // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
             if author.profile.site == peer.config.profile.site && !me.standing.is_final() {

@@ -233,7 +233,7 @@ fn undeleted(env: &mut Env, documents: &mut Documents, doc: DocId, newer: &Docum
 }
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.
-fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     documents.stranded.touches(ids)
         || documents.progress.newest().cut.touches(ids)

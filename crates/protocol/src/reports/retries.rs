@@ -1,6 +1,6 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
-use super::losses::is_kept;
+use super::losses::{is_anywhere, is_kept};
 use super::state::Reports;
 use super::stubs::{DocHash, RequestHash, Stub};
 use crate::api::Lost;
@@ -41,20 +41,24 @@ impl Reports {
         self.stubs.file(&mut env.store, stub, self.receipts.running_seconds(env.now), documents.me());
     }
 
-    /// The ids that a stub has for the client's edit of this id, if that edit has not been lost. If the `request` is at
-    /// hand, it must be the same too.
+    /// The ids that a stub has for the client's edit of this id, if that edit has not been lost: after a write-off, only if
+    /// it `has_text` still. If the `request` is at hand, it must be the same too.
     pub fn saved_by_stub(
         &self,
         env: &mut Env,
-        documents: &Documents,
+        documents: &mut Documents,
         doc: DocId,
         id: &str,
         request: Option<RequestHash>,
+        has_text: impl Fn(&mut Env, &mut Documents, Span) -> bool,
     ) -> Option<Span> {
         self.may_lack_receipts(env).then_some(())?;
         let found = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
         let same = found.into_iter().filter(|stub| request.is_none_or(|request| request == stub.request));
-        same.map(|stub| stub.ids).find(|&ids| is_kept(documents, Some(doc), ids))
+        same.map(|stub| stub.ids).find(|&ids| {
+            is_kept(documents, Some(doc), ids)
+                || is_anywhere(documents, Some(doc), ids) && has_text(env, documents, ids)
+        })
     }
 
     /// These edits of its own have other ids from now on, and their old ones may be another edit's.

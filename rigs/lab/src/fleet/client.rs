@@ -56,6 +56,8 @@ pub(super) struct Client {
     sent: Vec<Sent>,
     /// Damage to its peer may have taken stubs, which that then cannot pass on.
     pub has_lost_stubs: bool,
+    /// Its peer has had an old, empty or damaged disk.
+    pub has_had_harm: bool,
     /// Since the peer started.
     pub has_seen_a_poll: bool,
     /// Whether the peer has called itself confirmed since it started.
@@ -110,6 +112,7 @@ impl Client {
             sent: std::mem::take(&mut self.sent),
             withdrawn: std::mem::take(&mut self.withdrawn),
             has_lost_stubs: self.has_lost_stubs,
+            has_had_harm: self.has_had_harm,
             ..Client::default()
         };
     }
@@ -293,9 +296,14 @@ impl Fleet {
                 Some(ids) => self.may_be_written_off(peer, doc, ids),
                 None => sent.tries.iter().any(|(doc, ids)| self.may_be_written_off(peer, doc, *ids)),
             };
+            let is_unreadable = |it: &mut Inspector| {
+                sent.saved_as.is_some_and(|ids| is_in_a_write_off(it, doc, ids)) && it.peek(doc).is_err()
+            };
+            let cannot_look = reply == Err(Rejection::Damaged) && self.inspect(peer, is_unreadable) == Some(true);
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
-                (Err(Rejection::MaybeWrittenOff | Rejection::Damaged), _) if is_in_doubt => {}
+                (Err(Rejection::MaybeWrittenOff), _) if is_in_doubt => {}
+                (Err(Rejection::Damaged), _) if cannot_look => {}
                 (Ok(Reply::Saved { ids, .. }), None) => {
                     record.saved(self.now, sent.number, ids);
                     sent.saved_as = Some(ids);
@@ -329,7 +337,7 @@ impl Fleet {
         self.poll_for_input(peer);
         self.inspect(peer, |it| it.shows(doc, ids)).filter(|&shows| shows)?;
         // Its ids are held then, but its text need not be.
-        if self.inspect(peer, |it| is_in_a_write_off(it, ids))? {
+        if self.inspect(peer, |it| is_in_a_write_off(it, doc, ids))? {
             return Some(());
         }
         let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
@@ -358,9 +366,10 @@ impl Fleet {
         Some(())
     }
 
-    /// Whether the peer has read of a write-off that has these ids, and shows no text of theirs.
+    /// Whether a write-off may have taken these ids, and the peer reports a loss that may be in their document.
     fn may_be_written_off(&mut self, peer: usize, doc: &str, ids: Span) -> bool {
-        self.inspect(peer, |it| is_in_a_write_off(it, ids) && it.stretches_of(doc, ids).is_empty()) == Some(true)
+        let has_lost = |it: &Inspector| it.losses().any(|loss| loss.doc.as_ref().is_none_or(|name| name == doc));
+        self.inspect(peer, |it| has_lost(it) && is_in_a_write_off(it, doc, ids)) == Some(true)
     }
 
     /// Its clients send nothing again.
@@ -370,6 +379,7 @@ impl Fleet {
 
     /// The peer's disk is lost or damaged. Its clients go on to retry their last few edits that were saved.
     pub(super) fn harm_receipts(&mut self, peer: usize) {
+        self.machines[peer].client.has_had_harm = true;
         let sent = &mut self.machines[peer].client.sent;
         sent.retain(|sent| sent.saved_as.is_some());
         sent.drain(..sent.len().saturating_sub(RETRIES_AFTER_HARM));
@@ -377,8 +387,10 @@ impl Fleet {
     }
 }
 
-fn is_in_a_write_off(inspector: &Inspector, ids: Span) -> bool {
+/// Whether the peer has read of a write-off that has these ids, and shows no text of theirs.
+fn is_in_a_write_off(inspector: &mut Inspector, doc: &str, ids: Span) -> bool {
     inspector.ledger().is_some_and(|it| it.write_offs_after(Index(0)).any(|it| it.ids.touches(ids)))
+        && inspector.stretches_of(doc, ids).is_empty()
 }
 
 /// Whether the request could pass the fleet's limit, if each character that it deletes stands apart.

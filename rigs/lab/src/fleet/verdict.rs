@@ -123,9 +123,11 @@ impl Fleet {
         BTreeSet::from_iter(reads).len() <= 1
     }
 
-    /// Whether no peer in good standing holds back its list.
+    /// Whether no peer in good standing holds back its list because of harm to its disk.
     fn do_all_answer(&mut self) -> bool {
-        self.in_good_standing().into_iter().all(|peer| self.inspect(peer, |it| it.may_list().is_ok()) != Some(false))
+        self.in_good_standing().into_iter().all(|peer| {
+            !self.machines[peer].client.has_had_harm || self.inspect(peer, |it| it.may_list().is_ok()) != Some(false)
+        })
     }
 
     /// Whether only the peer that is kept away can deliver some of what the council has agreed on, since the other disks

@@ -183,3 +183,21 @@ fn a_carrier_names_its_author_if_only_the_authors_ship_is_known_to_have_the_cut(
         }
     }
 }
+
+#[test]
+fn a_carrier_names_its_author_if_their_ship_had_removed_the_shore() {
+    for carriers_site in [1, 2] {
+        let (mut fleet, [base, dead, bridge, carrier]) = Fleet::with_text([0, 1, 1, carriers_site], "Day 1.");
+        fleet.agree(base, Order::SetVoters(vec![base, dead, bridge]));
+        fleet.settle();
+        fleet.stop(base);
+        fleet.agree(dead, Order::Remove(vec![base]));
+        let ids = fleet.append_as(dead, "soundings", " Soundings.").unwrap();
+        let is_stable = |fleet: &mut Fleet| fleet.inspect(carrier, |it| it.ledger().unwrap().stable().cut.covers(ids));
+        assert!(fleet.run_until(|fleet| is_stable(fleet) == Some(true)));
+        assert!(carries_for(&mut fleet, carrier).is_empty());
+        [dead, bridge].into_iter().for_each(|peer| fleet.crash(peer, Crash::PowerLoss));
+        fleet.run_for(Duration::from_secs(600));
+        assert_eq!(carries_for(&mut fleet, carrier), [dead]);
+    }
+}

@@ -1064,6 +1064,29 @@ fn the_retry_of_an_edit_whose_text_has_outlasted_a_write_off_is_called_saved() {
     assert!(kept > 0);
 }
 
+#[test]
+fn a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document() {
+    let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.create(ada, "fuel");
+    fleet.settle();
+    fleet.stop(ship);
+    let request = Request::Append { doc: "fuel".into(), id: "drawn".into(), text: "40 l.".into() };
+    let Some(Ok(Reply::Saved { ids, .. })) = fleet.ask(bo, &request) else { panic!("it is not saved") };
+    fleet.append(ada, "Day 2.");
+    fleet.settle();
+    fleet.restore(bo, &Backup::default());
+    fleet.flip_a_bit(ada, "Day 2");
+    peers.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(1200));
+    let is_among = fleet.inspect(bo, |it| it.ledger().unwrap().write_offs_after(Index(0)).any(|it| it.ids.covers(ids)));
+    assert_eq!(is_among, Some(true));
+    for request in [Request::Recall { doc: "fuel".into(), id: "drawn".into() }, request] {
+        assert!(matches!(fleet.ask(bo, &request), Some(Ok(Reply::Saved { ids: again, .. })) if again == ids));
+    }
+    assert_eq!(fleet.inspect(bo, |it| it.peek("fuel")), Some(Ok("40 l.".into())));
+}
+
 /// Only the voter's own text is lost, and that is in another document.
 #[test]
 fn the_retry_of_a_delete_is_called_saved_if_a_write_off_has_cost_its_document_nothing() {

@@ -17,3 +17,6 @@ Nor is it if the form's name is a field, as in "name: Boat", or has no `#` and a
 
 **Left.** A name that is not in the first field, or has another title with no `#` below it, is not seen: `known_issue_a_form_is_not_named_if_its_name_is_in_the_middle`. To count every field would name all work by two people on one form.
 Nobody but its author has tried the fix.
+
+**Independent reading.** Its case holds, and so does a form with CRLF and a heading in Chinese. In 606 merges on a real peer, most of them random, no text differed from before, and 221 had a warning where 207 had.
+One line is no longer named: a field below an empty first line that the other side filled. A ruled title above another ruled title is not seen, as said above.

@@ -16,3 +16,6 @@ That is new with the refusal: at 14b8a757 the draft is settled. The false "saved
 That holds for each of those ids, since the closed tab may have used several.
 
 **Cost.** Such a tab may list typing that a peer with lost receipts has refused at its first try, where it sent it again.
+
+**Independent reading.** Its case fails before the fix and holds with it. Typing that the write-off took is saved once, also if the closed tab had used several more ids. Typing that still stands is listed, and not doubled.
+But [typing that was kept, and deleted since, comes back](old-draft-brings-back-deleted-typing.md).

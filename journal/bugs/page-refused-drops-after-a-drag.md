@@ -13,4 +13,7 @@ Before that, it happened only if the dragged text had been deleted.
 
 **Fix.** A drag carries an id, and a drop without that id ends the old drag first.
 
-**Cost.** None. It was tried only in Chromium, and only by its author.
+**Cost.** None. It was tried only in Chromium.
+
+**Independent reading.** In Chromium, 24 drags with the mouse were moved, copied or cancelled while a colleague changed, deleted or replaced the text. After each, a drop from elsewhere was taken, also with another drag's id,
+and a further drag lost and doubled nothing. The 17 of them that were run before the fix passed too, so they show only that it does no harm.

@@ -18,3 +18,6 @@ It is taken only if the document already equals it, and no other text can be on 
 
 **Cost.** The changes must be copied by hand, even where the guess would have been right. So it is after an unanswered `--replace`.
 A file that is unchanged, or has only ever grown at its end, still asks for the first edit, and is merged by its text as before: a line that a colleague has rewritten can then come in again, with a warning.
+
+**Independent reading.** The three cases fail before the fix and hold with it. On two real peers, 48 mixes of a first change, a colleague's and a later one were imported on each.
+All 32 refusals left the document as it was, and the first peer then took the file. Only [a file that is unchanged or has only grown](unanswered-import-is-made-again.md) gave another text than the receipt does. A wait of a day was not tried.

@@ -19,3 +19,6 @@
 |---|---|---|
 | `nor_when_the_next_import_is_on_another_peer` | It demanded that the import succeed. Now it demands the refusal, and then that an export and an import work. | It demands the same unchanged document. To succeed took the guess. |
 | `line_of_an_unnoted_import_is_not_taken_back`, `line_of_an_unnoted_import_is_doubled` | They demanded the right text of the second peer. Now that must refuse, say why, and change neither document nor file. | The same text is then demanded of an import on the first peer. |
+
+**Verdict of a reader who did not write it.** Both are sound. The test was read: it keeps its demand on the text, and adds that the refusal can be got over.
+The two cases no longer ask the second peer for the right text, which is the cost that the journal records. They allow it no wrong one, and both fail before the fix and hold with it.

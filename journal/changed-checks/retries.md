@@ -23,3 +23,8 @@
 
 Both checks are still as loose as verdicts 1 and 2 say. Tighter ones were written, but never run, and are left out: the wait only for a disk that was restored or damaged,
 `MaybeWrittenOff` only beside a loss that may be in that document, `Damaged` only if the document cannot be read, and `retry_forgotten` excused only where no text stands.
+
+## The page's old draft
+
+- **`turnDown` in `session.test.ts`** shares its owner with a new test. **Verdict of a reader who did not write it:** as strict, since no step or assertion has changed.
+- **`old_draft_is_refused_for_ever`** shares its steps with `old_draft_brings_back_deleted_typing`. Its own steps and its assertion are the same, and it still fails before its fix.

@@ -82,6 +82,23 @@ def refused_import_brings_back_a_deleted_line():
         expect(line not in b.text("doc"), f"exit {ran.returncode}, said {ran.stderr!r}, and left {b.text('doc')!r}")
 
 
+def unchanged_file_brings_in_a_rewritten_line(more=""):
+    """The edit was saved, and a colleague has rewritten its line since. The file is imported again, on the other peer."""
+    with fleet("a", "b") as (a, b):
+        file, first, rewritten = exported(a, b), NOTES + "Flight on Monday\n", NOTES + "No aircraft this week\n"
+        import_unnoted(a, file, first)
+        until("it spreads", lambda: b.text("doc") == first)
+        b.edit("doc", [len(NOTES), len("Flight on Monday"), "No aircraft this week"])
+        until("that spreads", lambda: a.text("doc") == rewritten)
+        file.write_text(first + more)
+        ran = command(peer := b if TRIGGER else a, "import", file)
+        expect("Flight" not in peer.text("doc"), f"exit {ran.returncode}, said {ran.stderr!r}, and left {peer.text('doc')!r}")
+
+
+def grown_file_brings_in_a_rewritten_line():
+    unchanged_file_brings_in_a_rewritten_line("Bring the mail\n")
+
+
 def replacement_on_a_cut_off_ship_doubles_lines():
     with fleet("a", "b") as (a, b):
         until("it is confirmed", lambda: b.status()["confirmed"])
@@ -119,4 +136,5 @@ def documents_are_taken_for_a_peers_folder():
 
 if __name__ == "__main__":
     main(line_of_an_unnoted_import_is_not_taken_back, line_of_an_unnoted_import_is_doubled, refused_import_brings_back_a_deleted_line,
+         unchanged_file_brings_in_a_rewritten_line, grown_file_brings_in_a_rewritten_line,
          replacement_on_a_cut_off_ship_doubles_lines, documents_are_taken_for_a_peers_folder)

@@ -1,10 +1,10 @@
 # An edit that died twice is `exact` though the fleet had deleted its anchor
 
 - Class: wrong
-- State: open
-- Found by: the fuzzer, in voyage 944319077
+- State: mended
+- Found by: the fuzzer, in seed 3559097170 and voyage 944319077
 - Cases: none
-- Test: `known_issue_a_look_between_two_issues_forgets_the_first_anchor` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `a_look_between_two_issues_keeps_the_first_anchor` in `rigs/lab/tests/simulated/withdrawals.rs`
 
 **How it showed.** A laptop's edit was issued again, and died again before any cut had it. The shore then deleted the character that it was typed after. It came home, and was `exact`. No text was lost.
 
@@ -12,7 +12,8 @@
 Only the copy that its author keeps for the last look has the first anchor. `report_survivors` drops that copy if it takes a look while the edit is stranded.
 In the script a restart brings that look on, and without it the report is `moved`. In the voyage the look came with the laptop's second admission.
 
-**What was tried.** `report_survivors` was made to keep an edit that has died until a cut has it. That mends the script and the voyage.
-It is not in, since there was no time for anyone else to try to break it.
+**Fix.** A look keeps the first version of an edit that is stranded, for the last look. Both seeds pass with it.
+
+**Cost.** Such an edit stays on the disk twice until it is home.
 
 **On real peers.** An independent reading found it too, at 2a0e6ad2, with an edit too large for a ship's thin uplink. With a restart while that was stranded a second time, the final report was `exact` in two runs of two. Without, it was `moved`.

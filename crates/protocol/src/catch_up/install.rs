@@ -122,6 +122,7 @@ pub fn install_base(
     documents.progress.keep_cut(&mut env.store, purged);
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
+    documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
     documents.replace_base(env, doc, &base, at, purged.index);
     documents.previews.remove_up_to(&mut env.store, doc, at.index);
     if documents.previews.get(doc).is_none() {
@@ -181,6 +182,7 @@ fn install_preview(
         }
     }
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+    documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
     documents.catalog.create(&mut env.store, doc);
     documents.previews.save(&mut env.store, doc, &text, at, since);
     env.counts.bump("preview");

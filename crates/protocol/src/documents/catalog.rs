@@ -274,6 +274,15 @@ impl Catalog {
         self.save(store, doc);
     }
 
+    /// The document gets a neighbour's text. If this peer has lost its ledger, and is not back at the give-up yet, that
+    /// is the old text, which must be given up again.
+    pub fn note_fetched(&mut self, store: &mut Store, doc: DocId, read: Index) {
+        if read < self[doc].given_up {
+            self[doc].given_up = Index(0);
+            self.save(store, doc);
+        }
+    }
+
     /// Its base cannot be read, so the neighbours are asked for one.
     pub(super) fn mark_damaged(&mut self, env: &mut Env, doc: DocId) {
         assert!(self[doc].exists(), "only a document that exists has a base");

@@ -95,7 +95,9 @@ impl Reports {
             let Batch { mut changes, mut own_side } = self.unreported.read(&mut env.store, doc);
             // A lost commit can take a report, and leave the later word that it is settled.
             let is_done = |span: Span| self.log.is_settled(documents, span) && told.contains_key(&span.start);
-            // Those that have died since are reported as stranded changes are.
+            // Those that have died since are reported as stranded changes are. But their last look needs their first anchors.
+            let is_dead = |span| !is_last_chance && !documents.holds(doc, span) && documents.stranded.touches(span);
+            let mut waiting = Vec::from_iter(changes.extract_if(.., |it| is_dead(it.span())));
             changes.retain(|it| documents.holds(doc, it.span()) && !is_done(it.span()));
             drop_forerunners(&mut own_side, documents, &changes, &documents.level(doc).cut);
             let (outcomes, copy) = match copy {
@@ -103,8 +105,7 @@ impl Reports {
                 // Nobody will mend its damage or bring its preview's markers, so nothing says who deleted what.
                 None => (vec![Outcome::Unchecked; changes.len()], documents.visible_copy(env, doc).unwrap_or_default()),
             };
-            let (mut news, mut settled, mut waiting) = (Vec::new(), Version::default(), Vec::new());
-            let mut exact = Version::default();
+            let (mut news, mut settled, mut exact) = (Vec::new(), Version::default(), Version::default());
             for (change, found) in changes.into_iter().zip(outcomes) {
                 let (span, told) = (change.span(), told.get(&change.span().start).copied());
                 let is_cut = documents.level(doc).cut.covers(span);

@@ -1,5 +1,6 @@
 //! A damaged disk loses only what was damaged, says so, and harms nobody else.
 
+use crate::reports::{call_ashore, fleet_with_a_vessel, remove_and_outrun};
 use driftline_lab::check::edit_id;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
@@ -460,4 +461,31 @@ fn the_retry_of_a_lost_edit_with_no_base_deletes_only_what_its_first_try_did() {
     fleet.delete(SHIP, "NW ");
     (0..2).for_each(|_| assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_)))));
     assert_eq!(fleet.text(SHIP), "Gale: wind 55 kn");
+}
+
+/// The soundings are typed on an old copy, and go into the journal. With its base damaged too, the ship cannot refresh that copy.
+#[test]
+#[should_panic(expected = "the old copy still shows its first try")]
+fn known_issue_a_retry_of_a_lost_edit_stands_twice_in_an_old_copy() {
+    let (mut fleet, [_, ship, ..]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Petrel. ");
+    remove_and_outrun(&mut fleet, &[ship]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) > Some(0));
+    let held = fleet.inspect(ship, |it| it.held());
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.held()) > held);
+    fleet.isolate(&[ship]);
+    fleet.run_for(Duration::from_secs(60));
+    fleet.append_as(ship, "entry", " Soundings.");
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Vanish, &[Kind::Base, Kind::Journal].map(|kind| Region::Slot(kind.slot(0)))));
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(300));
+    assert_eq!(lost_edits(&mut fleet, ship), 1);
+    assert!(fleet.append_as(ship, "entry", " Soundings.").is_some());
+    let at_sea = fleet.text(ship);
+    come_home(&mut fleet, ship);
+    assert_eq!(fleet.text(ship).matches("Soundings").count(), 1);
+    assert_eq!(at_sea.matches("Soundings").count(), 1, "the old copy still shows its first try");
 }

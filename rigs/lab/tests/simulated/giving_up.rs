@@ -105,6 +105,57 @@ fn a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time() {
     fleet.assert_promises_kept();
 }
 
+/// The ship has read of the give-up. Damage takes its ledger, and it joins again from its mate, which has not.
+fn join_again_from_before_a_give_up(meanwhile: impl FnOnce(&mut Fleet)) -> Fleet {
+    let mut fleet = at_sea("Day 1.");
+    fleet.heal();
+    fleet.append(SHORE[0], " Fog.");
+    fleet.settle();
+    fleet.stop(MATE);
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    meanwhile(&mut fleet);
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.stop(SHIP);
+    let places = [Kind::Progress, Kind::Ledger].map(|kind| Region::BothCopies(kind.slot(0)));
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &places));
+    fleet.start(SHIP);
+    fleet.start(MATE);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    fleet
+}
+
+#[test]
+fn old_text_that_a_peer_fetches_after_losing_its_ledger_is_given_up_again() {
+    let mut fleet = join_again_from_before_a_give_up(|_| {});
+    assert_eq!(fleet.text(SHIP), "");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn old_text_that_a_peer_fetches_after_losing_its_ledger_gives_way_to_the_new() {
+    let mut fleet = join_again_from_before_a_give_up(|fleet| {
+        fleet.append(SHORE[0], "Anew.");
+        fleet.settle();
+    });
+    assert_eq!(fleet.text(SHIP), "Anew.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "it is only in a report")]
+fn known_issue_an_unsent_edit_to_the_new_text_is_given_up_with_the_old_text_that_was_fetched() {
+    let mut fleet = join_again_from_before_a_give_up(|fleet| {
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.append(SHIP, "Anew.");
+    });
+    assert_eq!(fleet.text(SHIP), fleet.text(SHORE[0]));
+    assert!(fleet.losses(SHIP).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(text) if text.contains("Anew."))));
+    assert_eq!(fleet.text(SHIP), "Anew.", "it is only in a report");
+}
+
 /// The ship has been removed, and one of its edits is in no cut. Whatever the step of its return at which it reads of the give-up,
 /// it gets one report, which is final and true.
 #[test]

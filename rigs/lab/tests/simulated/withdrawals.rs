@@ -599,8 +599,7 @@ fn dies_twice_and_loses_its_first_anchor(restarts: bool) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "its anchor was deleted")]
-fn known_issue_a_look_between_two_issues_forgets_the_first_anchor() {
+fn a_look_between_two_issues_keeps_the_first_anchor() {
     assert_eq!(dies_twice_and_loses_its_first_anchor(false), Outcome::Moved);
     assert_eq!(dies_twice_and_loses_its_first_anchor(true), Outcome::Moved, "its anchor was deleted");
 }

@@ -13,5 +13,5 @@ The mate's edit goes along, and is `exact`. No text is lost, and it still stands
 A carrier claims again for an unforeseen move only if it holds the follower.
 
 **What was tried.** Claims were left alone, since the last fix that changed what they list gave a false `exact`. Instead `report_restored` was made to judge another's stranded change that no claim lists by its anchor,
-and to count its followers as moved if that is gone. That mends the script. It would also say `moved` if the anchor went only after that change was home, and would miss one that moved by passing other text.
-It is not in, since there was no time for anyone else to try to break it.
+and to count its followers as moved if that is gone. That mends the script. It would miss a change that moved by passing other text.
+It is not in, because it gave a needless `moved` in two of 2,000 plain seeds from 351360835: 351360952 and 351362231, which pass without it and were not traced. `unchecked` in its place was not tried.

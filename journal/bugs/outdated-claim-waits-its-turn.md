@@ -7,7 +7,7 @@
 - Test: `known_issue_an_outdated_claim_costs_a_crew_two_minutes` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** As `LATE`: a crew in full contact with the council showed its old copy, without the shore's edits, for 314 s. Nothing was lost.
-It had read a claim on its edits in a short contact eight minutes before. Its next claim was granted at once, and nothing was issued under it. Another crew's claim came 71 s later.
+It had read a claim on its edits in a short contact eight minutes before. Its next claim was granted at once, and nothing was issued under it: why was not traced. Another crew's claim came 71 s later.
 Its own next came 121 s after that, and [had not foreseen a move](deletes-ashore-put-off-a-return.md). The last came after 121 s more.
 
 **Cause.** `ClaimTimer` spaces claims by half the time since the first, up to two minutes, so that one claim serves many documents. Time out of contact counts, and so does anyone's claim on some of the same edits.

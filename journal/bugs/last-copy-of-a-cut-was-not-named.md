@@ -15,4 +15,4 @@ With two voters ashore it names the author. No earlier program warned either.
 
 **Cost.** It warns more often where one site has most of the voters. A laptop that is by itself then names that site's authors whose edits are not yet stable, unless it has read that a third site holds the newest cut.
 
-**Independent reading.** On real peers the author was named also after a restart, and beside a retired laptop. It is [not named](last-copy-of-a-stable-cut-is-not-named.md) if the ship's council had removed the shore.
+**Independent reading.** On real peers the author was named also after a restart, and beside a retired laptop. It was [not named](last-copy-of-a-stable-cut-is-not-named.md) if the ship's council had removed the shore.

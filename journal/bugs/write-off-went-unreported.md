@@ -30,4 +30,4 @@ By reading, that also keeps a second write-off from repeating the first one's re
 
 **Independent reading of the retries.** On real peers, a lost append, delete and replacement were each refused by a sound and by a damaged author, also after a kill. With the receipt gone, each took effect once.
 An `import` that was stopped before its answer now sends its lost change again, and warns, where 14b8a757 said "no changes" and left it out. Its summary still counts that file as unchanged. `append` was only read: it ends, and hands its input back.
-But [a kept delete is refused too](retry-of-a-kept-delete-is-refused.md), [the page could go round for ever](old-draft-is-refused-for-ever.md), and [a stub is still not believed](write-off-elsewhere-doubles-a-retry.md).
+But [a kept delete is refused too](retry-of-a-kept-delete-is-refused.md), [the page could go round for ever](old-draft-is-refused-for-ever.md), and [a stub was not believed](write-off-elsewhere-doubles-a-retry.md).

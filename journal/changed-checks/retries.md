@@ -21,10 +21,19 @@
 5. **The three seeds: as strict.** All three expected a failure. 689342123 and 689343365 fail at 14b8a757 and pass at 2eaeb763. 483949052 still fails, as its journal file says, but on the ids of a later retry:
    its script asserts the unreported double, and not that answer. The scripts were read, and not run.
 
-Both checks are still as loose as verdicts 1 and 2 say. Tighter ones were written, but never run, and are left out: the wait only for a disk that was restored or damaged,
-`MaybeWrittenOff` only beside a loss that may be in that document, `Damaged` only if the document cannot be read, and `retry_forgotten` excused only where no text stands.
-
 ## The page's old draft
 
 - **`turnDown` in `session.test.ts`** shares its owner with a new test. **Verdict of a reader who did not write it:** as strict, since no step or assertion has changed.
 - **`old_draft_is_refused_for_ever`** shares its steps with `old_draft_brings_back_deleted_typing`. Its own steps and its assertion are the same, and it still fails before its fix.
+
+## Tightened since
+
+- **`Fleet::verdict`** waits only for a peer whose disk was restored, emptied or damaged.
+- **`Fleet::retry`** takes `MaybeWrittenOff` only beside a listed loss that may be in that document, and `Damaged` only if the document cannot be read.
+- **`retry_forgotten`** asks nothing about an edit among a write-off's ids only if none of its text stands.
+- **`write_off_elsewhere_doubles_a_retry`** and **`carrier_outlives_a_ship_that_removed_the_shore`** have left `open.txt`, and must now hold. Their steps and assertions are unchanged.
+
+**The verdict of a reader who wrote none of the three checks: each is stricter.** Each only adds a condition to an excuse, so nothing passes that failed before.
+From 1386758129 on, 2,000 plain seeds, 500 of backups and 150 voyages pass. 160 of the plain ones have a write-off, but none refuses a retry as in doubt, so only scripts reach that excuse.
+They still excuse three things: the wait of a peer that was harmed at any time in the run, "saved" for a lost edit, and [the retry of a forgotten edit with no text](../bugs/write-off-elsewhere-doubles-a-retry.md), which takes effect again.
+`Fleet::retry` would fail a right refusal once its loss is dismissed, since the doubt outlasts that. The fuzzer dismisses none.

@@ -222,7 +222,7 @@ def carrier_outlives_the_councils_ship():
         expect_a_warning(tender)
 
 
-def carrier_outlives_a_ship_that_removed_the_shore():
+def carrier_outlives_a_ship_that_removed_the_shore(order="remove"):
     """The same, but the ship's council has removed the silent shore, as its policy does after a week. In the control it has not."""
     with fleet("a", "b") as peers:
         a, b = peers
@@ -232,7 +232,7 @@ def carrier_outlives_a_ship_that_removed_the_shore():
         time.sleep(3)
         stop(a, b)
         if TRIGGER:
-            dead.cli("remove", "a", "b")
+            dead.cli(order, "a", "b")
         dead.write("log", "Weeks of log.\n")
         until("the tender has it", lambda: "Weeks" in tender.text())
         time.sleep(20)
@@ -240,6 +240,10 @@ def carrier_outlives_a_ship_that_removed_the_shore():
         bridge.stop(signal.SIGKILL)
         time.sleep(15)
         expect_a_warning(tender)
+
+
+def carrier_outlives_a_ship_that_retired_the_shore():
+    carrier_outlives_a_ship_that_removed_the_shore("retire")
 
 
 def retired_carrier_keeps_a_thiefs_edit():
@@ -313,6 +317,7 @@ def lost_commit_takes_a_report():
 if __name__ == "__main__":
     main(rsync_of_a_snapshot_passes_for_a_restart, rsync_of_the_voters_snapshots_forks_the_fleet,
          chown_after_init_stops_the_council, salvage_imports_its_oddments, last_copy_of_a_shipmates_log_is_called_sent,
+         carrier_outlives_a_ship_that_retired_the_shore,
          carrier_moves_site, carrier_at_another_site, retired_carrier_drops_its_mates_log, emptied_volume_with_lost_and_found,
          lost_commit_takes_a_report, carrier_outlives_the_councils_ship, retired_carrier_keeps_a_thiefs_edit,
          carrier_outlives_a_ship_that_removed_the_shore, rsync_skips_a_note_of_the_same_second)

@@ -233,6 +233,38 @@ def write_off_elsewhere_doubles_a_retry(is_damaged=True):
         expect(b.text("fuel").count(LINE) == 1, f"it reads {b.text('fuel')!r}")
 
 
+def retry_leaves_no_text(is_damaged, route, request, *later):
+    """As in `write_off_elsewhere_doubles_a_retry`, but no text of the edit stands once a colleague has made the `later` patches."""
+    with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
+        b.write("fuel", "Fuel: 40 l.\n")
+        until("everyone holds it", lambda: b.status()["reach"] == "everyone")
+        stop(ship)
+        b.call(path("fuel") + route, request)
+        a.write("log", paste := os.urandom(100_000).hex())
+        until("it spreads", lambda: paste in b.text() and a.text("fuel") == b.text("fuel"))
+        time.sleep(20)
+        stop(b)
+        shutil.rmtree(b.dir / "data")
+        flip_past_parity(a, paste[1000:1016]) if is_damaged else stop(a)
+        start(a, ship, b)
+        until("all are sound", lambda: a.text() == b.text() == ship.text() and b.status()["confirmed"], 240)
+        until("the first try is back", lambda: a.text("fuel") == b.text("fuel") != "Fuel: 40 l.\n")
+        for patch in later:
+            a.edit("fuel", patch)
+        until("it spreads", lambda: b.text("fuel") == a.text("fuel"))
+        before = b.text("fuel")
+        soon(lambda: b.call(path("fuel") + route, request), 20)
+        expect(b.text("fuel") == before, f"{before!r} became {b.text('fuel')!r}")
+
+
+def write_off_elsewhere_repeats_a_delete(is_damaged=True):
+    retry_leaves_no_text(is_damaged, "/edits", {"id": "cut", "patches": [[0, 6, ""]]})
+
+
+def write_off_elsewhere_lets_a_retry_undo_a_delete(is_damaged=True):
+    retry_leaves_no_text(is_damaged, "/append", {"id": "drawn", "text": LINE}, [12, len(LINE), ""])
+
+
 def retry_of_a_kept_delete_is_refused(is_damaged=True):
     """A write-off takes a paste, and keeps a later delete, which is retried."""
     with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
@@ -254,7 +286,7 @@ def retry_of_a_kept_delete_is_refused(is_damaged=True):
 CASES = [interrupted_give_up_goes_on, interrupted_give_up_holds_up_the_next, interrupted_give_up_doubles_its_text,
          late_give_up_doubles_its_text, late_give_up_cannot_be_finished, second_give_up_stops_at_what_is_done,
          second_give_up_brings_deleted_text_back, sound_author_is_not_told_of_a_move, write_off_elsewhere_doubles_a_retry,
-         retry_of_a_kept_delete_is_refused]
+         write_off_elsewhere_repeats_a_delete, write_off_elsewhere_lets_a_retry_undo_a_delete, retry_of_a_kept_delete_is_refused]
 
 if __name__ == "__main__":
     main(*map(without_its_trigger, CASES) if os.environ.get("CONTROL") else CASES)

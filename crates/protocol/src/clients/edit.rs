@@ -73,11 +73,19 @@ pub fn save(
         rejection => rejection,
     })?;
     let doomed = if has_base { None } else { doomed(env, documents, doc, &patches.splices)? };
-    // A receipt that has not answered this is of a first try that was lost. Other text may stand where that one deleted.
-    if doomed.is_some() && reports.receipts.find(&mut env.store, doc, &id).is_some_and(|it| it.ground.doomed != doomed)
-    {
-        env.counts.bump("retry that would delete other text");
-        return Err(Rejection::BaseTooOld);
+    if doomed.is_some() {
+        match reports.receipts.find(&mut env.store, doc, &id) {
+            // It has not answered this, so it is of a first try that was lost. Other text may stand where that one deleted.
+            Some(receipt) if receipt.ground.doomed != doomed => {
+                env.counts.bump("retry that would delete other text");
+                return Err(Rejection::BaseTooOld);
+            }
+            // A stub that has not answered it is among a write-off's ids, and does not say what was deleted.
+            None if reports.saved_by_stub(env, documents, doc, &id, request, |_, _, _| true).is_some() => {
+                return Err(Rejection::MaybeWrittenOff);
+            }
+            _ => {}
+        }
     }
     let ground = Ground { edition: documents.catalog[doc].edition(), doomed };
     let needs_stub = !has_base && (is_append || !is_keystroke(&patches.splices));

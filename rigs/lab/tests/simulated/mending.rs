@@ -5,7 +5,7 @@ use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
 use crate::reports::remove_and_outrun;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Outcome, Reply, Request, State};
+use driftline_protocol::api::{Lost, Outcome, Rejection, Reply, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
@@ -1085,6 +1085,29 @@ fn a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_docume
         assert!(matches!(fleet.ask(bo, &request), Some(Ok(Reply::Saved { ids: again, .. })) if again == ids));
     }
     assert_eq!(fleet.inspect(bo, |it| it.peek("fuel")), Some(Ok("40 l.".into())));
+}
+
+#[test]
+fn the_retry_of_a_delete_takes_no_other_text_after_a_lost_disk_and_a_write_off() {
+    let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.create(ada, "fuel");
+    fleet.settle();
+    fleet.ask(bo, &Request::Append { doc: "fuel".into(), id: "drawn".into(), text: "Fuel: 40 l. left".into() });
+    fleet.settle();
+    fleet.stop(ship);
+    let patches = vec![Splice { position: 0, deleted: 6, inserted: "".into() }];
+    let request = Request::Edit { doc: "fuel".into(), id: "cut".into(), base: None, patches };
+    assert!(matches!(fleet.ask(bo, &request), Some(Ok(Reply::Saved { .. }))));
+    fleet.append(ada, "Day 2.");
+    fleet.settle();
+    fleet.restore(bo, &Backup::default());
+    fleet.flip_a_bit(ada, "Day 2");
+    peers.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(1200));
+    let answer = fleet.ask(bo, &request);
+    assert_eq!(fleet.inspect(bo, |it| it.peek("fuel")), Some(Ok("40 l. left".into())));
+    assert_eq!(answer, Some(Err(Rejection::MaybeWrittenOff)));
 }
 
 /// Only the voter's own text is lost, and that is in another document.

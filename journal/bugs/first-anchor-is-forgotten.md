@@ -17,3 +17,7 @@ In the script a restart brings that look on, and without it the report is `moved
 **Cost.** Such an edit stays on the disk twice until it is home.
 
 **On real peers.** An independent reading found it too, at 2a0e6ad2, with an edit too large for a ship's thin uplink. With a restart while that was stranded a second time, the final report was `exact` in two runs of two. Without, it was `moved`.
+
+**Independent reading.** Nothing new was found. On real peers an edit died two or three times, with restarts or kills while it was stranded, and its first anchor, a later one, both or neither were deleted.
+Three histories that end in a false `exact` at an earlier build now end in `moved`. Untouched edits stay `exact`, no edit is lost or doubled, and every report of a peer that came home became final. One that was retired meanwhile says `refused`, as before.
+With or without the fix, the report is `moved` if only the anchor of a later issue is deleted, and can be a provisional `exact` until the edit is home. Not tried: a shipmate as carrier, an edit that gets new ids, and a pure delete.

@@ -13,3 +13,8 @@
 **Fix.** A base or preview that comes while the ledger is not back at the give-up takes that note away, so the document is given up again.
 
 **Cost.** The user gets the report a second time. And [an unsent edit to the new text](second-give-up-takes-an-unsent-edit.md) goes into that report, where it used to be delivered.
+
+**Independent reading.** Nothing new was found. On real peers, an earlier build kept the old text in two runs of two. With the fix all peers agree, also after a kill between the fetch and the second give-up, and a later restart gives nothing up.
+Edits that the shore had, in a cut or not, stand once, and an unsent edit to another document arrives. The cost shows as described. A retry of the edit that it takes is saved anew, with a warning.
+Nothing is given up again, and an unsent edit arrives, after a kill, with a copied folder, if the ledger comes from the shore, or if the mate's copy is damaged too. A backup from before the give-up heeds it once.
+A laptop with a large new text stayed `joining` beside the mate until the shore was back, with or without the fix. Not tried: a preview, two give-ups of one document, and `restore-council`.

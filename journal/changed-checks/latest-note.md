@@ -17,3 +17,6 @@ All four are as strict, or stricter. The first test compares contents, so it cou
 |---|---|
 | The story `commands` passes over a file that vanishes while it looks for files that others can read. | A note's draft came and went under it, in 3 of 1,245 looks at ten edits a second. Every file that is there is judged as before. |
 | `snapshot_with_memory` leaves the birthmarks alone, as it does `format`. | Written back in place, `birthmark.latest` would show a copy, which a real revert does not. Stricter. |
+
+**Verdict of another reader.** The story, which was only read, is as strict for every file that lasts. It passes over only one that is gone between the listing and the look, so a draft's mode is still judged only by chance.
+`snapshot_with_memory` is stricter: the peer gets one hint fewer, and the assertion is the same. It holds on real peers.

@@ -25,6 +25,7 @@
 
 - **`turnDown` in `session.test.ts`** shares its owner with a new test. **Verdict of a reader who did not write it:** as strict, since no step or assertion has changed.
 - **`old_draft_is_refused_for_ever`** shares its steps with `old_draft_brings_back_deleted_typing`. Its own steps and its assertion are the same, and it still fails before its fix.
+  **Verdict of a reader who did not write it:** as strict, by reading. With `isDeleted` off, the steps, their order, the waits and the assertion are the old ones. Only the paste's random text is drawn earlier.
 
 ## Tightened since
 

@@ -19,7 +19,7 @@ That left a snapshot from the last minute before the crash, written in place by 
 So a third note, `birthmark.latest`, is made anew after every commit, before anyone hears of that. It takes one sync, after it is renamed. If a power cut spoils it before that, the other two stand in.
 A rollback beneath the file system remains [another bug](old-disk-passed-for-current.md). If the note cannot be written, as on a full disk, the peer goes on with the old one.
 
-**Cost.** A third sync and a new small file with each commit. On a busy ext4 disk the median save took 17 to 21 ms, where it had taken 9 to 12. Without that sync it took 15 to 18. It was not measured with 600 peers on one disk.
+**Cost.** A third sync and a new small file with each commit. On a busy ext4 disk the median save took 17 to 21 ms, where it had taken 9 to 12. Without that sync it took 15 to 18. With 600 peers on one disk, `save_p99` nearly tripled: see [below](#with-600-peers-on-one-disk).
 On a disk so busy that `save_p99` was 2.7 s, one real run of `smoke` ended with markers left, as runs without the note have on such a disk. Four runs beside a build without it then passed, with `save_p99` at 0.3 to 1.5 s against 0.2 to 1.2.
 A `cp` of a running peer's folder can now meet a file that vanishes. Three small files are written and synced each minute, and the peer stands still for that. A `chmod` or `touch` of a single log counts as a copy after a crash, as `chmod -R` did already.
 
@@ -34,3 +34,23 @@ Two snapshots still passed for restarts under `rsync -r --inplace`, and both are
 - An image of the drive. Only the note's name was synced, so the image had it blank, which counts as damage. Now the file is synced instead of its folder, and a journalling file system takes the name with it. Only a case that needs root shows this.
 
 By the code, an image that is taken between a note's renaming and its sync can still have it blank. A fourth sync would close that. File systems other than ext4 and tmpfs were not tried.
+
+## With 600 peers on one disk
+
+The third note came with 89b42b64. The commits below ran in turns, three times each, on 32 cores that ran nothing else, by `driftline-lab run FILE --mode real`.
+The file was `peak-short.toml` with `duration = "45s"`, and its six events, in order, at 2, 4, 8, 14, 25 and 30 s, for 24, 12, 3, 6, 15 and 10 s.
+The surge is then a third of the run, where it was an eighth, so these figures do not compare with those of the whole scenario.
+
+| | Before, 14b8a757 | After, 4f671819 |
+|---|---|---|
+| `save_p99`, ms | 249, 295, 219 | 595, 724, 834 |
+| `delay_p99`, s | 6.0, 6.2, 5.6 | 9.6, 8.7, 11.3 |
+| `delay_p50`, s | 1.4, 1.4, 1.3 | 2.4, 2.5, 2.8 |
+| `bytes_per_edit` | 4.36, 4.41, 4.59 | 5.10, 5.18, 5.15 |
+| `cleanup_lag`, s | 65, 67, 66 | 69, 72, 71 |
+| Processor, s | 1,991, 1,686, 1,653 | 1,728, 1,727, 1,773 |
+| Gates | passed three times | passed three times |
+
+By the medians, `save_p99` is 2.9 times what it was, `delay_p99` 1.6 times, and an edit takes 17% more bytes. The processor's time is within the old range.
+The two are 37 commits apart, and 287b1068 and 2eaeb763 among those touch the feed and the packets. So the note is the likely cause, but it was not timed alone, and the cause of the bytes was not sought.
+Not timed either: the whole of `peak-short`, a disk for each peer, and 75149033, which syncs the note's file instead of its folder.

@@ -156,3 +156,23 @@ From 689340601: 20,000 seeds, of which three fail; 2,000 voyages, of which two f
 
 Of 10,000 seeds from 483940813, three fail: 483949052 ([a doubled retry](bugs/backup-brings-back-an-unanswered-edit.md)), 483942536 ([`moved`, though never issued again](bugs/moved-without-being-issued-again.md))
 and 483950723 ([a needless `moved`](bugs/move-spread-through-an-edit-of-several-patches.md)). The first and the last fail at 88f13e35 too. Six in 30,000 is three times the rate at 4dcb0fb, so some of the others may be new.
+
+## At 67d3942e
+
+Three of 20,000 seeds from 3559096356 fail, and two of 4,000 voyages from 944317595. All five fail at 14b8a757 too.
+
+| Seed | What failed |
+|---|---|
+| 3559097170, voyage 944319077 | [A false `exact`](bugs/first-anchor-is-forgotten.md). |
+| 3559104455 | [A given-up text came back](bugs/old-text-is-fetched-after-a-give-up.md). |
+| 3559096559 | [An old copy shows a lost edit](bugs/old-copy-shows-a-lost-edit.md). |
+| Voyage 944319245 | [`LATE`](bugs/outdated-claim-waits-its-turn.md). |
+
+At 2a0e6ad2, all 25 cases of `make test-networks` hold, and all 3,000 trials of `make damage` pass.
+
+## At d922c34d
+
+The product has changed once since, to refuse the retry of a delete after a write-off. The run of 200,000 was not made.
+
+From 3861087315: 3,000 voyages and 2,000 seeds with backups pass, and two of 20,000 plain seeds fail.
+They are 3861097469 ([a needless `moved`](bugs/needless-moved-in-a-storm.md)) and 3861106117 ([a backup brings back an unanswered edit](bugs/backup-brings-back-an-unanswered-edit.md)).

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 325 mended, 39 partly mended, 28 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 325 mended, 41 partly mended, 27 open, and 3 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -15,10 +15,10 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
 | [An edit is `moved` because another part of its anchor's edit has moved](move-spread-through-an-edit-of-several-patches.md) | wrong | open | `known_issue_an_edit_follows_a_move_that_another_part_of_its_anchors_edit_has_made` |
 | [An edit that died twice is `moved` with an anchor that its author never saw](moved-with-an-anchor-from-its-first-issue.md) | wrong | open | `known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw` |
+| [An edit that kept its place is `moved`, in one fuzz seed](needless-moved-in-a-storm.md) | wrong | open | `known_issue_an_edit_that_kept_its_place_is_moved` |
 | [A damaged peer's old copy shows an edit that it has reported lost, and so a retry stands twice there](old-copy-shows-a-lost-edit.md) | wrong | open | `known_issue_a_retry_of_a_lost_edit_stands_twice_in_an_old_copy` |
 | [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | open | `page.mjs old_draft_brings_back_deleted_typing` |
 | [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | open | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
-| [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | open | `giving_up.py write_off_elsewhere_doubles_a_retry` |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
@@ -26,7 +26,6 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | open | `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` |
 | [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | open | `known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside` |
 | [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `every_start_stays_in_memory` |
-| [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | open | `chores.py carrier_outlives_a_ship_that_removed_the_shore` |
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | open | `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` |
 | [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | open | see its file |
@@ -56,6 +55,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
 | [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | partly mended | `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` |
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | partly mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
+| [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | partly mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `known_issue_a_forged_ledger_can_have_any_number_of_epochs` |
@@ -66,6 +66,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` |
 | [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | partly mended | `known_issue_a_numbered_row_that_both_sides_changed_stands_twice` |
+| [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `no_credentials_pass_that_no_operator_in_office_stands_behind` |

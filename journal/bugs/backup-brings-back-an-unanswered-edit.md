@@ -9,6 +9,7 @@
 **How it showed.** Only in the simulator. A peer crashed as it saved an edit, which was then in the log and not in its copy, and had no answer. The peer was backed up, and the log was damaged at that edit.
 The retry was saved, with no warning. Later the backup was put back, and the text stood twice. In the test that is reported as `doubled`.
 Seed 483949052 is the same history with a keystroke that names no `base`. That [leaves no stub](retry-doubled-after-a-lost-disk.md), so its double is not reported, and a later retry is answered with the first try's ids.
+In seed 3861106117 the retry was refused, and the backup then brought back an edit that its client took for unsaved. `known_issue_an_edit_that_no_client_was_told_of_stands` in `fuzzer.rs` replays it.
 
 **Cause.** Damage to a commit that only one file has looks like a torn write, so the retry must take effect. The backup has the first try, and issues it again as it would any edit that the fleet lacks.
 

@@ -1,0 +1,11 @@
+# An edit that kept its place is `moved`, in one fuzz seed
+
+- Class: wrong
+- State: open
+- Found by: the fuzzer, in seed 3861097469 at d922c34d
+- Test: `known_issue_an_edit_that_kept_its_place_is_moved` in `rigs/lab/tests/simulated/fuzzer.rs`, which replays the seed
+
+**How it showed.** A report said `moved` of one character that stood where it was typed. No text was lost.
+
+**Cause.** Not traced, and no fix has been tried. It may be [one](moved-after-the-move.md) of the [known](moved-with-an-anchor-from-its-first-issue.md) causes.
+The seed passes at 14b8a757 and fails from 2eaeb763 on. The fixes in between may only have given it another history.

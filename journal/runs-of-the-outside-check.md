@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](../docs/promises.md) describes: 7,628 runs and 74,967,569 saved edits, of which 159 runs failed.
+All on real processes, as [promises.md](../docs/promises.md) describes: 7,668 runs and 75,482,449 saved edits, of which 160 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -78,6 +78,7 @@ The runs of batch 61 are not among those: we deleted their folders by mistake wh
 | 69 | `14b8a757` | 715610231–715610254 | 24 | 177,472 | 7 |
 | 70 | `14b8a757` | 715610253–715610270 | 18 | 153,748 | 1 |
 | 71 | `14b8a757` | 715610235, 715610237, 715610238 | 3 | 24,685 | 0 |
+| 72 | `d922c34d` | 597548271–597548310 | 40 | 514,880 | 1 |
 
 In batch 18, and from 21 on, the check has searches and more stories, so a seed draws other faults than before. Seed 4229
 failed in batch 23, and was run once more to see its bug again, and once after the fix. Seeds in the 5000s were picked for
@@ -321,13 +322,16 @@ The numbers are those of [the bugs](bugs-found-from-outside.md). Each verdict is
 | 69 | 715610235, 715610237 | `comes-back` | it looks like [starved voters](bugs/starved-voter-stalls-a-council-of-two.md); only the second was traced |
 | 69 | 715610237, 715610238 | `one-order` | [old copies differed in their order](bugs/members-edits-change-sides-in-old-copies.md) |
 | 69, 70 | 715610238, 715610250, 715610268 | `reports-true` | [an edit that died twice](bugs/moved-with-an-anchor-from-its-first-issue.md), as far as the records show |
-| 69 | 715610249, 715610251, 715610253 | `crowd-shuts-nobody-out` | each stranger that was evicted could cost a commit |
+| 69 | 715610249, 715610251, 715610253 | `crowd-shuts-nobody-out` | [each stranger that was evicted could cost a commit](bugs/crowd-holds-up-a-busy-peer.md) |
+| 72 | 597548301 | `one-order` | [old copies differed in their order](bugs/members-edits-change-sides-in-old-copies.md), as far as the record shows |
 
 Batch 68 was a tester's, under a load of up to 240 on 32 cores. It also ran the twelve tries of the planted bugs, twice. **The first run failed**: under that load all three controls broke `comes-back` or `waits-show`,
 and `missing-report` and `copy-unnoticed` were not caught. The second, two at a time, gave all twelve verdicts as expected.
 
 Batches 69 to 71 were [another tester's](runs-of-the-stories.md#at-14b8a757-by-another-tester), under a load of 200 to 350. The first had its folders on a busy disk, and the others in memory.
 Batch 71 ran three failed seeds again, to tell the disk from the program. Their failures stand.
+
+Batch 72 came [after the last fixes](runs-of-the-stories.md#at-d922c34d-after-the-last-fixes), with its folders in memory.
 
 ## What struck and what was checked, at `3f6ffeb`
 
@@ -574,3 +578,5 @@ As `seed:saved edits`, with ✗ if it failed.
 **70.** 715610253:7930 715610254:5613 715610255:7694 715610256:9128 715610257:9158 715610258:6036 715610259:8033 715610260:8335 715610261:8527 715610262:5981 715610263:8829 715610264:13566 715610265:5474 715610266:6596 715610267:13034 715610268:12556✗ 715610269:10958 715610270:6300
 
 **71.** 715610235:8745 715610237:10217 715610238:5723
+
+**72.** 597548271:10793 597548272:11823 597548273:8157 597548274:7526 597548275:16761 597548276:12711 597548277:13067 597548278:9130 597548279:16197 597548280:15660 597548281:9774 597548282:9921 597548283:21728 597548284:14259 597548285:12861 597548286:10900 597548287:16464 597548288:11348 597548289:12820 597548290:17748 597548291:15538 597548292:16076 597548293:13606 597548294:10606 597548295:21576 597548296:9717 597548297:19611 597548298:6679 597548299:11929 597548300:7597 597548301:10899✗ 597548302:6859 597548303:13492 597548304:10486 597548305:11944 597548306:6660 597548307:24766 597548308:11872 597548309:13120 597548310:12199

@@ -882,7 +882,7 @@ The four newer stories, with their folders in memory. `backups_of_three_days` [b
 `driftline-promises`, on the 40 seeds from 715610231: **8 of 42 runs failed**, and no saved edit was lost. The busy disk was too slow for all, so the last 18 seeds ran with their folders in memory.
 Two seeds ran in both ways. The run on disk was then ended, with four more of those seeds under way, which have no verdict there.
 
-- `crowd-shuts-nobody-out`, three times: a new client had no answer in 8 s. **This is new.** The server gives way to the engine after each stranger that it evicts, and each such turn can cost a commit.
+- `crowd-shuts-nobody-out`, three times: [a new client had no answer in 8 s](bugs/crowd-holds-up-a-busy-peer.md). The server gave way to the engine after each stranger that it evicted, and each such turn could cost a commit.
 - `reports-true`, three times: [an edit that kept its place is `moved`](bugs/moved-with-an-anchor-from-its-first-issue.md). All seven edits that were looked at were typed at the very start of their document.
 - `one-order`, three times. In 715610237 and 715610238, [members' unreported edits at one place changed sides](bugs/members-edits-change-sides-in-old-copies.md) while the council was silent.
   In 715610235 no two live characters were seen to, and the circle runs [through deleted ones](bugs/bystander-waits-for-a-claim.md).
@@ -984,4 +984,96 @@ The tester also ran 21 stories that are not in `rigs/stories`, 15 of them new, w
 | `y_writeoff` | 6 | 12,649 | 4000 F2, F4, M5, M7, R4; 4004 F2, F4, M5, M7, R4; 4008 F2, R4; 4012 F2, M7; 4016 F2; 4020 F2, M7 |
 
 24 runs of random administration (tickets, joins, removals, retirements, revocations, renames, voters and lost data, with laptops off) all passed a checker of the tester's own.
-Of 116 ways to delete, empty, halve or put back one or more files of `data/`, six lost text in silence. Each took a log and its copy together, emptied or old. In two of them later commits were kept, so the gap could be seen. **That is new.**
+Of 116 ways to delete, empty, halve or put back one or more files of `data/`, six lost text in silence. Each took a log and its copy together, emptied or old. In two of them later commits were kept, so [the gap could be seen](bugs/emptied-log-passed-for-a-new-one.md).
+
+## At d922c34d, after the last fixes
+
+This tester wrote none of the product. Release builds and fresh seeds, under a load of 100 to 170 on 32 cores when it was looked at. **The peers' folders were in memory**, where a sync takes no time unless the check slows it,
+so these runs say little about a busy disk. No run was repeated, and the four newer stories were not run.
+
+With the frozen check, **all 30 runs passed**, and every story reached its state. There were 53,536 saved edits. 72 promises held, and 12 are not checked by this: C5, C6, P1 to P3, and N1 to N7.
+One clean run of each story clears no open bug: `lost_cut`, for one, breaks F2 only in some runs.
+
+The frozen check, `check.py --runs 30 --jobs 8`:
+
+| Seed | Story | Saved edits | Verdict | Broken promises |
+|---|---|--:|---|---|
+| 301620222 | `one_sector` | 1,216 | passed |  |
+| 301620223 | `worse_damage` | 1,948 | passed |  |
+| 301620224 | `lone_voter_damage` | 787 | passed |  |
+| 301620225 | `lone_voter_copy` | 608 | passed |  |
+| 301620226 | `many_restarts` | 2,475 | passed |  |
+| 301620227 | `steady_churn` | 2,100 | passed |  |
+| 301620228 | `thin_churn` | 2,204 | passed |  |
+| 301620229 | `ten_thousand` | 14,878 | passed |  |
+| 301620230 | `retirement` | 632 | passed |  |
+| 301620231 | `revocation` | 598 | passed |  |
+| 301620232 | `lost_council` | 1,260 | passed |  |
+| 301620233 | `policy` | 1,092 | passed |  |
+| 301620234 | `each_other` | 2,165 | passed |  |
+| 301620235 | `lost_cut` | 1,125 | passed |  |
+| 301620236 | `comings_and_goings` | 2,808 | passed |  |
+| 301620237 | `comings_and_a_lost_disk` | 4,084 | passed |  |
+| 301620238 | `failing_disk` | 1,260 | passed |  |
+| 301620239 | `commands` | 64 | passed |  |
+| 301620240 | `storm` | 2,367 | passed |  |
+| 301620241 | `removal` | 789 | passed |  |
+| 301620242 | `removed_again` | 2,874 | passed |  |
+| 301620243 | `good_standing` | 950 | passed |  |
+| 301620244 | `handed_in` | 1,362 | passed |  |
+| 301620245 | `no_council` | 1,157 | passed |  |
+| 301620246 | `half_a_crew` | 345 | passed |  |
+| 301620247 | `newcomer` | 39 | passed |  |
+| 301620248 | `preview_drop` | 857 | passed |  |
+| 301620249 | `old_disk` | 827 | passed |  |
+| 301620250 | `empty_disk` | 555 | passed |  |
+| 301620251 | `retry_on_lost_disk` | 110 | passed |  |
+
+`driftline-promises`, on the 40 seeds from 597548271: **1 of 40 runs failed**, and no saved edit was lost, of 514,880.
+
+- `one-order` (T3), 597548301: with the council away during a return, the members `north0` and `north1` typed at the start of a document, while apart. `north0`, unconfirmed and holding stranded text, showed the other's edit and its passage
+  ahead of its own. Peers that got its edit later showed that first. Neither edit was reported, and all ended with one text. That fits [members' edits that change sides in old copies](bugs/members-edits-change-sides-in-old-copies.md),
+  though here an author saw the first order. The record has no claims, so the cause is an inference.
+
+| Seed | Saved edits | Verdict | Broken |
+|---|--:|---|---|
+| 597548271 | 10,793 | passed |  |
+| 597548272 | 11,823 | passed |  |
+| 597548273 | 8,157 | passed |  |
+| 597548274 | 7,526 | passed |  |
+| 597548275 | 16,761 | passed |  |
+| 597548276 | 12,711 | passed |  |
+| 597548277 | 13,067 | passed |  |
+| 597548278 | 9,130 | passed |  |
+| 597548279 | 16,197 | passed |  |
+| 597548280 | 15,660 | passed |  |
+| 597548281 | 9,774 | passed |  |
+| 597548282 | 9,921 | passed |  |
+| 597548283 | 21,728 | passed |  |
+| 597548284 | 14,259 | passed |  |
+| 597548285 | 12,861 | passed |  |
+| 597548286 | 10,900 | passed |  |
+| 597548287 | 16,464 | passed |  |
+| 597548288 | 11,348 | passed |  |
+| 597548289 | 12,820 | passed |  |
+| 597548290 | 17,748 | passed |  |
+| 597548291 | 15,538 | passed |  |
+| 597548292 | 16,076 | passed |  |
+| 597548293 | 13,606 | passed |  |
+| 597548294 | 10,606 | passed |  |
+| 597548295 | 21,576 | passed |  |
+| 597548296 | 9,717 | passed |  |
+| 597548297 | 19,611 | passed |  |
+| 597548298 | 6,679 | passed |  |
+| 597548299 | 11,929 | passed |  |
+| 597548300 | 7,597 | passed |  |
+| 597548301 | 10,899 | **failed** | `one-order` |
+| 597548302 | 6,859 | passed |  |
+| 597548303 | 13,492 | passed |  |
+| 597548304 | 10,486 | passed |  |
+| 597548305 | 11,944 | passed |  |
+| 597548306 | 6,660 | passed |  |
+| 597548307 | 24,766 | passed |  |
+| 597548308 | 11,872 | passed |  |
+| 597548309 | 13,120 | passed |  |
+| 597548310 | 12,199 | passed |  |

@@ -13,3 +13,5 @@ Each edit stands between the neighbours that its author saw, and no text was los
 It is the stranded kin of [this bug](concurrent-edits-change-sides.md).
 
 **Tried.** Nothing in code. Every merge and every carrier would have to put concurrent passages in one order, by their ids say, also against those that are live again already and have new keys. That changes where each reissued edit goes.
+
+Seed 597548301 [at d922c34d](../runs-of-the-stories.md#at-d922c34d-after-the-last-fixes) looks the same, except that one of the two authors showed the first order itself, while unconfirmed. It reported nothing.

@@ -35,6 +35,10 @@ Two snapshots still passed for restarts under `rsync -r --inplace`, and both are
 
 By the code, an image that is taken between a note's renaming and its sync can still have it blank. A fourth sync would close that. File systems other than ext4 and tmpfs were not tried.
 
+**Independent reading,** of the note's length and sync, at d922c34d. Two lone voters under load, one on ext4 and one on tmpfs, were killed 217 times: at random, on sight of a draft, just after a renaming, after a pause, and during a start. 30 kills left a draft behind.
+Neither took itself for a copy, and no saved edit was lost or doubled, of about 10,600. A `cp -a` of each was then seen as a copy, and `rsync_skips_a_note_of_the_same_second` holds.
+Nothing was found. A kill cannot show a missing sync, and this reader tried no power cut beneath a real file system, nor an image of the drive. By the code, the gap before the sync is there as described.
+
 ## With 600 peers on one disk
 
 The third note came with 89b42b64. The commits below ran in turns, three times each, on 32 cores that ran nothing else, by `driftline-lab run FILE --mode real`.

@@ -176,3 +176,7 @@ The product has changed once since, to refuse the retry of a delete after a writ
 
 From 3861087315: 3,000 voyages and 2,000 seeds with backups pass, and two of 20,000 plain seeds fail.
 They are 3861097469 ([a needless `moved`](bugs/needless-moved-in-a-storm.md)) and 3861106117 ([a backup brings back an unanswered edit](bugs/backup-brings-back-an-unanswered-edit.md)).
+
+All 3,000 trials of `make damage` pass, with the folders in memory.
+`rigs/cases/run`: 292 cases hold, 13 are broken as expected, and one is broken. In `two_full_halves_shut_newcomers_out`, a newcomer did not have a document of 1 GiB after 150 s, on a machine with four times its load.
+To tell that from a new bug, it was run once more on a quiet machine, beside 14b8a757. Both held, in the same time.

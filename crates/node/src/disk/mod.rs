@@ -6,6 +6,7 @@ mod bad_pages;
 mod blobs;
 mod findings;
 mod format;
+mod lock;
 mod log;
 mod pages;
 mod parity;
@@ -24,12 +25,14 @@ pub use bad_pages::BadPages;
 pub(crate) use bad_pages::Patience;
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub(crate) use format::{FORMAT_FILE, is_sound as is_format_sound};
+pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use room::{LAST_KEPT_BYTES, free_bytes, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, Store};
+use lock::LOCK_FILE;
 use log::{Doubt, Log};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
@@ -49,6 +52,8 @@ pub struct FileDisk {
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
     blobs: Blobs,
+    /// Last, so that it is held until the table has been closed.
+    _lock: FileLock,
 }
 
 impl FileDisk {
@@ -69,6 +74,7 @@ impl FileDisk {
         {
             return Err(other);
         }
+        let _lock = lock(data)?;
         let blobs = table::open(data, lost)?;
         if !is_format_sound {
             tracing::warn!("the file `format` is damaged, and is written again");
@@ -76,7 +82,7 @@ impl FileDisk {
         }
         let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
         let (logs, doubt) = ([first?, second?], Doubt::apart_from(lost));
-        Ok(FileDisk { data: data.into(), logs, chosen: 0, doubt, are_logs_given_up: false, blobs })
+        Ok(FileDisk { data: data.into(), logs, chosen: 0, doubt, are_logs_given_up: false, blobs, _lock })
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -91,6 +97,11 @@ impl FileDisk {
     }
 }
 
+fn lock(data: &Path) -> Result<FileLock, DiskError> {
+    let lock = open_or_create(&data.join(LOCK_FILE)).and_then(FileLock::take).map_err(failure)?;
+    lock.ok_or_else(|| DiskError::Failed(format!("another peer is using {}", data.display())))
+}
+
 /// Both logs and their copies.
 pub(crate) fn log_files(data: &Path) -> Vec<PathBuf> {
     LOGS.iter().flat_map(|name| [data.join(name), log::copy_of(&data.join(name))]).collect()
@@ -99,8 +110,11 @@ pub(crate) fn log_files(data: &Path) -> Vec<PathBuf> {
 /// A new volume has a `lost+found`, which only root may read. Anything that is seen in it is a sign of damage.
 pub(crate) fn is_empty(data: &Path) -> bool {
     let has_files = |folder| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
-    let is_nothing =
-        |file: fs::DirEntry| file.file_name() == DRAFT || file.file_name() == "lost+found" && !has_files(file.path());
+    let is_nothing = |file: fs::DirEntry| {
+        file.file_name() == DRAFT
+            || file.file_name() == LOCK_FILE
+            || file.file_name() == "lost+found" && !has_files(file.path())
+    };
     match fs::read_dir(data) {
         Ok(mut all) => all.all(|file| file.is_ok_and(is_nothing)),
         Err(error) => error.kind() == ErrorKind::NotFound,

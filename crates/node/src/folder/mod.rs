@@ -15,11 +15,12 @@ pub use founding::{found_fleet, found_in};
 pub use settings::Settings;
 pub use spares::DamagedFile;
 
+use crate::disk::FileLock;
 use crate::transport::Secret;
 use crate::{disk, hex, random};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -51,16 +52,12 @@ pub struct Running {
     pub listen: SocketAddr,
 }
 
-/// Keeps other processes out of a folder until it is dropped, or its process dies.
+/// Keeps other processes out of a folder and its data until it is dropped, or its process dies.
 ///
-/// It is on the folder itself, since a restore from a backup replaces any file in it.
-pub struct Lock(File);
-
-impl Drop for Lock {
-    /// A child that another thread is just starting would otherwise hold it for a moment longer.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
+/// It is on the two folders themselves, since a restore from a backup replaces any file in them.
+pub struct Lock {
+    _folder: FileLock,
+    _data: Option<FileLock>,
 }
 
 impl Folder {
@@ -121,14 +118,16 @@ impl Folder {
     }
 
     fn take_lock(&self, file: File) -> Result<Lock> {
-        match file.try_lock() {
-            Ok(()) => Ok(Lock(file)),
-            Err(TryLockError::WouldBlock) => {
-                let process = self.running().map(|running| format!(" (process {})", running.pid)).unwrap_or_default();
-                bail!("a peer is already running in {}{process}; stop it first", self.path.display())
-            }
-            Err(TryLockError::Error(error)) => Err(error).context("cannot lock the folder"),
-        }
+        let Some(_folder) = FileLock::take(file).context("cannot lock the folder")? else {
+            let process = self.running().map(|running| format!(" (process {})", running.pid)).unwrap_or_default();
+            bail!("a peer is already running in {}{process}; stop it first", self.path.display())
+        };
+        // `data` may be a link or a mount, which a copy of this folder shares.
+        let data = self.data().canonicalize().unwrap_or_else(|_| self.data());
+        let Ok(file) = File::open(&data) else { return Ok(Lock { _folder, _data: None }) };
+        let _data = FileLock::take(file).context("cannot lock the data")?;
+        ensure!(_data.is_some() && !disk::is_in_use(&data), "another peer is using {}; stop it first", data.display());
+        Ok(Lock { _folder, _data })
     }
 
     /// Reads and checks `config.toml`.

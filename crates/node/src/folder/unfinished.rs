@@ -103,3 +103,24 @@ fn a_restore_of_every_file_does_not_let_a_second_process_in() {
     }
     assert!(folder.lock().is_err());
 }
+
+#[test]
+fn two_folders_that_share_their_data_do_not_run_together() {
+    let home = tempfile::tempdir().unwrap();
+    fs::create_dir(home.path().join("disk")).unwrap();
+    let [hut, twin] = ["hut", "twin"].map(|name| {
+        let folder = Folder::new(&home.path().join(name));
+        folder.create(&Settings::new("hut", "base")).unwrap();
+        std::os::unix::fs::symlink(home.path().join("disk"), folder.data()).unwrap();
+        folder
+    });
+    let is_refused = || twin.lock().is_err_and(|error| error.to_string().contains("another peer is using"));
+    let running = hut.lock().unwrap();
+    assert!(is_refused());
+    // From another machine, only the lock on the file shows.
+    let open = disk::FileDisk::open(&hut.data()).unwrap();
+    drop(running);
+    assert!(is_refused() && disk::FileDisk::open(&twin.data()).is_err());
+    drop(open);
+    twin.lock().unwrap();
+}

@@ -1,33 +1,17 @@
 //! Questions about documents. They may load one, and change nothing that a client could see.
 
 use crate::api::{Comparison, Edition, Listing, Rejection};
-use crate::change::{DocId, is_valid_name};
-use crate::documents::{Documents, Measurement, ViewState, Visible};
+use crate::change::DocId;
+pub use crate::documents::look_at;
+use crate::documents::{Documents, Measurement, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Bookmark, Ledger, Position};
 use driftline_text::{Document, Span};
 
 /// The number of a document that exists.
-pub fn existing(documents: &Documents, name: &str) -> Result<DocId, Rejection> {
-    if !is_valid_name(name) {
-        return Err(Rejection::BadName);
-    }
-    documents.catalog.find(name).filter(|&doc| documents.catalog[doc].exists()).ok_or(Rejection::NoSuchDocument)
-}
-
-/// Looks at the visible copy without keeping a view for it.
-pub fn look_at<T>(
-    env: &mut Env,
-    documents: &mut Documents,
-    doc: DocId,
-    look: impl FnOnce(&Document) -> T,
-) -> Result<T, Rejection> {
-    match documents.views.get(doc) {
-        Some(view) if view.state == ViewState::Frozen => Err(Rejection::Damaged),
-        Some(view) => Ok(look(&view.document)),
-        None => documents.visible_copy(env, doc).as_ref().map(look).ok_or(Rejection::Damaged),
-    }
+pub fn existing(documents: &Documents, identity: &str) -> Result<DocId, Rejection> {
+    documents.catalog.find(identity).filter(|&doc| documents.catalog[doc].exists()).ok_or(Rejection::NoSuchDocument)
 }
 
 /// Who wrote the text, stretch by stretch.

@@ -64,7 +64,7 @@ impl ChangeEncoder {
             BatchWriter::Plain(out) => {
                 put_varint(out, doc.into());
                 if doc == 0 {
-                    out.push(name.len().try_into().expect("a name fits MAX_NAME_BYTES"));
+                    put_varint(out, name.len() as u64);
                     out.extend_from_slice(name.as_bytes());
                 }
                 write_change(out, change);
@@ -202,8 +202,8 @@ impl ChangeDecoder {
         while !bytes.is_empty() {
             let mut number = take_number(&mut bytes)? as usize;
             if number == 0 {
-                let len = take_byte(&mut bytes)?;
-                self.docs.push(doc_of(text_of(take_slice(&mut bytes, len.into())?)?));
+                let len = take_number(&mut bytes)?;
+                self.docs.push(doc_of(text_of(take_slice(&mut bytes, len)?)?));
                 number = self.docs.len();
             }
             let change = read_change_within(&mut bytes, left)?;

@@ -4,6 +4,7 @@ use super::journal::Journal;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::env::{DocEvent, Env};
+use crate::naming::is_hidden;
 use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
 use rand::Rng;
@@ -73,7 +74,7 @@ pub struct Measurement {
 
 /// One document's line in the [`Catalog`].
 pub struct Metadata {
-    /// Empty for a number that is not in use.
+    /// Its [identity](crate::naming). Empty for a number that is not in use.
     pub name: Arc<str>,
     condition: Condition,
     /// What the next subscription asks for.
@@ -244,6 +245,11 @@ impl Catalog {
     /// Every document that exists.
     pub fn docs(&self) -> impl Iterator<Item = DocId> + '_ {
         self.docs_where(Metadata::exists)
+    }
+
+    /// Those of them that are not hidden.
+    pub fn ordinary_docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(|meta| meta.exists() && !is_hidden(&meta.name))
     }
 
     /// In order of their numbers.

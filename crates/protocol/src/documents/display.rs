@@ -9,6 +9,20 @@ use crate::env::Env;
 use driftline_text::{Document, Span, Splice, for_each_removed_by};
 use smallvec::SmallVec;
 
+/// Looks at the visible copy without keeping a view for it.
+pub fn look_at<T>(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    look: impl FnOnce(&Document) -> T,
+) -> Result<T, Rejection> {
+    match documents.views.get(doc) {
+        Some(view) if view.state == ViewState::Frozen => Err(Rejection::Damaged),
+        Some(view) => Ok(look(&view.document)),
+        None => documents.visible_copy(env, doc).as_ref().map(look).ok_or(Rejection::Damaged),
+    }
+}
+
 impl Documents {
     /// Builds it if need be, which may evict others.
     pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {

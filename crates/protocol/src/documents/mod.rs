@@ -47,8 +47,9 @@ mod view;
 
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
+pub use display::look_at;
 pub use history::Shift;
 pub use progress::Progress;
 pub use samples::Sample;
 pub use state::{Documents, Visible};
-pub use view::{VIEW_IDLE_AFTER, ViewState};
+pub use view::VIEW_IDLE_AFTER;

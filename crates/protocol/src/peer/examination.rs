@@ -7,6 +7,7 @@ use crate::config::Config;
 use crate::documents::{DOCUMENT_SLOTS, stranded};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
+use crate::naming::is_hidden;
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, Store, StoreLoss};
 use crate::time::{Time, Wall};
@@ -82,7 +83,7 @@ impl Examination {
 
     /// How many there are.
     pub fn documents(&self) -> usize {
-        self.replica.documents.catalog.docs().count()
+        self.replica.documents.catalog.ordinary_docs().count()
     }
 
     /// The documents that still lack what earlier damage took, though a start has left all their slots sound.
@@ -93,7 +94,7 @@ impl Examination {
 
     /// One document at a time, so that they need not fit in memory together.
     pub fn salvage(&mut self) -> impl Iterator<Item = Salvaged> {
-        let (docs, reported) = (Vec::from_iter(self.replica.documents.catalog.docs()), self.reported_texts());
+        let (docs, reported) = (Vec::from_iter(self.replica.documents.catalog.ordinary_docs()), self.reported_texts());
         let remains = std::mem::take(&mut self.remains);
         docs.into_iter().flat_map(|doc| self.texts_of(doc)).chain(reported).chain(remains)
     }
@@ -119,7 +120,7 @@ impl Examination {
     fn reported_texts(&mut self) -> Vec<Salvaged> {
         let Replica { documents, reports, .. } = &mut self.replica;
         let mut all = reports.all(&mut self.env.store, documents);
-        all.retain(|report| report.outcome == Outcome::Refused);
+        all.retain(|report| report.outcome == Outcome::Refused && !is_hidden(&report.doc));
         let author = |report: &Report| PeerId::author_of(report.ids.start.stream);
         all.sort_by_key(|report| (report.doc.clone(), author(report)));
         let refused = all.chunk_by(|one, next| one.doc == next.doc && author(one) == author(next));

@@ -1,13 +1,14 @@
 //! Looking at a peer between polls.
 
-use super::Peer;
+use super::{Peer, access};
 use crate::api::{Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
-use crate::change::Index;
+use crate::change::{DocId, Index};
 use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
+use crate::naming::is_hidden;
 use crate::network::Network;
 use crate::store::DiskError;
 use driftline_text::{Document, Id, Span, Version};
@@ -15,17 +16,49 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
-pub struct Inspector<'a>(pub(super) &'a mut Peer);
+pub struct Inspector<'a>(pub(super) &'a mut Peer, Lookup);
+
+/// What the documents that an [`Inspector`] is asked about, and lists, are known by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lookup {
+    ByName,
+    ByIdentity,
+}
 
 impl Peer {
     /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
     pub fn inspect(&mut self) -> Result<Inspector<'_>, DiskError> {
         self.commit()?;
-        Ok(Inspector(self))
+        Ok(Inspector(self, Lookup::ByName))
     }
 }
 
 impl Inspector<'_> {
+    /// For a checker, which knows documents by their [identities](crate::naming), and sees hidden ones too.
+    pub fn by_identity(self) -> Self {
+        Inspector(self.0, Lookup::ByIdentity)
+    }
+
+    /// As a client sees the peer, which is how [`Peer::inspect`] begins.
+    pub fn by_name(&mut self) -> Inspector<'_> {
+        Inspector(self.0, Lookup::ByName)
+    }
+
+    fn readable(&mut self, doc: &str) -> Result<DocId, Rejection> {
+        match self.1 {
+            Lookup::ByName => self.0.readable(doc),
+            Lookup::ByIdentity => access::readable(self.0, doc),
+        }
+    }
+
+    fn listed(&self) -> Vec<DocId> {
+        let catalog = &self.0.replica.documents.catalog;
+        match self.1 {
+            Lookup::ByName => catalog.ordinary_docs().collect(),
+            Lookup::ByIdentity => catalog.docs().collect(),
+        }
+    }
+
     /// `None` until a peer that is joining has been sent one.
     pub fn ledger(&self) -> Option<&Ledger> {
         self.0.council.ledger()
@@ -104,7 +137,7 @@ impl Inspector<'_> {
             state: self.state(),
             confirmed: self.is_confirmed(),
             held: self.held(),
-            documents: documents.catalog.docs().count(),
+            documents: self.listed().len(),
             markers: read::markers(documents),
             memory_bytes: store.memory_bytes()
                 + documents.views.iter().map(|(_, view)| view.heap_bytes()).sum::<usize>(),
@@ -127,8 +160,8 @@ impl Inspector<'_> {
         if self.0.is_joining() {
             return Err(Rejection::Joining);
         }
-        let (env, documents) = (&mut self.0.env, &mut self.0.replica.documents);
-        Ok(Vec::from_iter(documents.catalog.docs()).into_iter().map(|doc| read::listing(env, documents, doc)).collect())
+        let (listed, env, documents) = (self.listed(), &mut self.0.env, &mut self.0.replica.documents);
+        Ok(listed.into_iter().map(|doc| read::listing(env, documents, doc)).collect())
     }
 
     /// Their live bytes in all, up to two hours out of date, and without loading any.
@@ -138,14 +171,14 @@ impl Inspector<'_> {
 
     /// One of [`Inspector::documents`].
     pub fn listing(&mut self, doc: &str) -> Result<Listing, Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         Ok(read::listing(&mut self.0.env, &mut self.0.replica.documents, doc))
     }
 
     /// The names of [`Inspector::documents`], at no cost.
     pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
         let documents = &self.0.replica.documents;
-        self.may_list().map(|()| documents.catalog.docs().map(|doc| documents.name(doc).clone()).collect())
+        self.may_list().map(|()| self.listed().into_iter().map(|doc| documents.name(doc).clone()).collect())
     }
 
     /// Like a read, a list for a user waits while an old disk catches up.
@@ -156,31 +189,31 @@ impl Inspector<'_> {
 
     /// The text, without keeping a view.
     pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, Document::text)
     }
 
     /// Whether it has had no text since it began, or began anew. Its clock tells, which no delete or purge sets back.
     pub fn is_unwritten(&mut self, doc: &str) -> Result<bool, Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |document| document.clock() == 0)
     }
 
     /// Like [`Inspector::peek`], but leaves most of the work to the caller.
     pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         Transcript::of(&mut self.0.env, &mut self.0.replica.documents, doc)
     }
 
     /// The text, and what it misses of an earlier one, which may have been another peer's.
     pub fn compare(&mut self, doc: &str, earlier: Option<&Edition>) -> Result<Comparison, Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         read::compare(&mut self.0.env, &mut self.0.replica.documents, self.0.council.ledger(), doc, earlier)
     }
 
     /// Who wrote the text, stretch by stretch.
     pub fn authors(&mut self, doc: &str) -> Result<(Revision, Vec<(PeerId, usize)>), Rejection> {
-        let doc = self.0.readable(doc)?;
+        let doc = self.readable(doc)?;
         Ok((
             self.0.replica.documents.catalog[doc].revision,
             read::authors(&mut self.0.env, &mut self.0.replica.documents, doc)?,
@@ -310,7 +343,9 @@ impl Inspector<'_> {
     /// What became of each of its edits that was stranded.
     pub fn reports(&mut self) -> Vec<Report> {
         let mut reports = self.all_reports();
-        reports.retain(|report| !self.0.replica.reports.is_quiet(&mut self.0.env.store, report));
+        reports.retain(|report| {
+            !is_hidden(&report.doc) && !self.0.replica.reports.is_quiet(&mut self.0.env.store, report)
+        });
         reports
     }
 
@@ -326,7 +361,8 @@ impl Inspector<'_> {
 
     /// What damage has cost it, until that is dismissed.
     pub fn losses(&self) -> impl Iterator<Item = &Loss> {
-        self.0.replica.reports.losses.iter(&self.0.replica.documents)
+        let is_told = |loss: &&Loss| self.1 == Lookup::ByIdentity || !loss.doc.as_deref().is_some_and(is_hidden);
+        self.0.replica.reports.losses.iter(&self.0.replica.documents).filter(is_told)
     }
 
     /// How many of the reports are of a revoked peer's edits, which this one held.
@@ -347,7 +383,7 @@ impl Inspector<'_> {
     /// Each view's document, heap and live bytes.
     pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
         let documents = &self.0.replica.documents;
-        let views = documents.views.iter();
+        let views = documents.views.iter().filter(|&(doc, _)| !is_hidden(documents.name(doc)));
         views.map(|(doc, view)| (documents.name(doc).clone(), view.heap_bytes(), view.document.live_bytes())).collect()
     }
 }

@@ -3,6 +3,7 @@
 //! A driver hands it whatever has arrived and then calls [`Peer::poll`], which syncs the disk once and only then lets
 //! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
 
+mod access;
 mod currency;
 mod events;
 mod examination;

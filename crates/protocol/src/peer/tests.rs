@@ -1,5 +1,6 @@
 //! Real peers, one of which says what no sound peer would.
 
+mod hidden;
 mod limits;
 mod replica;
 mod reverts;

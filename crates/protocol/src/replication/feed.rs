@@ -19,6 +19,7 @@ use crate::documents::Documents;
 use crate::documents::journal::Replay;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
+use crate::naming::is_hidden;
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
@@ -154,7 +155,8 @@ impl Feed {
         let mut docs = Vec::from_iter(documents.catalog.docs().chain(feed.theirs.lost.keys().copied()));
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
-            feed.theirs.ahead.get(doc).map(|at| at.index).filter(|&at| cost::needs_base(documents, *doc, at))
+            let ahead = feed.theirs.ahead.get(doc).map(|at| at.index);
+            (ahead.filter(|&at| cost::needs_base(documents, *doc, at)), !is_hidden(documents.name(*doc)))
         });
         for doc in docs {
             if feed.lacks_any_of(doc, documents) {

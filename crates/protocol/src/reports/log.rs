@@ -5,6 +5,7 @@ use super::receipts::Receipts;
 use crate::api::{Outcome, Report};
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
+use crate::naming::is_hidden;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -106,9 +107,10 @@ impl ReportLog {
             report.outcome = Outcome::Unchecked;
         }
         self.inexact = corrected;
-        let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
+        let ordinary = reports.iter().filter(|report| !is_hidden(&report.doc));
+        let dropped = ordinary.clone().filter(|report| !documents.is_ours(report.ids)).count();
         let quiet = self.quiet(store);
-        let told = reports.iter().filter(|report| !quiet.covers(report.ids));
+        let told = ordinary.filter(|report| !quiet.covers(report.ids));
         let digest = told.clone().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
         self.count = Some(ReportCount { all: told.count(), dropped, digest });
         reports

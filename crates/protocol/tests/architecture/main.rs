@@ -11,6 +11,8 @@ const LAYERS: &[&[&str]] = &[
     &["replication"],
     &["repair"],
     &["catch_up", "clients"],
+    &["names", "seals"],
+    &["hidden"],
     &["cleanup", "recovery"],
     &["reports"],
     &["documents"],
@@ -18,7 +20,7 @@ const LAYERS: &[&[&str]] = &[
     &["api", "wait"],
     &["ledger"],
     &["store", "codec"],
-    &["config"],
+    &["config", "naming"],
     &["change", "counts", "identity", "job", "time"],
 ];
 

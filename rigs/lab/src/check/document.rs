@@ -7,6 +7,7 @@ use super::survival::Fates;
 use super::write_off::{self, lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
+use driftline_protocol::naming::is_hidden;
 use driftline_text::{Edit, Span, Version};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -20,8 +21,9 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
     let case = Case { doc, evidence, history: &history, held: &fates.held };
 
     case.check_texts(cleanup, &mut findings.failures);
-    findings.failures.extend(case.uninvited());
-    findings.failures.extend(reports::check(doc, evidence, &history, fates).err());
+    // Peers write hidden documents unasked, and tell nobody what became of that.
+    findings.failures.extend(case.uninvited().filter(|_| !is_hidden(doc)));
+    findings.failures.extend(reports::check(doc, evidence, &history, fates).err().filter(|_| !is_hidden(doc)));
     findings.failures.extend(damage::check(doc, evidence, &history, fates).err());
     findings.failures.extend(write_off::check(doc, evidence, &history).err());
     findings.failures.truncate(MAX_FAILURES);
@@ -58,7 +60,7 @@ impl Case<'_> {
         }
         seen.sort_by_key(|&(at, ..)| at);
         let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
-        for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look)) {
+        for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look) && look.can_see(doc)) {
             seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), false));
         }
 

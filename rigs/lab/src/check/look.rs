@@ -2,6 +2,7 @@
 
 use driftline_protocol::api::{Loss, Report, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::naming::is_hidden;
 use driftline_protocol::time::Time;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
@@ -78,4 +79,11 @@ pub struct LastLook {
     pub losses: Vec<Loss>,
     /// The name in each removal or revocation that its roster's history announces.
     pub removals: Vec<String>,
+}
+
+impl LastLook {
+    /// A client's look has no hidden documents, and no reports of them.
+    pub fn can_see(&self, doc: &str) -> bool {
+        self.told.is_some() || !is_hidden(doc)
+    }
 }

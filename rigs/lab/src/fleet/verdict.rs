@@ -19,7 +19,7 @@ impl Fleet {
     /// None unless the peer is awake.
     pub fn inspect<T: Clone>(&mut self, peer: usize, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
         self.poll_for_input(peer);
-        let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(look));
+        let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(|it| look(&mut it.by_name())));
         self.notice_crash(peer);
         seen?
     }

@@ -17,7 +17,8 @@ pub use context::CodingContext;
 pub use driftline_text::coding::{Coder, Reader, Writer};
 
 use super::{Malformed, require};
-use crate::change::{Change, EDIT_BYTES, Index, MAX_NAME_BYTES};
+use crate::change::{Change, EDIT_BYTES, Index};
+use crate::naming::MAX_IDENTITY_BYTES;
 use authors::{Author, NextAuthor};
 use caret::Caret;
 use compact_str::CompactString;
@@ -88,7 +89,7 @@ impl CodingContext {
                 let known = known.map_or("", |known| known.name);
                 let count = coder.number(&mut self.odds.name_len, known.chars().count() as u64);
                 let text = self.text(coder, &mut Typed::default(), known, count)?;
-                require(name.insert(text).len() <= MAX_NAME_BYTES)?;
+                require(name.insert(text).len() <= MAX_IDENTITY_BYTES)?;
                 push_sparingly(&mut self.docs, Doc::default());
                 self.docs.len() as u32
             }

@@ -1,0 +1,88 @@
+//! Hidden documents, as sets of lines.
+//!
+//! A peer only appends and deletes whole lines, so every insert is anchored at a line's end, and is re-anchored at one.
+//! Whatever peers do while they are apart, the lines that stand afterwards are those that were added and not deleted. In all
+//! else a hidden document is like any other: it is sent, cleaned up and repaired by the same code.
+
+use crate::api::Rejection;
+use crate::change::DocId;
+use crate::documents::{Documents, look_at};
+use crate::env::Env;
+use crate::naming::is_hidden;
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use driftline_text::{Document, Id, Span, Splice};
+
+/// One member of the set. Damage or a faulty member can leave any text, so skip a line that does not parse.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// Of its first character.
+    pub id: Id,
+    /// Without its line end.
+    pub text: String,
+}
+
+/// In the order in which they stand, which is the same on every peer. It keeps no view.
+pub fn lines(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Vec<Line>, Rejection> {
+    if documents.catalog[doc].exists() { look_at(env, documents, doc, lines_of) } else { Ok(Vec::new()) }
+}
+
+/// Deletes the lines that `remove` picks and appends `add`, in one change. Returns its ids, or None if there was nothing to do.
+pub fn rewrite(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    recovery: &mut Recovery,
+    doc: DocId,
+    remove: impl FnMut(&Line) -> bool,
+    add: &[String],
+) -> Result<Option<Span>, Rejection> {
+    let splices = splices_for(env, documents, doc, remove, add)?;
+    if splices.is_empty() {
+        return Ok(None);
+    }
+    recovery.issue(env, documents, reports, doc, splices.into(), None).map(|(_, ids)| Some(ids))
+}
+
+/// What [`rewrite`] would do to the visible text.
+pub fn splices_for(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    mut remove: impl FnMut(&Line) -> bool,
+    add: &[String],
+) -> Result<Vec<Splice>, Rejection> {
+    assert!(is_hidden(documents.name(doc)), "only a hidden document is a set of lines");
+    assert!(add.iter().all(|line| !line.contains('\n')), "a line has no line end in it");
+    let document = &documents.view(env, doc)?.document;
+    let (mut splices, mut kept, mut unread) = (Vec::<Splice>::new(), 0, document.len());
+    for line in lines_of(document) {
+        let len = line.text.chars().count() + 1;
+        unread -= len;
+        match splices.last_mut() {
+            _ if !remove(&line) => kept += len,
+            Some(last) if last.position == kept => last.deleted += len,
+            _ => splices.push(Splice { position: kept, deleted: len, inserted: "".into() }),
+        }
+    }
+    if !add.is_empty() {
+        // Only damage leaves text after the last line end. It goes, or the first new line would be run into it.
+        let inserted = add.iter().flat_map(|line| [line.as_str(), "\n"]).collect();
+        splices.push(Splice { position: kept, deleted: unread, inserted });
+    }
+    Ok(splices)
+}
+
+fn lines_of(document: &Document) -> Vec<Line> {
+    let (text, runs) = (document.text(), document.runs(0..document.len()));
+    let (mut run, mut offset) = (0, 0);
+    let line = |text: &str| {
+        while offset >= runs[run].len {
+            (offset, run) = (offset - runs[run].len, run + 1);
+        }
+        let id = runs[run].start.plus(offset);
+        offset += text.chars().count() as u64 + 1;
+        Line { id, text: text.into() }
+    };
+    text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')).map(line).collect()
+}

@@ -1,0 +1,52 @@
+//! Which document a client means, and whether it may be used yet.
+
+use super::Peer;
+use crate::api::Rejection;
+use crate::change::{DocId, Index, is_valid_name};
+use crate::clients::read;
+use std::sync::Arc;
+
+const MAX_AWAITED: usize = 32;
+
+/// The identity of the document that a client means.
+pub(super) fn resolve(_peer: &Peer, name: &str) -> Result<Arc<str>, Rejection> {
+    is_valid_name(name).then(|| name.into()).ok_or(Rejection::BadName)
+}
+
+/// While joining, a document can be used as soon as it has come in full. If contact is then lost, it still can.
+pub(super) fn present(peer: &mut Peer, identity: &str) -> Result<DocId, Rejection> {
+    let documents = &peer.replica.documents;
+    let has_come = || documents.catalog.find(identity).is_some_and(|doc| documents.shown(doc).index > Index(0));
+    let is_cut_off_with_it = || peer.links.freshness(&peer.network).is_none() && has_come();
+    if peer.is_joining() && !documents.progress.has_caught_up() && !is_cut_off_with_it() {
+        await_fresh(peer, identity)?;
+    }
+    read::existing(&peer.replica.documents, identity)
+}
+
+/// A peer that may have an old disk catches up before it answers, unless it has nobody to catch up with.
+pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejection> {
+    if peer.currency.holds_back(peer.env.now, peer.replica.documents.catalog.find(identity), &peer.situation()) {
+        await_fresh(peer, identity)?;
+        if !peer.is_joining() || peer.replica.reports.lapse.may_be_old() {
+            return Err(Rejection::Joining);
+        }
+    }
+    present(peer, identity)
+}
+
+/// Fails until the document is fresh, and meanwhile has it sent ahead of the others.
+fn await_fresh(peer: &mut Peer, identity: &str) -> Result<(), Rejection> {
+    let doc = peer.replica.documents.catalog.intern(&mut peer.env, identity);
+    if peer.is_fresh(doc) || peer.replica.documents.views.is_watched(doc) && peer.is_joining() {
+        return Ok(());
+    }
+    if !peer.awaited.contains(&doc) {
+        peer.awaited.push_back(doc);
+        let (demand, effects) = (&mut peer.replica.documents.demand, &mut peer.env.effects);
+        demand.want(effects, doc);
+        let surplus = peer.awaited.len().saturating_sub(MAX_AWAITED);
+        peer.awaited.drain(..surplus).for_each(|doc| demand.unwant(effects, doc));
+    }
+    Err(Rejection::Joining)
+}

@@ -7,20 +7,53 @@ demo: toolchain page
 	cargo build --release --locked --bin driftline
 	@$(TARGET)/release/driftline demo
 
-lint: toolchain page
+# Runs the named targets side by side, and prints each one's output in one piece.
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --output-sync=target --keep-going --jobs=$$(($$(nproc) / 3 + 2))
+# Real peers run on scaled clocks, where every wait for a core counts many times over. So all else yields to them.
+YIELDING = nice -n 19
+
+.PHONY: lint-rust lint-page lint-python
+lint: lint-rust lint-page lint-python
+
+# Clippy has its own folder, so that it need not wait for the build's lock.
+lint-rust: toolchain page
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	$(YIELDING) cargo clippy --target-dir $(TARGET)/clippy --workspace --all-targets --locked -- -D warnings
+	$(YIELDING) cargo clippy --target-dir $(TARGET)/clippy $(SIMULATOR) --all-targets -- -D warnings
 	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/promises/planted/bugs.patch
 	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/promises/planted/liar.patch
+	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/cases/council-liar.patch
+
+lint-page: page
+	cd web && npm run --silent check
+
+# Cases and stories are tests, which need no types.
+PYTHON := $(TARGET)/python/bin
+lint-python: $(PYTHON)/installed
+	$(PYTHON)/ruff check --no-cache
+	$(PYTHON)/ruff check --show-files | grep -vE '/rigs/(cases|stories)/|\.toml$$' | \
+		xargs -r -d '\n' $(PYTHON)/mypy --strict --scripts-are-modules --cache-dir $(TARGET)/mypy
+
+$(PYTHON)/installed: rigs/requirements.txt
+	@rigs/install-if-missing python3-venv python3 -c 'import ensurepip'
+	python3 -m venv $(TARGET)/python && $(PYTHON)/pip install --quiet --disable-pip-version-check -r $< && touch $@
+
+# The simulator alone, which builds without the node and the daemon.
+SIMULATOR = --locked -p driftline-lab --no-default-features
+SLOW_SIMULATIONS = fuzzer:: rules:: voyages:: priority:: scenarios::
 
 # The quick part of `make test`.
-check: lint
+.PHONY: test-quick
+check:
+	@$(SIDE_BY_SIDE) test-quick lint test-page-units
+
+test-quick: programs
 	cargo test --workspace --locked --lib --test architecture
-	cd web && npm run --silent check && npm test --silent
+	cargo test --workspace --locked --test simulated -- $(addprefix --skip ,$(SLOW_SIMULATIONS))
 
 SEEDS ?= 200000
 fuzz: toolchain
-	cargo build --release --locked --bin driftline-lab
+	cargo build --release $(SIMULATOR)
 	$(TARGET)/release/driftline-lab fuzz --seeds $(SEEDS) --first $$(od -An -N4 -tu4 /dev/urandom)
 
 # Ten minutes of coverage-guided fuzzing for each group of decoders: see rigs/decoders.
@@ -28,11 +61,29 @@ fuzz-decoders: toolchain
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked
 	rigs/decoders/run
 
-test: lint
-	cargo test --workspace --locked
-	$(MAKE) --no-print-directory --jobs=3 real-smoke real-every-fault real-hosts
-	$(MAKE) --no-print-directory promises-short damage-short
-	$(MAKE) --no-print-directory test-page
+.PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-page-random
+test:
+	@$(SIDE_BY_SIDE) programs lint test-simulated test-browser test-processes test-units test-others real-hosts \
+		real-every-fault real-smoke promises-short damage-short test-page-random test-page-units
+
+# One build serves every part of `make test`.
+programs: toolchain page
+	cargo build --workspace --all-targets --locked
+
+test-simulated: programs
+	$(YIELDING) cargo test --workspace --locked --test simulated
+
+test-processes: programs
+	cargo test --workspace --locked --test processes
+
+test-units: programs
+	$(YIELDING) cargo test --workspace --locked --no-fail-fast --lib --bins --examples
+
+# Every test program that has no target of its own, so that a new one cannot be left out.
+TEST_PROGRAMS = $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(foreach in,crates rigs,$(in)/*/tests/*.rs $(in)/*/tests/*/main.rs)))))
+test-others: programs
+	$(YIELDING) cargo test --workspace --locked --no-fail-fast $(addprefix --test ,$(filter-out simulated processes,$(TEST_PROGRAMS)))
+	$(YIELDING) cargo test --workspace --locked --doc
 
 # The check from outside: see docs/promises.md.
 promises: toolchain
@@ -42,8 +93,7 @@ promises: toolchain
 	rigs/promises/planted/catch
 
 # These seeds begin with an old disk, a crash at each step of a rejoin, and a fault of every peer at once.
-promises-short: toolchain
-	cargo build --workspace --locked
+promises-short: programs
 	$(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
 		--seconds 12 --edits 1500 --keep $(TARGET)/promises
 
@@ -58,8 +108,7 @@ damage: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises
 	$(TARGET)/release/driftline-promises damage $(TARGET)/release/driftline --jobs $$(nproc) --report $(TARGET)/damage.json
 
-damage-short: toolchain
-	cargo build --workspace --locked
+damage-short: programs
 	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
 
 # Every bug that an audit has reproduced, in about half an hour. It needs what `test-drive` does, and Python's `cryptography`.
@@ -91,9 +140,16 @@ test-networks: toolchain
 	cargo build --release --locked -p driftline -p driftline-networks
 	$$([ $$(id -u) = 0 ] || echo sudo) $(TARGET)/release/driftline-networks $(TARGET)/release/driftline $(ONLY)
 
-test-page: toolchain page chromium
-	cargo build --workspace --locked
-	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser -- --project random
+test-page: lint-page test-page-units test-browser test-page-random
+
+test-page-units: page
+	cd web && $(YIELDING) npm test --silent
+
+test-browser: programs chromium
+	cd web && npm run --silent test:browser
+
+test-page-random: programs
+	cd web && npm run --silent test:random
 
 # Writes web/src/peer/schema.ts again, after a change to the API's JSON.
 api-types: toolchain page
@@ -116,11 +172,11 @@ screenshots: toolchain page chromium
 chromium:
 	@web/find-chromium --install >/dev/null
 
-# A scenario on real processes, with the programs that `cargo test` built. It spends its minute mostly waiting.
-real-%:
+# A scenario on real processes. It spends its minute mostly waiting.
+real-%: programs
 	$(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
 
-real-hosts:
+real-hosts: programs
 	cargo test --workspace --locked --test hosts -- --ignored
 
 # The binary embeds web/dist, so the page is built first.

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{Args, ValueEnum};
 use driftline_lab::report::Report;
 use driftline_lab::scenario::{Scenario, parse_duration, show_seconds};
-use driftline_lab::{fuzz, real, sim};
+use driftline_lab::{fuzz, sim};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,6 +16,7 @@ enum Mode {
     /// Real peers on virtual time.
     Sim,
     /// `driftline` processes behind emulated links.
+    #[cfg(feature = "real")]
     Real,
 }
 
@@ -39,33 +40,9 @@ pub struct Run {
     /// Overrides the scenario's.
     #[arg(long)]
     seed: Option<u64>,
+    #[cfg(feature = "real")]
     #[command(flatten)]
-    real: real::Options,
-}
-
-#[derive(Args)]
-pub struct Host {
-    file: PathBuf,
-    #[command(flatten)]
-    share: real::Share,
-}
-
-#[derive(Args)]
-pub struct Merge {
-    file: PathBuf,
-    /// The record of each host.
-    #[arg(required = true)]
-    records: Vec<PathBuf>,
-    /// A host, by its number, that was destroyed with its disk. Its record stops early, so its peers' observation files
-    /// must lie beside it.
-    #[arg(long, value_name = "HOST")]
-    destroyed: Vec<usize>,
-    /// Where to write the report, as JSON.
-    #[arg(long)]
-    report: Option<PathBuf>,
-    /// Where to draw it, as a page with plots.
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
+    real: driftline_lab::real::Options,
 }
 
 #[derive(Args)]
@@ -113,27 +90,15 @@ impl Run {
         };
         let report = match self.mode {
             Mode::Sim => with_progress(total, describe, |done| sim::run(&scenario, threads_or_all(self.threads), done)),
-            Mode::Real => real::run(&scenario, &self.real)?,
+            #[cfg(feature = "real")]
+            Mode::Real => driftline_lab::real::run(&scenario, &self.real)?,
         };
         publish(&report, &self.file, self.report)
     }
 }
 
-impl Host {
-    pub fn execute(self) -> Result<bool> {
-        real::host(&Scenario::read(&self.file)?, &self.share).map(|()| true)
-    }
-}
-
-impl Merge {
-    pub fn execute(self) -> Result<bool> {
-        let report = real::merge(&Scenario::read(&self.file)?, &self.records, &self.destroyed, self.html.as_deref())?;
-        publish(&report, &self.file, self.report)
-    }
-}
-
 /// Returns whether the run passed.
-fn publish(report: &Report, scenario: &Path, json: Option<PathBuf>) -> Result<bool> {
+pub fn publish(report: &Report, scenario: &Path, json: Option<PathBuf>) -> Result<bool> {
     println!("{}\n{report}", scenario.display());
     json.map_or(Ok(()), |path| report.write(&path))?;
     Ok(report.passed)

@@ -15,6 +15,7 @@ pub mod link;
 pub mod load;
 pub mod paths;
 mod plot;
+#[cfg(feature = "real")]
 pub mod real;
 pub mod report;
 pub mod scenario;

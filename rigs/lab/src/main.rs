@@ -1,10 +1,12 @@
 //! The `driftline-lab` command.
 
 mod commands;
+#[cfg(feature = "real")]
+mod many_hosts;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use commands::{Fuzz, Host, Merge, Run};
+use commands::{Fuzz, Run};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::timeline::Timeline;
 use driftline_lab::trace::{self, Trace};
@@ -25,9 +27,11 @@ enum Command {
     /// Runs a scenario. Exits with 0 only if it passes.
     Run(Run),
     /// Plays one host's share of a run on many, and keeps its record. If it is cut short, the same command resumes it.
-    Host(Host),
+    #[cfg(feature = "real")]
+    Host(many_hosts::Host),
     /// Checks the records of all the hosts of a run, and reports on it. Exits with 0 only if it passes.
-    Merge(Merge),
+    #[cfg(feature = "real")]
+    Merge(many_hosts::Merge),
     /// Runs small random fleets through random faults, in the simulator. Exits with 0 only if all pass.
     Fuzz(Fuzz),
     /// Checks a scenario file, and lists what will happen in it.
@@ -62,7 +66,9 @@ enum Command {
 fn execute(command: Command) -> Result<bool> {
     match command {
         Command::Run(run) => run.execute(),
+        #[cfg(feature = "real")]
         Command::Host(host) => host.execute(),
+        #[cfg(feature = "real")]
         Command::Merge(merge) => merge.execute(),
         Command::Fuzz(fuzz) => fuzz.execute(),
         Command::Timeline { file } => {

@@ -4,6 +4,7 @@ use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::config::Thresholds;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 use std::time::Duration;
 
 const SHORE: usize = 0;
@@ -88,9 +89,9 @@ fn typing_passes_what_had_set_out(before_the_failover: Duration) -> Fleet {
 
 #[test]
 fn an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes() {
-    for step in 0..20 {
+    (0..20).into_par_iter().for_each(|step| {
         typing_passes_what_had_set_out(Duration::from_millis(14_500 + 125 * step));
-    }
+    });
 }
 
 #[test]

@@ -61,10 +61,12 @@ fuzz-decoders: toolchain
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked
 	rigs/decoders/run
 
+# Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
 .PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-page-random
 test:
-	@$(SIDE_BY_SIDE) programs lint test-simulated test-browser test-processes test-units test-others real-hosts \
-		real-every-fault real-smoke promises-short damage-short test-page-random test-page-units
+	@$(SIDE_BY_SIDE) programs lint test-page-units
+	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated test-others
+	@$(SIDE_BY_SIDE) test-browser test-processes test-units test-page-random damage-short
 
 # One build serves every part of `make test`.
 programs: toolchain page

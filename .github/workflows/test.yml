@@ -18,6 +18,7 @@ jobs:
         with:
           node-version: 20
       - run: rustup toolchain install 1.95 --component rustfmt,clippy && rustup default 1.95
+      - uses: Swatinem/rust-cache@v2
       - run: make test
 
   dependencies:

@@ -1,0 +1,41 @@
+# Quick answers from `make check` and `make test`
+
+**The problem.** At d614c6e3 `make test` ran its parts one after another, and took 27 minutes in CI. Most of them wait more than they work: a
+real scenario takes 67 s, whatever the machine. The simulated tests rebuilt the node and the daemon, and one sweep in `priority.rs` took 155 s on one core.
+
+## What changed
+
+| Change | Why |
+|---|---|
+| One `cargo build --workspace --all-targets` serves every part | Each other set of packages has other features, and so is built again. |
+| `make` runs the parts side by side, in three stages | See below. |
+| The lab's feature `real` holds the node and the daemon | `make fuzz` and a simulated scenario build without them. A second crate would have moved 29,000 lines for the same effect. |
+| The sweep runs its cases in parallel | The same cases, with the same limits. |
+| `make check` has all simulated tests but five slow modules | |
+
+`cargo nextest` would schedule the Rust tests better, but is one more program to build on a fresh machine, and knows nothing of the browser or the scenarios.
+
+## Why `real-smoke` and `promises-short` failed on a busy machine
+
+The first try ran everything at once, in 185 s, and `real-smoke` failed: markers were left at the end. Starvation and a slow disk were both suspects, so each was
+tried alone on d614c6e3's release build, once, with the folders in memory. `strace -f --seccomp-bpf -e inject=fsync,fdatasync:delay_enter=60ms` slowed the syncs.
+
+| Trouble | `real-smoke`, clock ×5 | Its `save_p99` | `promises-short`, clock ×20 |
+|---|---|--:|---|
+| Two cores, shared with eight busy loops | passes | 0.15 s | |
+| Each sync takes 20 ms | passes | 0.9 s | |
+| 60 ms | **markers are left** | 2.6 s | passes, in 210 s |
+| 150 ms | **markers are left** | 16.6 s | |
+| 300 ms | | | **no council is seated in time** |
+| All of `make test` at once, on the disk | **markers are left** | 4.1 s | passes |
+
+**It is the disk.** Our guess had been starvation. A scaled clock multiplies each sync, and a commit made three, on the protocol's thread. So 60 ms
+became 0.9 s of the scenario's time for every turn of every peer. The fleet was slow and not stuck, but a scenario ends at a fixed time. `promises-short` has more
+patience, and fails in the same way later. Its one recorded failure had another message, and was not reproduced.
+
+| Option | |
+|---|---|
+| More time to settle, or a slower clock | Weakens the tests. |
+| Folders in memory | Leaves out the real disk, and `/dev/shm` is small or not executable on some machines. |
+| **Run them apart from whatever fills the disk's queue** | Chosen. The build and the lints come before, and the process and browser tests after. It costs about two minutes. |
+| **One sync for a commit** | The root, and done for its own sake. |

@@ -270,6 +270,7 @@ fn sites(members: &[Member], blockers: &[Blocker]) -> Vec<Site> {
 pub(super) fn links(node: &NodeView) -> Vec<Link> {
     let links = node.peer.network().links(node.clock.now()).into_iter().map(|link| {
         let profile = node.peer.ledger().and_then(|ledger| ledger.roster().by_key(&link.key)).map(|it| &it.profile);
+        let traffic = node.traffic_with(&link.key);
         Link {
             name: profile.map_or_else(|| format!("guest {:?}", link.key), |profile| profile.name.clone()),
             site: profile.map(|profile| profile.site.clone()).unwrap_or_default(),
@@ -279,8 +280,8 @@ pub(super) fn links(node: &NodeView) -> Vec<Link> {
             rtt_ms: link.rtt.as_millis() as u64,
             rate_kbit: link.rate_kbit,
             queued_bytes: link.queued_bytes,
-            sent_bytes: link.sent_bytes,
-            received_bytes: link.received_bytes,
+            sent_bytes: traffic.sent_bytes,
+            received_bytes: traffic.received_bytes,
         }
     });
     links.collect()

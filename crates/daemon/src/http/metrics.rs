@@ -57,8 +57,8 @@ fn gather(node: &mut NodeView) -> Registry {
     for (name, help, value) in [
         ("saved_edits", "Edits answered as saved", node.saved_edits),
         ("disk_failures", "Times that the disk failed or was full", node.disk_failures),
-        ("sent_bytes", "UDP payload sent", traffic.sent_bytes),
-        ("received_bytes", "UDP payload received", traffic.received_bytes),
+        ("sent_bytes", "Sent to other sites, with headers", traffic.sent_bytes),
+        ("received_bytes", "Received from other sites, with headers", traffic.received_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
@@ -69,7 +69,11 @@ fn gather(node: &mut NodeView) -> Registry {
     registry.register("link_alive", "Whether the neighbour answers", by_link(|link| link.alive.into()));
     registry.register("link_rate_kbit", "The rate that a link is paced at", by_link(|link| link.rate_kbit.into()));
     registry.register("link_queued_bytes", "What waits to be sent on a link", by_link(|link| link.queued_bytes));
-    registry.register("between_sites_bytes", "Sent to other sites", counters("purpose", traffic.by_purpose));
+    registry.register(
+        "between_sites_bytes",
+        "Offered to other sites, in reach or not",
+        counters("purpose", traffic.by_purpose),
+    );
     registry.register("events", "How often each rare path of the protocol has run", counters("event", events));
     registry
 }

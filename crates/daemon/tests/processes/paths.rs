@@ -8,8 +8,8 @@ use std::process::Command;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-/// "ada:secret" in Base64.
-const CREDENTIALS: &str = "Proxy-Authorization: Basic YWRhOnNlY3JldA==";
+/// `ada:secret` and `SHIP\ada:p^w@/#`, in Base64.
+const CREDENTIALS: [&str; 2] = ["YWRhOnNlY3JldA==", "U0hJUFxhZGE6cF53QC8j"];
 
 /// An HTTP proxy that asks for a password, and alone knows that `hub.invalid` is `hub`. It passes only port 443.
 async fn proxy(hub: SocketAddr) -> SocketAddr {
@@ -18,12 +18,14 @@ async fn proxy(hub: SocketAddr) -> SocketAddr {
     let serve = move |stream| async move {
         let (mut stream, mut head) = (BufReader::new(stream), String::new());
         while !head.ends_with("\r\n\r\n") && stream.read_line(&mut head).await? > 0 {}
-        if !head.contains(CREDENTIALS) {
+        let user = CREDENTIALS.iter().position(|it| head.contains(&format!("Proxy-Authorization: Basic {it}\r\n")));
+        if user.is_none() {
             return stream.write_all(b"HTTP/1.1 407 Who are you\r\n\r\n").await;
         } else if !head.starts_with("CONNECT hub.invalid:443 ") {
             return stream.write_all(b"HTTP/1.1 403 Not there\r\n\r\n").await;
         }
-        stream.write_all(b"HTTP/1.1 200 Go on\r\n\r\n").await?;
+        let status = if user == Some(0) { 200 } else { 204 };
+        stream.write_all(format!("HTTP/1.1 {status} Go on\r\n\r\n").as_bytes()).await?;
         tokio::io::copy_bidirectional(&mut stream, &mut TcpStream::connect(hub).await?).await.map(drop)
     };
     tokio::spawn(async move {
@@ -98,7 +100,19 @@ async fn a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_
     hub.shows("one two").await;
 }
 
-/// Unless they are percent-encoded, such characters make part of a password look like the proxy's name.
+#[tokio::test]
+async fn a_proxy_in_the_environment_is_used_or_complained_of_and_never_passed_over() {
+    let [hub] = fleet(["hub"], "one").await;
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:443", ""));
+    ship.start_with(with_proxy(format!("gopher://{proxy}"))).await;
+    says_of_a_try(&ship, "the environment's proxy cannot be used").await;
+    ship.stop();
+    let variables = [("HTTPS_PROXY", String::new()), ("https_proxy", format!(r"http://SHIP\ada:p^w@/#@{proxy}"))];
+    ship.start_with(|command| _ = command.env_clear().envs(variables)).await;
+    ship.shows("one").await;
+}
+
+/// To a parser of URLs, such characters make part of a password look like the proxy's name.
 #[tokio::test]
 async fn no_part_of_a_password_is_shown_whatever_characters_it_has() {
     let [hub] = fleet(["hub"], "one").await;

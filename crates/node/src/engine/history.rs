@@ -1,8 +1,8 @@
 //! What a peer has seen of itself since its start, for plots and estimates.
 
 use super::clock::Clock;
-use super::wire::Traffic;
 use crate::heap;
+use crate::transport::Traffic;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Health;
 use driftline_protocol::identity::{PeerId, PeerSet};

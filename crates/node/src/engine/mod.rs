@@ -25,7 +25,7 @@ use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
 use crate::observation_log::{ObservationRecord, Writer};
 use crate::problem::{Code, Problem};
-use crate::transport::{Attempt, Event, Transport, WIRE_FORMAT};
+use crate::transport::{Attempt, Event, Traffic, Transport, WIRE_FORMAT};
 use crate::{heap, random};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
@@ -34,7 +34,7 @@ use directory::Directory;
 use driftline_protocol::api::{Output, Request, RevertSign, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
-use driftline_protocol::identity::{PeerId, Profile};
+use driftline_protocol::identity::{Key, PeerId, Profile};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
@@ -46,7 +46,7 @@ use std::time::{Duration, Instant};
 use supervisor::Supervisor;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use wire::{Traffic, Wire};
+use wire::Wire;
 
 /// Also the most that one turn takes.
 const MAX_WAITING_COMMANDS: usize = 1024;
@@ -91,7 +91,7 @@ pub struct NodeView<'a> {
     pub history: &'a History,
     /// Whom it would ask if it lost its disk.
     pub contacts: &'a Contacts,
-    /// On its socket, since its start.
+    /// To and from other sites, since its start.
     pub traffic: Traffic,
     /// What its user should know about the machine, in a sentence.
     pub trouble: Option<String>,
@@ -124,6 +124,11 @@ impl NodeView<'_> {
     pub fn attempts(&self) -> Vec<(String, Attempt)> {
         let attempts = self.transport.attempts().into_iter();
         attempts.filter_map(|attempt| Some((self.directory.contact(&attempt.key)?.name.clone(), attempt))).collect()
+    }
+
+    /// To and from one peer, since this one's start.
+    pub fn traffic_with(&self, key: &Key) -> Traffic {
+        self.transport.traffic_with(key)
     }
 
     /// See [`NodeView::name_of`].
@@ -415,7 +420,7 @@ impl Engine {
         }
         if period_ended {
             self.wire.transport.note_stalled(now, &peer.network().unanswering());
-            self.history.record(now, self.clock.wall(), &peer.health(), self.wire.traffic);
+            self.history.record(now, self.clock.wall(), &peer.health(), self.wire.transport.traffic());
             self.history.waits.observe(self.clock.now(), &all_waits(&peer, disk_has_failed));
             heap::trim();
         }
@@ -426,7 +431,7 @@ impl Engine {
             clock: &self.clock,
             history: &self.history,
             contacts: &self.directory.contacts,
-            traffic: self.wire.traffic,
+            traffic: self.wire.transport.traffic(),
             trouble,
             disk_has_failed,
             transport: &self.wire.transport,

@@ -4,6 +4,7 @@
 mod address;
 mod contacts;
 mod founding;
+mod proxy_url;
 mod settings;
 mod spares;
 mod storage_id;
@@ -12,6 +13,7 @@ mod unfinished;
 pub(crate) use address::{guess_address, is_local};
 pub use contacts::{Contact, Contacts};
 pub use founding::{found_fleet, found_in};
+pub(crate) use proxy_url::ProxyUrl;
 pub use settings::Settings;
 pub use spares::DamagedFile;
 
@@ -31,6 +33,7 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 const RUNNING: &str = "running.json";
+const METRICS_TOKEN: &str = "metrics-token";
 const LINK: &str = "open.html";
 const PRIVATE: u32 = 0o600;
 const PRIVATE_FOLDER: u32 = 0o700;
@@ -156,6 +159,15 @@ impl Folder {
         let token = self.read(TOKEN)?.trim().to_owned();
         ensure!(token.len() >= 16, "{} is too short; delete it, and restart the peer", self.path.join(TOKEN).display());
         Ok(token)
+    }
+
+    /// Leaves the file alone if it has this token, so that it keeps an owner that it was given.
+    pub fn save_metrics_token(&self, token: &str) -> Result<()> {
+        if self.read(METRICS_TOKEN).is_ok_and(|saved| saved == token) {
+            Ok(())
+        } else {
+            self.write(METRICS_TOKEN, token)
+        }
     }
 
     /// Deleting the token is the way to get a new one.

@@ -99,9 +99,7 @@ impl Settings {
             let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();
             ensure!(address.rsplit_once(':').is_some_and(fits), "{address:?} is not an address; write HOST:PORT");
         }
-        let is_http = |url: &str| url.parse::<http::Uri>().is_ok_and(|url| url.scheme_str() == Some("http"));
-        let fits = self.proxy.as_deref().is_none_or(|proxy| proxy == Settings::NONE || is_http(proxy));
-        ensure!(fits, "write a proxy as http://HOST:PORT or http://USER:PASSWORD@HOST:PORT");
+        self.proxy.as_deref().filter(|proxy| *proxy != Settings::NONE).map(super::ProxyUrl::parse).transpose()?;
         Ok(())
     }
 

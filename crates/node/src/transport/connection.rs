@@ -4,6 +4,7 @@
 //! is *settled* they are left to lie: it sends only when the protocol does, and an outage of any length costs no backoff.
 
 use super::attempt::Carrier;
+use super::meter::Traffic;
 use super::tuning::{Patience, newest_acknowledged};
 use super::tunnel::{TunnelId, Way, carrier_of};
 use driftline_protocol::identity::Key;
@@ -46,6 +47,8 @@ pub struct Connection {
     /// Packets came all the same. They are delivered, but do not show that it works.
     pub is_one_way: bool,
     timers_ran: Instant,
+    /// What the meter has yet to be told. It waits for `key`, which says whether it crossed the satellite link.
+    pub uncounted: Traffic,
 }
 
 impl Connection {
@@ -67,6 +70,7 @@ impl Connection {
             stalled_since: None,
             is_one_way: false,
             timers_ran,
+            uncounted: Traffic::default(),
         }
     }
 

@@ -12,7 +12,7 @@ use super::tuning::{Patience, Rates};
 use crate::random;
 use driftline_protocol::identity::Key;
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 /// The TCP port that firewalls and proxies are likeliest to let through.
@@ -177,7 +177,7 @@ impl Dialler {
             return None;
         }
         let own = &self.book.get(&key)?.fallbacks;
-        let https = own.iter().filter_map(|own| Some(format!("{}:{HTTPS_PORT}", own.rsplit_once(':')?.0)));
+        let https = own.iter().filter_map(|own| at_https_port(own));
         let is_proven =
             |address: &String| self.proven_tunnel.as_ref().is_some_and(|it| (it.0, &it.1) == (key, address));
         let last_try = |address: &String| dial.tcp.iter().find(|target| target.address == *address);
@@ -198,6 +198,11 @@ impl Dialler {
         let outcome = earlier.map(|it| it.outcome).filter(|it| *it != Outcome::Connected).unwrap_or(Outcome::NoAnswer);
         dial.tcp.push(TcpTarget { address: address.clone(), tried_at: now, is_opening: true, outcome });
         Some(Step::Tunnel(key, address))
+    }
+
+    /// Whom it seeks at this UDP address.
+    pub fn key_at(&self, address: SocketAddr) -> Option<Key> {
+        self.dials.iter().find(|(_, dial)| dial.udp.iter().any(|it| it.address == address)).map(|(key, _)| *key)
     }
 
     pub fn allows_dormant_packet(&mut self, now: Instant) -> bool {
@@ -291,6 +296,18 @@ impl Dialler {
         }
         attempts
     }
+}
+
+/// None on loopback: a peer there is never behind a firewall, and port 443 of this machine is some other program's.
+fn at_https_port(address: &str) -> Option<String> {
+    let (host, _) = address.rsplit_once(':')?;
+    (!is_loopback(host)).then(|| format!("{host}:{HTTPS_PORT}"))
+}
+
+/// Whether a host, as an address has it before its port, is this machine.
+pub fn is_loopback(host: &str) -> bool {
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host.eq_ignore_ascii_case("localhost") || ip.is_ok_and(|ip| ip.to_canonical().is_loopback())
 }
 
 impl Dial {

@@ -10,6 +10,7 @@ mod attempt;
 mod connection;
 mod dialler;
 mod echo;
+mod meter;
 mod tls;
 mod tuning;
 mod tunnel;
@@ -17,8 +18,9 @@ mod tunnel;
 pub use address_book::Listing;
 pub(crate) use address_book::{KeyPrefix, key_prefix};
 pub use attempt::{Attempt, Carrier, Outcome};
-pub(crate) use dialler::HTTPS_PORT;
+pub(crate) use dialler::{HTTPS_PORT, is_loopback};
 pub use driftline_protocol::identity::Secret;
+pub use meter::Traffic;
 pub(crate) use tls::Tls;
 pub use tls::WIRE_FORMAT;
 pub use tunnel::{TunnelId, TunnelOrder};
@@ -28,6 +30,7 @@ use connection::Connection;
 use dialler::{Dialler, Need, Step};
 use driftline_protocol::identity::Key;
 use echo::Echo;
+use meter::Meter;
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, ServerConfig,
     Transmit, TransportConfig, TransportErrorCode,
@@ -86,6 +89,7 @@ pub struct Transport {
     /// The last few packets for each key that is being dialled.
     waiting: HashMap<Key, VecDeque<(Instant, Vec<u8>)>>,
     tunnels: Tunnels,
+    meter: Meter,
     reached: HashMap<Key, SocketAddr>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
@@ -128,6 +132,7 @@ impl Transport {
             routes: HashMap::new(),
             waiting: HashMap::new(),
             tunnels: Tunnels::default(),
+            meter: Meter::default(),
             reached: HashMap::new(),
             deadline: None,
             swept: None,
@@ -183,27 +188,37 @@ impl Transport {
     }
 
     pub fn handle_datagram(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
-        match Echo::decode(bytes) {
-            Some(Echo::Request(token)) => self.outgoing.push_back((from, Echo::reply(token, &self.key).encode())),
-            Some(reply @ Echo::Reply(token, _)) => {
-                let step = self.dialler.hear_echo(now, from.remote, token, reply);
+        let Some(echo) = Echo::decode(bytes) else { return self.handle_quic(now, from, bytes) };
+        self.count_at(from.remote, Traffic::received(from.remote, bytes.len()));
+        match echo {
+            Echo::Request(token) => self.send_echo(from, Echo::reply(token, &self.key)),
+            Echo::Reply(token, _) => {
+                let step = self.dialler.hear_echo(now, from.remote, token, echo);
                 step.into_iter().for_each(|step| self.take_step(now, step));
             }
-            None => self.handle_quic(now, from, bytes),
         }
     }
 
     fn handle_quic(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
-        match self.endpoint.handle(now, from.remote, from.local, None, bytes.into(), &mut self.buffer) {
+        let received = Traffic::received(from.remote, bytes.len());
+        let handle = match self.endpoint.handle(now, from.remote, from.local, None, bytes.into(), &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                if let Some(connection) = self.connections.get_mut(&handle) {
-                    connection.quic.handle_event(event);
-                    self.drive(now, handle);
-                }
+                self.connections.entry(handle).and_modify(|connection| connection.quic.handle_event(event));
+                Some(handle)
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
-            Some(DatagramEvent::Response(transmit)) => self.emit(transmit),
-            None => {}
+            Some(DatagramEvent::Response(transmit)) => {
+                self.answer_stranger(transmit);
+                None
+            }
+            None => None,
+        };
+        match handle.and_then(|handle| Some((handle, self.connections.get_mut(&handle)?))) {
+            Some((handle, connection)) => {
+                connection.uncounted += received;
+                self.drive(now, handle);
+            }
+            None => self.meter.beyond_the_site += received,
         }
     }
 
@@ -288,6 +303,16 @@ impl Transport {
         std::mem::take(&mut self.reached)
     }
 
+    /// With everyone who is not known to be at this site, so on its satellite link.
+    pub fn traffic(&self) -> Traffic {
+        self.meter.beyond_the_site
+    }
+
+    /// With one key, by any way, and in looking for it.
+    pub fn traffic_with(&self, key: &Key) -> Traffic {
+        self.meter.by_key.get(key).copied().unwrap_or_default()
+    }
+
     pub fn connection_count(&self) -> usize {
         self.routes.len()
     }
@@ -332,7 +357,7 @@ impl Transport {
 
     fn take_step(&mut self, now: Instant, step: Step) {
         match step {
-            Step::Echo(address, echo) => self.outgoing.push_back((address.into(), echo.encode())),
+            Step::Echo(address, echo) => self.send_echo(address.into(), echo),
             Step::Handshake(key, address) => self.connect(now, key, address),
             Step::Tunnel(key, address) => self.tunnels.dial(now, key, address),
         }
@@ -346,33 +371,36 @@ impl Transport {
             Ok(self.endpoint.connect(now, config, address, "peer")?)
         });
         match connected {
-            Ok((handle, quic)) => self.add(now, handle, Connection::new(now, quic, Some(key))),
+            Ok((handle, quic)) => {
+                self.connections.insert(handle, Box::new(Connection::new(now, quic, Some(key))));
+                self.drive(now, handle);
+            }
             Err(error) => tracing::debug!(?key, %address, %error, "cannot dial"),
         }
     }
 
-    fn accept(&mut self, now: Instant, incoming: Incoming) {
+    fn accept(&mut self, now: Instant, incoming: Incoming) -> Option<ConnectionHandle> {
         let handshakes = self.handles(|other| other.key.is_none());
         if handshakes.len() >= HANDSHAKES_BEFORE_RETRY && !incoming.remote_address_validated() {
-            return match self.endpoint.retry(incoming, &mut self.buffer) {
-                Ok(transmit) => self.emit(transmit),
+            match self.endpoint.retry(incoming, &mut self.buffer) {
+                Ok(transmit) => self.answer_stranger(transmit),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
-            };
+            }
+            return None;
         }
         self.thin_out(handshakes, MAX_HANDSHAKES - 1);
         let address = incoming.remote_address();
         match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
-            Ok((handle, quic)) => self.add(now, handle, Connection::new(now, quic, None)),
+            Ok((handle, quic)) => {
+                self.connections.insert(handle, Box::new(Connection::new(now, quic, None)));
+                Some(handle)
+            }
             Err(refusal) => {
                 tracing::debug!(%address, error = %refusal.cause, "refused a connection");
-                refusal.response.into_iter().for_each(|transmit| self.emit(transmit));
+                refusal.response.into_iter().for_each(|transmit| self.answer_stranger(transmit));
+                None
             }
         }
-    }
-
-    fn add(&mut self, now: Instant, handle: ConnectionHandle, connection: Connection) {
-        self.connections.insert(handle, Box::new(connection));
-        self.drive(now, handle);
     }
 
     /// Does all that a connection wants done, after anything has happened to it.
@@ -402,7 +430,10 @@ impl Transport {
             self.endpoint.handle_event(handle, event).into_iter().for_each(|event| connection.quic.handle_event(event));
         }
         while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
-            self.emit(transmit);
+            connection.uncounted += self.emit(transmit);
+        }
+        if connection.key.is_some() {
+            self.meter.count(&self.dialler.book, connection.key, std::mem::take(&mut connection.uncounted));
         }
         if let Some(reason) = &lost {
             self.report(handle, &connection, reason);
@@ -502,7 +533,9 @@ impl Transport {
 
     /// Silently. If the other end still uses the connection, it gets a reset.
     fn forget(&mut self, handle: ConnectionHandle) {
-        let key = self.connections.remove(&handle).and_then(|connection| connection.key);
+        let connection = self.connections.remove(&handle);
+        connection.iter().for_each(|connection| self.meter.beyond_the_site += connection.uncounted);
+        let key = connection.and_then(|connection| connection.key);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
         if let Some(key) = key.filter(|key| self.routes.get(key) == Some(&handle)) {
             let others = self.handles(|other| other.key == Some(key) && other.established);
@@ -511,16 +544,39 @@ impl Transport {
                 None => self.routes.remove(&key),
             };
         }
+        if let Some(stranger) = key.filter(|key| !self.is_known(key) && !self.routes.contains_key(key)) {
+            self.meter.by_key.remove(&stranger);
+        }
     }
 
     fn handles(&self, matches: impl Fn(&Connection) -> bool) -> Vec<ConnectionHandle> {
         self.connections.iter().filter(|(_, connection)| matches(connection)).map(|(handle, _)| *handle).collect()
     }
 
-    fn emit(&mut self, transmit: Transmit) {
+    fn send_echo(&mut self, to: Ends, echo: Echo) {
+        let bytes = echo.encode();
+        self.count_at(to.remote, Traffic::sent(to.remote, bytes.len()));
+        self.outgoing.push_back((to, bytes));
+    }
+
+    /// An echo names nobody, so it is put down to whoever is sought or connected at its address.
+    fn count_at(&mut self, address: SocketAddr, traffic: Traffic) {
+        let mut there = self.connections.values().filter(|connection| connection.quic.remote_address() == address);
+        let key = self.dialler.key_at(address).or_else(|| there.find_map(|connection| connection.key));
+        self.meter.count(&self.dialler.book, key, traffic);
+    }
+
+    fn answer_stranger(&mut self, transmit: Transmit) {
+        let sent = self.emit(transmit);
+        self.meter.beyond_the_site += sent;
+    }
+
+    #[must_use]
+    fn emit(&mut self, transmit: Transmit) -> Traffic {
         let ends = Ends { remote: transmit.destination, local: transmit.src_ip };
         self.outgoing.push_back((ends, self.buffer[..transmit.size].to_vec()));
         self.buffer.clear();
+        Traffic::sent(ends.remote, transmit.size)
     }
 }
 

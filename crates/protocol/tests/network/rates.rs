@@ -192,3 +192,15 @@ fn a_peer_that_starts_behind_half_a_minute_of_mail_gets_through() {
     let took = fleet.run_until(secs(150), |fleet| fleet.node(0).received_bytes > 0);
     assert!(took > secs(60), "the queue was full");
 }
+
+#[test]
+fn the_lowest_cap_holds() {
+    let ship = Site { link: CERTUS, configured_kbit: 1, ..SHIP.of(1) };
+    let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Idle);
+    let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
+    let before = fleet.fabric.site_traffic(1).sent_bytes;
+    fleet.node_mut(1).send(now, link, 50_000);
+    let took = fleet.run_until(secs(1800), |fleet| fleet.node(0).received_bytes == 50_000);
+    let bits_a_second = 8 * (fleet.fabric.site_traffic(1).sent_bytes - before) / took.as_secs();
+    assert!(bits_a_second <= 1020, "{bits_a_second} in {took:?}");
+}

@@ -2,7 +2,7 @@
 //!
 //! A peer announces its address, its port and the first bytes of its public key, which it shows to any caller. It names
 //! neither itself, nor its site, nor its fleet. What it hears are only places to try: the handshake says who is there.
-//! Nothing is cached here, so a stranger on the same Wi-Fi can make it remember nothing.
+//! Queries grow ever rarer, and list who need not answer, so the traffic grows with the crew and not with its square.
 
 use crate::folder::is_local;
 use crate::hex;
@@ -10,7 +10,7 @@ use crate::transport::{KeyPrefix, key_prefix};
 use data_encoding::HEXLOWER;
 use driftline_protocol::identity::Key;
 use if_addrs::Interface;
-use simple_dns::rdata::{PTR, RData, SRV};
+use simple_dns::rdata::{PTR, RData, SRV, TXT};
 use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, ResourceRecord, TYPE};
 use socket2::{Domain, SockRef, Socket, Type};
 use std::io;
@@ -23,16 +23,21 @@ const SERVICE: &str = "_driftline._udp.local";
 const PORT: u16 = 5353;
 const GROUP_V4: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 251);
 const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0xfb);
-const TTL_SECONDS: u32 = 120;
-/// Between answers, however many ask. Queries begin at this, and back off.
+/// The RFC's lifetimes: of records that name a host, and of all others.
+const HOST_TTL_SECONDS: u32 = 120;
+const TTL_SECONDS: u32 = 4500;
+/// As many as fit in one packet.
+const MAX_KNOWN_ANSWERS: usize = 38;
+/// Between answers, however many ask. Queries begin at this, and double.
 const SHORTEST_GAP: Duration = Duration::from_secs(1);
-const LONGEST_GAP: Duration = Duration::from_secs(60);
+const LONGEST_GAP: Duration = Duration::from_secs(3600);
 const PACKETS_PER_TURN: usize = 32;
 
 /// This peer on the networks that the machine has now. When they change, start another.
 pub struct Mdns {
     networks: Vec<Network>,
-    started: Instant,
+    own: KeyPrefix,
+    query_gap: Duration,
     query_at: Instant,
     /// When it may next announce itself, and whether anyone waits for that.
     answer_at: Instant,
@@ -43,6 +48,8 @@ struct Network {
     socket: UdpSocket,
     group: SocketAddr,
     announcement: Vec<u8>,
+    /// When each of the others last announced itself here, the newest first.
+    heard: Vec<(KeyPrefix, Instant)>,
 }
 
 impl Mdns {
@@ -55,9 +62,16 @@ impl Mdns {
         let networks = interfaces.iter().filter(is_fit).filter(|it| serves(it.ip())).filter_map(|interface| {
             let joined = join(interface).inspect_err(|error| tracing::debug!(interface.name, %error, "no multicast"));
             let announcement = announcement(&key_prefix(key), (interface.ip(), bound.port()).into());
-            joined.ok().map(|(socket, group)| Network { socket, group, announcement })
+            joined.ok().map(|(socket, group)| Network { socket, group, announcement, heard: Vec::new() })
         });
-        Mdns { networks: networks.collect(), started: now, query_at: now, answer_at: now, is_asked: true }
+        Mdns {
+            networks: networks.collect(),
+            own: key_prefix(key),
+            query_gap: SHORTEST_GAP,
+            query_at: now,
+            answer_at: now,
+            is_asked: true,
+        }
     }
 
     pub async fn readable(&self) {
@@ -76,17 +90,23 @@ impl Mdns {
     /// Asks and answers as is due, and returns who claims to be where.
     pub fn advance(&mut self, now: Instant) -> Vec<(KeyPrefix, SocketAddr)> {
         let (mut buffer, mut sightings) = ([0; 1500], Vec::new());
-        for network in &self.networks {
+        for network in &mut self.networks {
             for _ in 0..PACKETS_PER_TURN {
                 let Ok((len, from)) = network.socket.try_recv_from(&mut buffer) else { break };
                 let Ok(packet) = Packet::parse(&buffer[..len]) else { continue };
-                self.is_asked |= packet.questions.iter().any(|question| question.qname == service());
-                sightings.extend(sighting(&packet, from));
+                self.is_asked |= asks_after(&packet, &self.own);
+                let Some((prefix, address)) = sighting(&packet, from) else { continue };
+                sightings.push((prefix, address));
+                if prefix != self.own {
+                    network.heard.retain(|(other, _)| *other != prefix);
+                    network.heard.insert(0, (prefix, now));
+                    network.heard.truncate(MAX_KNOWN_ANSWERS);
+                }
             }
         }
         if now >= self.query_at {
-            self.query_at = now + (now - self.started).clamp(SHORTEST_GAP, LONGEST_GAP);
-            self.networks.iter().for_each(|network| network.send(&query()));
+            (self.query_at, self.query_gap) = (now + self.query_gap, LONGEST_GAP.min(2 * self.query_gap));
+            self.networks.iter().for_each(|network| network.send(&query(now, &network.heard)));
         }
         if self.is_asked && now >= self.answer_at {
             (self.is_asked, self.answer_at) = (false, now + SHORTEST_GAP);
@@ -127,24 +147,46 @@ fn service() -> Name<'static> {
     Name::new_unchecked(SERVICE)
 }
 
-fn query() -> Vec<u8> {
+fn instance(prefix: &KeyPrefix) -> Name<'static> {
+    Name::new_unchecked(&format!("{}.{SERVICE}", hex(prefix))).into_owned()
+}
+
+/// It lists the answers that are still in the first half of their lives.
+fn query(now: Instant, heard: &[(KeyPrefix, Instant)]) -> Vec<u8> {
     let mut packet = Packet::new_query(0);
     packet.questions.push(Question::new(service(), TYPE::PTR.into(), CLASS::IN.into(), false));
-    packet.build_bytes_vec().expect("it is well formed")
+    for (prefix, at) in heard {
+        let left = TTL_SECONDS.saturating_sub((now - *at).as_secs() as u32);
+        if left > TTL_SECONDS / 2 {
+            packet.answers.push(ResourceRecord::new(service(), CLASS::IN, left, RData::PTR(PTR(instance(prefix)))));
+        }
+    }
+    packet.build_bytes_vec_compressed().expect("it is well formed")
+}
+
+fn asks_after(packet: &Packet, own: &KeyPrefix) -> bool {
+    let knows =
+        |record: &ResourceRecord| record.ttl >= TTL_SECONDS / 2 && record.rdata == RData::PTR(PTR(instance(own)));
+    packet.questions.iter().any(|question| question.qname == service()) && !packet.answers.iter().any(knows)
 }
 
 fn announcement(prefix: &KeyPrefix, address: SocketAddr) -> Vec<u8> {
-    let (instance, host) = (format!("{}.{SERVICE}", hex(prefix)), format!("driftline-{}.local", hex(prefix)));
-    let (instance, host) = (Name::new_unchecked(&instance), Name::new_unchecked(&host));
+    let host = format!("driftline-{}.local", hex(prefix));
+    let (instance, host) = (instance(prefix), Name::new_unchecked(&host));
     let ip = match address.ip() {
         IpAddr::V4(ip) => RData::A(ip.into()),
         IpAddr::V6(ip) => RData::AAAA(ip.into()),
     };
     let place = RData::SRV(SRV { priority: 0, weight: 0, port: address.port(), target: host.clone() });
-    let records = [(service(), RData::PTR(PTR(instance.clone()))), (instance, place), (host, ip)];
+    let records = [
+        (service(), TTL_SECONDS, RData::PTR(PTR(instance.clone()))),
+        (instance.clone(), HOST_TTL_SECONDS, place),
+        (instance, TTL_SECONDS, RData::TXT(TXT::new().with_string("").expect("it is short"))),
+        (host, HOST_TTL_SECONDS, ip),
+    ];
     let mut packet = Packet::new_reply(0);
     packet.set_flags(PacketFlag::AUTHORITATIVE_ANSWER);
-    packet.answers.extend(records.map(|(name, data)| ResourceRecord::new(name, CLASS::IN, TTL_SECONDS, data)));
+    packet.answers.extend(records.map(|(name, ttl, data)| ResourceRecord::new(name, CLASS::IN, ttl, data)));
     packet.build_bytes_vec_compressed().expect("it is well formed")
 }
 
@@ -174,7 +216,31 @@ mod tests {
         assert_eq!(heard(&bytes, "192.168.1.5:5353"), Some(([7; 8], "192.168.1.5:7701".parse().unwrap())));
         assert_eq!(heard(&bytes, "[fe80::5%2]:5353"), Some(([7; 8], "[fe80::5%2]:7701".parse().unwrap())));
         assert_eq!(heard(&bytes, "203.0.113.9:5353"), None);
-        assert_eq!(heard(&query(), "192.168.1.5:5353"), None);
+        assert_eq!(heard(&query(Instant::now(), &[([7; 8], Instant::now())]), "192.168.1.5:5353"), None);
+        assert!(Packet::parse(&bytes).unwrap().answers.iter().any(|record| matches!(record.rdata, RData::TXT(_))));
+    }
+
+    #[test]
+    fn only_those_answer_whom_the_asker_has_not_heard_lately() {
+        let now = Instant::now();
+        let crew = Vec::from_iter((0..MAX_KNOWN_ANSWERS as u8).map(|number| ([number; 8], now)));
+        let answers = |minutes: u64, own| {
+            let bytes = query(now + Duration::from_secs(60 * minutes), &crew);
+            assert!(bytes.len() <= 1232, "it fits the narrowest path of IPv6");
+            asks_after(&Packet::parse(&bytes).unwrap(), &[own; 8])
+        };
+        assert_eq!([answers(30, 7), answers(40, 7), answers(0, 99)], [false, true, true]);
+    }
+
+    #[test]
+    fn the_gaps_between_queries_double_up_to_an_hour() {
+        let mut mdns = Mdns::start(Instant::now(), &Key([7; 32]), "127.0.0.1:7701".parse().unwrap(), &[]);
+        let gaps = [(); 14].map(|()| {
+            let now = mdns.query_at;
+            mdns.advance(now);
+            (mdns.query_at - now).as_secs()
+        });
+        assert_eq!(gaps, [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 3600, 3600]);
     }
 
     #[test]

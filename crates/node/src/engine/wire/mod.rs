@@ -24,7 +24,6 @@ const DATAGRAMS_PER_TURN: usize = 512;
 
 pub struct Wire {
     pub transport: Transport,
-    pub traffic: Traffic,
     udp: Udp,
     tunnels: Tunnels,
     mdns: Mdns,
@@ -34,20 +33,12 @@ pub struct Wire {
     interfaces: Vec<Interface>,
 }
 
-/// Datagrams' payloads, to and from anyone.
-#[derive(Clone, Copy, Default)]
-pub struct Traffic {
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-}
-
 impl Wire {
     pub fn open(secret: &Secret, settings: &Settings, clock_scale: f64) -> Result<Wire> {
         let udp = Udp::bind(settings.listen)?;
         let (key, interfaces) = (secret.key(), interfaces(udp.address));
         Ok(Wire {
             transport: Transport::new(secret, WIRE_FORMAT, clock_scale)?,
-            traffic: Traffic::default(),
             tunnels: Tunnels::open(secret, settings, udp.address)?,
             mdns: Mdns::start(Instant::now(), &key, udp.address, if settings.mdns { &interfaces } else { &[] }),
             uses_mdns: settings.mdns,
@@ -84,7 +75,6 @@ impl Wire {
         };
         for _ in 0..DATAGRAMS_PER_TURN {
             let Ok((len, from, arrived)) = self.udp.receive(&mut buffer) else { break };
-            self.traffic.received_bytes += len as u64;
             if TunnelId::at(from.remote).is_none() {
                 self.transport.handle_datagram(now, from, &buffer[..len]);
                 take_events(&mut self.transport, arrived);
@@ -107,7 +97,6 @@ impl Wire {
             Report::Incoming(stream, host) => self.tunnels.serve(self.transport.accept_tunnel(now, host), stream),
             Report::Open(id) => self.transport.note_tunnel_open(now, id),
             Report::Datagram(id, bytes) if self.tunnels.is_open(id) => {
-                self.traffic.received_bytes += bytes.len() as u64;
                 self.transport.handle_datagram(now, id.address().into(), &bytes);
             }
             Report::Datagram(..) => {}
@@ -118,13 +107,12 @@ impl Wire {
     /// What the kernel or a tunnel will not take at once is lost, like any packet.
     pub fn flush(&mut self) {
         while let Some((to, bytes)) = self.transport.next_datagram() {
-            let len = bytes.len() as u64;
             let sent = match TunnelId::at(to.remote) {
                 Some(id) => self.tunnels.send(id, bytes),
                 None => self.udp.send(to, &bytes),
             };
             match sent {
-                Ok(()) => self.traffic.sent_bytes += len,
+                Ok(()) => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => self.transport.note_unsendable(to.remote, in_words(&error)),
             }

@@ -6,7 +6,7 @@ use super::socket::bind;
 use crate::since_1970;
 use crate::transport::Ends;
 use anyhow::{Context, Result};
-use nix::sys::socket::ControlMessageOwned::{Ipv6PacketInfo, ScmTimestamp};
+use nix::sys::socket::ControlMessageOwned::{Ipv4PacketInfo, Ipv6PacketInfo, ScmTimestamp};
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use std::io::{self, IoSlice, IoSliceMut};
@@ -30,7 +30,10 @@ impl Udp {
             .with_context(|| format!("cannot listen on UDP {address}; change `listen` in config.toml"))?;
         let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         let _ = setsockopt(&socket, sockopt::ReceiveTimestamp, &true);
-        let _ = setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true);
+        let _ = match socket.local_addr()?.is_ipv4() {
+            true => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true),
+            false => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true),
+        };
         let socket = tokio::net::UdpSocket::from_std(socket.into())?;
         Ok(Udp { address: socket.local_addr()?, socket })
     }
@@ -50,17 +53,25 @@ impl Udp {
             (SocketAddr::V6(_), SocketAddr::V4(_)) => return Err(io::Error::other("this peer listens on IPv4 only")),
             (remote, _) => remote,
         };
-        let source = to.local.map(|local| {
-            let s6_addr = match local {
-                IpAddr::V4(local) => local.to_ipv6_mapped().octets(),
-                IpAddr::V6(local) => local.octets(),
-            };
-            libc::in6_pktinfo { ipi6_addr: libc::in6_addr { s6_addr }, ipi6_ifindex: 0 }
-        });
         let (parts, remote) = ([IoSlice::new(bytes)], SockaddrStorage::from(remote));
-        let send = |control: &[_]| sendmsg(self.socket.as_raw_fd(), &parts, control, MsgFlags::empty(), Some(&remote));
+        let send = |control: &[ControlMessage]| {
+            sendmsg(self.socket.as_raw_fd(), &parts, control, MsgFlags::empty(), Some(&remote))
+        };
+        let send_from_v6 = |local: Ipv6Addr| {
+            let source = libc::in6_pktinfo { ipi6_addr: libc::in6_addr { s6_addr: local.octets() }, ipi6_ifindex: 0 };
+            send(&[ControlMessage::Ipv6PacketInfo(&source)])
+        };
+        let send_from = |local| match (local, self.address) {
+            (IpAddr::V4(local), SocketAddr::V4(_)) => {
+                let local = libc::in_addr { s_addr: u32::from_ne_bytes(local.octets()) };
+                let source = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: local, ipi_addr: local };
+                send(&[ControlMessage::Ipv4PacketInfo(&source)])
+            }
+            (IpAddr::V4(local), SocketAddr::V6(_)) => send_from_v6(local.to_ipv6_mapped()),
+            (IpAddr::V6(local), _) => send_from_v6(local),
+        };
         // The address that was called may be gone, and the caller may still take another.
-        match source.as_ref().map(|source| send(&[ControlMessage::Ipv6PacketInfo(source)])) {
+        match to.local.map(send_from) {
             Some(Ok(_)) => Ok(()),
             _ => Ok(send(&[]).map(drop)?),
         }
@@ -79,6 +90,7 @@ fn receive(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Ends,
     for control in message.cmsgs()? {
         match control {
             ScmTimestamp(at) => waited = since_1970().checked_sub(Duration::from_micros(at.num_microseconds() as u64)),
+            Ipv4PacketInfo(info) => local = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into()),
             Ipv6PacketInfo(info) => local = Some(Ipv6Addr::from(info.ipi6_addr.s6_addr).to_canonical()),
             _ => {}
         }
@@ -109,9 +121,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn one_socket_serves_both_families_and_replies_from_the_address_that_was_called() {
-        let udp = Udp::bind("[::]:0".parse().unwrap()).unwrap();
-        for (own, called) in [("127.0.0.1:0", "127.0.0.9"), ("[::1]:0", "::1")] {
+    async fn a_socket_of_either_family_replies_from_the_address_that_was_called() {
+        let by_ipv4 = ("127.0.0.1:0", "127.0.0.9");
+        for (bound, (own, called)) in [("[::]:0", by_ipv4), ("[::]:0", ("[::1]:0", "::1")), ("0.0.0.0:0", by_ipv4)] {
+            let udp = Udp::bind(bound.parse().unwrap()).unwrap();
             let Ok(caller) = std::net::UdpSocket::bind(own) else { continue };
             let called = SocketAddr::new(called.parse().unwrap(), udp.address.port());
             caller.send_to(b"hello", called).unwrap();

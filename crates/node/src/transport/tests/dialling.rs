@@ -34,7 +34,7 @@ fn a_handshake_survives_half_a_minute_of_queue_each_way() {
 #[test]
 fn the_last_of_several_addresses_costs_one_round_trip_more() {
     let mut sky = Sky::new(2);
-    sky.ends[0].set_addresses([(key(1), at(&["192.0.2.1:1", "[2001:db8::1]:1", &address(1).to_string()]))]);
+    sky.ends[0].set_addresses([(key(1), at(&["203.0.113.1:1", "[2001:db8::1]:1", &address(1).to_string()]))]);
     assert!(sky.seconds_to_deliver(0, 1) <= 4.0);
     assert_eq!(sky.ends[0].take_reached(), [(key(1), address(1))].into());
 }
@@ -54,14 +54,15 @@ fn a_sighting_adds_an_address_and_a_false_one_takes_none_away() {
 fn each_address_has_its_own_story() {
     let mut sky = Sky::new(3);
     sky.ends[1] = start(1, "driftline/0");
-    sky.ends[0].set_addresses([(key(1), at(&["127.0.0.2:1002", "127.0.0.1:1001", "192.0.2.1:1", "192.0.2.2:1"]))]);
+    sky.ends[0]
+        .set_addresses([(key(1), at(&["198.51.100.2:1002", "198.51.100.1:1001", "203.0.113.1:1", "203.0.113.2:1"]))]);
     keep_sending(&mut sky, 30);
-    sky.ends[0].note_unsendable("192.0.2.2:1".parse().unwrap(), "network is unreachable".into());
+    sky.ends[0].note_unsendable("203.0.113.2:1".parse().unwrap(), "network is unreachable".into());
     let expected = [
-        "UDP 127.0.0.1:1001: it runs another version of Driftline",
-        "UDP 127.0.0.2:1002: another peer answers there",
-        "UDP 192.0.2.1:1: no answer",
-        "UDP 192.0.2.2:1: network is unreachable",
+        "UDP 198.51.100.1:1001: it runs another version of Driftline",
+        "UDP 198.51.100.2:1002: another peer answers there",
+        "UDP 203.0.113.1:1: no answer",
+        "UDP 203.0.113.2:1: network is unreachable",
     ];
     assert_eq!(sky.outcomes(0), expected);
 }
@@ -87,5 +88,5 @@ fn an_echo_gives_a_stranger_no_more_than_it_sent_and_a_forged_reply_changes_noth
         sky.ends[0].handle_datagram(sky.now, address(1).into(), &reply);
     }
     assert_eq!(sky.ends[0].next_datagram(), None);
-    assert_eq!(sky.outcomes(0), ["UDP 127.0.0.1:1001: no answer"]);
+    assert_eq!(sky.outcomes(0), ["UDP 198.51.100.1:1001: no answer"]);
 }

@@ -42,7 +42,7 @@ fn key(end: usize) -> Key {
 
 /// All but end 2 are at one host.
 fn address(end: usize) -> SocketAddr {
-    ([127, 0, 0, if end == 2 { 2 } else { 1 }], 1000 + end as u16).into()
+    ([198, 51, 100, if end == 2 { 2 } else { 1 }], 1000 + end as u16).into()
 }
 
 fn listing(end: usize) -> Listing {

@@ -24,7 +24,7 @@ fn packets_take_a_tunnel_while_udp_is_blocked_and_no_longer() {
         assert!(sky.seconds_to_deliver(0, 1) <= 27.0);
         assert!(talk(&mut sky, 600) >= 599);
         assert_eq!(sky.tunnels.len(), 1);
-        assert!(sky.outcomes(0).contains(&format!("TCP 127.0.0.1:{port}: connected")));
+        assert!(sky.outcomes(0).contains(&format!("TCP 198.51.100.1:{port}: connected")));
 
         sky.loss = 0.0;
         assert!(talk(&mut sky, 30) >= 28);
@@ -47,7 +47,7 @@ fn a_tunnel_in_use_is_still_named_after_a_lull_or_a_sleep() {
             sky.run(310.0)
         }
         assert!(talk(&mut sky, 60) >= 59);
-        assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: connected".into()), "{:?}", sky.outcomes(0));
+        assert!(sky.outcomes(0).contains(&"TCP 198.51.100.1:443: connected".into()), "{:?}", sky.outcomes(0));
     }
 }
 
@@ -76,7 +76,7 @@ fn packets_take_a_tunnel_while_udp_is_blocked_in_one_direction() {
 #[test]
 fn a_tunnel_is_tried_at_each_fallback() {
     let mut sky = Sky::new(2);
-    let fallbacks = vec!["127.0.0.1:9".into(), address(1).to_string()];
+    let fallbacks = vec!["198.51.100.1:9".into(), address(1).to_string()];
     sky.ends[0].set_addresses([(key(1), Listing { fallbacks, ..listing(1) })]);
     sky.ends[1].set_addresses([(key(0), Listing::default())]);
     (sky.loss, sky.open_port) = (1.0, Some(1001));
@@ -109,7 +109,7 @@ fn an_impostor_at_the_end_of_a_tunnel_gets_nothing() {
     let mut sky = Sky::new(2);
     (sky.ends[1], sky.loss, sky.open_port) = (start(9, WIRE_FORMAT), 1.0, Some(443));
     assert_eq!(talk(&mut sky, 60), 0);
-    assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: another peer answers there".into()));
+    assert!(sky.outcomes(0).contains(&"TCP 198.51.100.1:443: another peer answers there".into()));
 }
 
 #[test]
@@ -146,5 +146,17 @@ fn a_tunnel_that_hangs_while_it_opens_does_not_hold_up_the_next() {
     sky.open_port = Some(443);
     assert!(sky.seconds_to_deliver(0, 1) <= 45.0);
     talk(&mut sky, 400);
-    assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: connected".into()));
+    assert!(sky.outcomes(0).contains(&"TCP 198.51.100.1:443: connected".into()));
+}
+
+#[test]
+fn port_443_of_this_machine_is_never_dialled() {
+    let mut sky = Sky::new(2);
+    let own = ["127.0.0.1:1001", "[::1]:1001", "localhost:1001"];
+    sky.ends[0].set_addresses([(key(1), Listing { fallbacks: own.map(String::from).into(), ..Listing::default() })]);
+    for _ in 0..300 {
+        sky.send(0, 1, 10);
+        sky.run(1.0);
+    }
+    assert_eq!(sky.outcomes(0), own.map(|address| format!("TCP {address}: no answer")));
 }

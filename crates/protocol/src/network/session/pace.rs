@@ -11,6 +11,7 @@ const MAX_BURST_BYTES: u64 = 64 << 10;
 const LONGEST_TURN_MICROS: u64 = 300_000;
 /// The rate of a link that has no cap.
 const FASTEST_KBIT: u32 = 1_000_000;
+/// However congested a link seems, unless its cap is lower still.
 const SLOWEST_BYTES_PER_SECOND: u64 = 250;
 
 /// How long this peer takes to get round to its links again. Unless each is given that much to go on with, a slow disk
@@ -33,6 +34,7 @@ impl TurnLength {
 /// Spaces packets out to a rate.
 pub struct Pacer {
     bytes_per_second: u64,
+    slowest_bytes_per_second: u64,
     burst_micros: u64,
     free_at: Time,
 }
@@ -40,13 +42,16 @@ pub struct Pacer {
 impl Pacer {
     /// Leaves a little of the link for the transport's own packets.
     pub fn for_link(kbit: Option<u32>) -> Pacer {
-        let mut pacer = Pacer { bytes_per_second: 0, burst_micros: 0, free_at: Time::default() };
-        pacer.set_rate(u64::from(kbit.unwrap_or(FASTEST_KBIT).min(FASTEST_KBIT)) * 125 * 49 / 50);
+        let rate = u64::from(kbit.unwrap_or(FASTEST_KBIT).clamp(1, FASTEST_KBIT)) * 125 * 49 / 50;
+        let slowest_bytes_per_second = rate.min(SLOWEST_BYTES_PER_SECOND);
+        let mut pacer =
+            Pacer { bytes_per_second: 0, slowest_bytes_per_second, burst_micros: 0, free_at: Time::default() };
+        pacer.set_rate(rate);
         pacer
     }
 
     pub fn set_rate(&mut self, bytes_per_second: u64) {
-        self.bytes_per_second = bytes_per_second.max(SLOWEST_BYTES_PER_SECOND);
+        self.bytes_per_second = bytes_per_second.max(self.slowest_bytes_per_second);
         self.burst_micros = BURST_MICROS.min(self.micros_for(MAX_BURST_BYTES));
     }
 

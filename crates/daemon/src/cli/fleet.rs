@@ -5,7 +5,7 @@ use super::{Format, say};
 use crate::Client;
 use crate::http::fleet::{self, Fleet, Member};
 use crate::http::operate::{self, Agreed, Expelled, Invited};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::ledger::Standing;
@@ -24,7 +24,10 @@ impl Wait {
 }
 
 fn seconds(text: &str) -> Result<u32> {
-    Ok(humantime::parse_duration(text)?.as_secs().try_into()?)
+    let span = if text == "0" { Some(jiff::Span::new()) } else { text.parse().ok() };
+    let time = span.and_then(|span| span.to_duration(&jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC)).ok());
+    time.and_then(|time| time.as_secs().try_into().ok())
+        .context("write a time such as 90s, 15m, 12h or 7d, of under 136 years")
 }
 
 pub async fn members(peer: &Client, format: Format) -> Result<()> {

@@ -6,6 +6,7 @@ mod documents;
 mod files;
 mod fleet;
 mod losses;
+mod open;
 mod run;
 mod setup;
 mod status;
@@ -14,14 +15,13 @@ pub(crate) mod words;
 use crate::Client;
 use crate::demo::Demo;
 use crate::http::search;
-use crate::http::sign_in::SignInCode;
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use driftline_node::Folder;
 use serde::Serialize;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
-use std::process::{ExitCode, Stdio};
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use words::{harmless_json, harmless_lines};
 
@@ -141,7 +141,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Init(place) => setup::init(&folder, place, &run_line),
         Command::Join(join) => setup::join(&folder, join, &run_line),
         Command::Run(run) => run::run(&folder, run).await,
-        Command::Open { print } => open(&folder, &peer.await?, print).await,
+        Command::Open { print } => open::open(&folder, &peer.await?, print).await,
         Command::Status(ask) => status::status(&peer.await?, ask).await,
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
@@ -175,19 +175,6 @@ async fn connect(folder: &Folder) -> Result<Client> {
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-}
-
-async fn open(folder: &Folder, peer: &Client, only_print: bool) -> Result<()> {
-    let SignInCode { code } = peer.post("/v1/sign-in-codes", &()).await?;
-    let link = format!("http://{}/#code={code}", peer.address);
-    if !only_print {
-        // Other users can read a program's arguments, so the browser is given a private file that leads to the link.
-        let file = folder.save_link(&link)?;
-        let mut browser = std::process::Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
-        let _ = browser.arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
-        eprintln!("If no browser opens, use this link. It works once, within two minutes.");
-    }
-    say(link)
 }
 
 /// Prints whole lines, which may quote other people.

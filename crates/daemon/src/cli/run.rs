@@ -60,6 +60,8 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
     start_log(run.log_format, run.log);
     let mut stop = Box::pin(stop_signal()?);
+    // With a handler for this, `driftline run &` outlives its terminal.
+    let _ = signal(SignalKind::hangup())?;
     if run.until_stdin_closes {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
@@ -72,6 +74,9 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         () = &mut stop => return Ok(()),
     };
     let guard = Guard::new(token, &settings)?;
+    if let Err(error) = folder.save_metrics_token(&guard.metrics_token) {
+        tracing::warn!("{error:#}");
+    }
     let listener = TcpListener::bind(settings.http).await;
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;

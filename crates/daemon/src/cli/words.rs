@@ -2,7 +2,6 @@
 
 use driftline_node::engine::system_wall;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use std::time::{Duration, SystemTime};
 
 const NAMES_IN_A_LIST: usize = 6;
 /// A longer cell sticks out, so that it does not widen every other row.
@@ -31,9 +30,8 @@ pub fn ago(unix_seconds: u64) -> String {
 
 /// "2027-01-04 10:31 UTC".
 pub fn date(unix_seconds: u64) -> String {
-    let end_of_9999 = 253_402_300_799;
-    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(end_of_9999));
-    format!("{} UTC", &humantime::format_rfc3339_seconds(time).to_string().replace('T', " ")[..16])
+    let time = unix_seconds.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    time.unwrap_or(jiff::Timestamp::MAX).strftime("%Y-%m-%d %H:%M UTC").to_string()
 }
 
 /// "ada, bo and cy".

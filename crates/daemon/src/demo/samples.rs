@@ -31,7 +31,7 @@ pub async fn report_weather(mast: &Client) {
         let swing = |period: f64| (f64::from(number) / period).sin();
         let (wind, celsius, pressure) =
             (18.0 + 7.0 * swing(9.0) + 3.0 * swing(1.3), -4.0 + 3.0 * swing(40.0), 985.0 + 9.0 * swing(70.0));
-        let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+        let time = format!("{:.0}", jiff::Timestamp::now());
         let text = format!("- {time}  wind {wind:.0} kn, {celsius:.1} °C, {pressure:.1} hPa\n");
         let reading = json!({"id": format!("reading-{number}"), "text": text});
         let _ = mast.post::<Value>(&format!("{}/append", document_path(WEATHER)), &reading).await;

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use driftline_node::folder::Settings;
+use driftline_node::hex;
 use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -21,6 +22,8 @@ const LOOPBACK: &str = "http://127.0.0.1:* http://localhost:*";
 
 pub struct Guard {
     pub(super) token: String,
+    /// It reads `/metrics`, and nothing else. Nobody can work `token` out from it.
+    pub(crate) metrics_token: String,
     pub(super) codes: Codes,
     run: Run,
     allowed_hosts: Vec<String>,
@@ -37,6 +40,7 @@ impl Guard {
         );
         Ok(Guard {
             run: Run::new(&token),
+            metrics_token: hex(&blake3::derive_key("Driftline 2027 token for metrics", token.as_bytes())),
             token,
             codes: Codes::default(),
             allowed_hosts: settings.allowed_hosts.clone(),
@@ -77,7 +81,11 @@ impl Guard {
 
     fn check_token(&self, path: &str, headers: &HeaderMap) -> Result<(), Problem> {
         // A code buys the lasting token, so one that ends with the run must not buy a code.
-        let good = [Some(&self.token), (path != "/v1/sign-in-codes").then_some(&self.run.token)];
+        let good = [
+            Some(&self.token),
+            (path != "/v1/sign-in-codes").then_some(&self.run.token),
+            (path == "/metrics").then_some(&self.metrics_token),
+        ];
         let authorization = text(headers, header::AUTHORIZATION).split_once(' ');
         let bearer = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
         let protocols = text(headers, header::SEC_WEBSOCKET_PROTOCOL).split(',');
@@ -120,7 +128,7 @@ pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     if let Some(origin) = foreign_origin {
         headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-        headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, POST, PUT"));
+        headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, POST, PUT, DELETE"));
         headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static("authorization, content-type"));
     }
     Ok(response)

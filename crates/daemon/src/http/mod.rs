@@ -18,6 +18,7 @@ mod socket;
 pub mod status;
 mod unaccented;
 pub mod waits;
+mod websocket;
 mod whom;
 
 pub use guard::{Guard, admit};

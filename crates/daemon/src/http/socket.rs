@@ -1,18 +1,18 @@
 //! Live WebSockets. They only carry messages: the engine knows who follows what.
 
+use super::App;
 use super::documents::Named;
 use super::server::Permit;
-use super::{App, MAX_REQUEST_BYTES};
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use super::websocket::{Receiver, Upgrade};
 use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use driftline_node::engine::{Handle, Inbox, Messages, Outbox, SubscriberId};
 use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Request;
-use futures_util::stream::SplitStream;
-use futures_util::{FutureExt, Sink, SinkExt, StreamExt};
+use futures_util::{AsyncRead, AsyncWrite, FutureExt};
 use serde::Deserialize;
+use soketto::connection::{Error, Sender};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,7 @@ pub(super) async fn follow_one(
     Path(Named { name }): Path<Named>,
     Query(WatchOptions { open, runs }): Query<WatchOptions>,
     Extension(permit): Extension<Permit>,
-    upgrade: WebSocketUpgrade,
+    upgrade: Upgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     match app.engine.request(Request::Read { doc: name.clone() }).await {
@@ -58,41 +58,36 @@ async fn is_here(engine: &Handle, doc: &Arc<str>) -> bool {
 pub(super) async fn follow_any(
     State(app): State<App>,
     Extension(permit): Extension<Permit>,
-    upgrade: WebSocketUpgrade,
+    upgrade: Upgrade,
 ) -> Response {
     accept(upgrade, permit, app.engine, None)
 }
 
-fn accept(
-    upgrade: WebSocketUpgrade,
-    permit: Permit,
-    engine: Handle,
-    first: Option<(Arc<str>, LiveRequest)>,
-) -> Response {
-    let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
-    upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
+fn accept(upgrade: Upgrade, permit: Permit, engine: Handle, first: Option<(Arc<str>, LiveRequest)>) -> Response {
+    upgrade.accept(async move |mut sender, receiver| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(subscriber) = engine.subscribe(outbox).await else { return };
-        let (mut sink, stream) = socket.split();
         tokio::select! {
-            _ = write(&mut messages, &mut sink) => {}
+            // Only here is it certain that no message is half written.
+            _ = write(&mut messages, &mut sender) => drop(timeout(TIME_TO_LEAVE, sender.close()).await),
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
-            () = read(stream, &engine, subscriber, first) => {}
+            () = read(receiver, &engine, subscriber, first) => {}
         }
-        drop(messages);
-        let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
         drop(permit);
     })
 }
 
 /// Sends all that waits, as far as the socket takes it. Left to itself, the runtime would stop after 128 messages for each
 /// of the engine's turns, and a busy turn makes thousands.
-async fn write<S: Sink<Message> + Unpin>(messages: &mut Messages, sink: &mut S) -> Result<(), S::Error> {
+async fn write<S: AsyncRead + AsyncWrite + Unpin>(
+    messages: &mut Messages,
+    sender: &mut Sender<S>,
+) -> Result<(), Error> {
     tokio::task::unconstrained(async {
         while let Some((text, _share)) = messages.recv().await {
-            sink.feed(Message::Text(text.try_into().expect("JSON is UTF-8"))).await?;
+            sender.send_text(str::from_utf8(&text).expect("JSON is UTF-8")).await?;
             if messages.is_empty() {
-                sink.flush().await?;
+                sender.flush().await?;
             }
         }
         Ok(())
@@ -100,21 +95,15 @@ async fn write<S: Sink<Message> + Unpin>(messages: &mut Messages, sink: &mut S) 
     .await
 }
 
-async fn read(
-    mut stream: SplitStream<WebSocket>,
-    engine: &Handle,
-    id: SubscriberId,
-    first: Option<(Arc<str>, LiveRequest)>,
-) {
+async fn read(mut receiver: Receiver, engine: &Handle, id: SubscriberId, first: Option<(Arc<str>, LiveRequest)>) {
     let own = first.as_ref().map(|(doc, _)| doc.clone());
     if let Some((doc, request)) = first {
         engine.live_request(id, doc, request).await;
     }
-    while let Some(Ok(message)) = stream.next().await {
-        if !matches!(message, Message::Text(_) | Message::Binary(_)) {
-            continue;
-        }
-        match serde_json::from_slice(&message.into_data()) {
+    loop {
+        let mut message = Vec::new();
+        let Ok(_) = receiver.receive_data(&mut message).await else { return };
+        match serde_json::from_slice(&message) {
             Ok(FromClient { doc, request }) => match doc.or_else(|| own.clone()) {
                 Some(doc) => engine.live_request(id, doc, request).await,
                 None => engine.refuse(id, Code::Malformed.because("the message names no `doc`")).await,
@@ -132,7 +121,9 @@ mod tests {
     async fn a_client_that_keeps_up_gets_all_of_a_busy_turn_before_the_next() {
         let (outbox, Inbox { mut messages, .. }) = Outbox::new();
         (0..5000).for_each(|_| outbox.push("{}".into()));
-        assert!(write(&mut messages, &mut futures_util::sink::drain()).now_or_never().is_none());
+        let socket = futures_util::io::Cursor::new(Vec::new());
+        let (mut sender, _) = soketto::connection::Builder::new(socket, soketto::Mode::Server).finish();
+        assert!(write(&mut messages, &mut sender).now_or_never().is_none());
         assert!(messages.is_empty());
     }
 }

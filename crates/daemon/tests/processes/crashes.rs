@@ -90,3 +90,12 @@ async fn every_saved_edit_is_there_exactly_once_after_many_kills_in_mid_write() 
     assert_eq!(ada.status().await.problem, None);
     println!("{} edits through {KILLS} kills", saved.iter().sum::<usize>());
 }
+
+#[tokio::test]
+async fn a_peer_outlives_its_terminal() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    rustix::process::kill_process(ada.pid(), rustix::process::Signal::HUP).unwrap();
+    ada.append("2", " two").await.unwrap();
+    ada.shows("one two").await;
+    ada.stop();
+}

@@ -2,6 +2,7 @@
 
 mod api;
 mod chores;
+mod costs;
 mod council;
 mod crashes;
 mod damage;

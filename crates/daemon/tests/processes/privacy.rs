@@ -76,6 +76,43 @@ async fn the_sign_in_code_is_in_no_program_s_arguments() {
 }
 
 #[tokio::test]
+async fn a_browser_that_is_a_snap_gets_the_link_in_a_folder_that_it_may_read() {
+    let [ada] = fleet(["ada"], "one").await;
+    for (name, script) in [("xdg-mime", "echo firefox_firefox.desktop"), ("xdg-open", "echo \"$@\" > arguments")] {
+        fs::write(ada.path(name), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(ada.path(name), Permissions::from_mode(0o755)).unwrap();
+    }
+    let readable = ada.path("snap/firefox/common");
+    fs::create_dir_all(&readable).unwrap();
+    ada.command("open").envs([("PATH", ada.path("")), ("HOME", ada.path(""))]).output().unwrap();
+    let opened = async || fs::read_to_string(ada.path("arguments")).ok().filter(|it| it.ends_with('\n'));
+    let file = until("the browser opens", opened).await;
+    assert!(Path::new(&file).starts_with(readable) && is_private(file.trim().as_ref()), "{file}");
+}
+
+#[tokio::test]
+async fn the_token_for_monitoring_reads_metrics_and_nothing_else() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    let token = fs::read_to_string(ada.folder.path().join("metrics-token")).unwrap();
+    ada.stop();
+    ada.start().await;
+    let described: serde_json::Value = ada.client().get("/v1/openapi.json").await.unwrap();
+    let mut let_in = Vec::new();
+    for (path, methods) in described["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let request =
+                format!("{} {}", method.to_uppercase(), path.replace("{name}", "log").replace(['{', '}'], ""));
+            let (mut stream, mut answer) = (TcpStream::connect(ada.settings.http).unwrap(), [0; 12]);
+            let headers = format!("Host: localhost\r\nAuthorization: Bearer {token}\r\nContent-Length: 12");
+            stream.write_all(format!("{request} HTTP/1.1\r\n{headers}\r\n\r\n{{\"code\":\"x\"}}").as_bytes()).unwrap();
+            stream.read_exact(&mut answer).unwrap();
+            let_in.extend((&answer != b"HTTP/1.1 401").then_some((request, answer)));
+        }
+    }
+    assert_eq!(let_in, [("GET /metrics".to_owned(), *b"HTTP/1.1 200")]);
+}
+
+#[tokio::test]
 async fn a_folder_that_others_can_enter_shows_them_nothing() {
     let mut ada = Station::new("ada");
     fs::create_dir(ada.folder.path()).unwrap();

@@ -35,6 +35,7 @@ pub mod ticket;
 pub mod observation_log;
 #[doc(hidden)]
 pub mod transport;
+mod upgrade;
 
 pub use driftline_protocol::ledger::Policy;
 pub use folder::{Folder, Settings, found_fleet};

@@ -51,10 +51,10 @@ async fn another_format_is_named_and_left_alone() {
     ada.stop();
     let format = ada.folder.data().join("format");
     let ours = fs::read(&format).unwrap();
-    fs::write(&format, "8 e4f0f7f3\n").unwrap();
-    ada.refuses("run", "has format 8, and this build reads format 7");
+    fs::write(&format, "99 08d787f1\n").unwrap();
+    ada.refuses("run", "has format 99, and this build reads format 8");
     fs::write(&format, "1 1\n").unwrap();
-    ada.refuses("run", "has format 1, and this build reads format 7");
+    ada.refuses("run", "has format 1, and this build reads format 8");
     fs::write(&format, ours).unwrap();
     ada.start().await;
     // With that file written anew the disk is a copy, and reads wait for bo.

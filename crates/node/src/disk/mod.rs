@@ -24,14 +24,14 @@ pub use aside::set_aside_beside;
 pub use bad_pages::BadPages;
 pub(crate) use bad_pages::Patience;
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
-pub(crate) use format::{FORMAT_FILE, is_sound as is_format_sound};
+pub(crate) use format::{FORMAT, FORMAT_FILE, is_sound as is_format_sound, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use room::{LAST_KEPT_BYTES, free_bytes, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, Store};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, OldStore};
 use lock::LOCK_FILE;
 use log::{Doubt, Log};
 use std::fs::{self, DirBuilder, File};
@@ -46,6 +46,7 @@ const DRAFT: &str = "new";
 /// A peer's data folder, open for writing.
 pub struct FileDisk {
     data: PathBuf,
+    format: u32,
     logs: [Log; 2],
     chosen: usize,
     doubt: Doubt,
@@ -68,21 +69,16 @@ impl FileDisk {
             create(data)?;
         }
         let is_format_sound = format::is_sound(data)?;
-        // The store's head then decides, and nothing may be written until it has.
-        if !is_format_sound
-            && let Err(other @ DiskError::Format { .. }) = Store::open(Box::new(ScratchDisk::open_without(data, lost)?))
-        {
-            return Err(other);
-        }
+        let format = format_of(data, lost)?;
         let _lock = lock(data)?;
         let blobs = table::open(data, lost)?;
         if !is_format_sound {
             tracing::warn!("the file `format` is damaged, and is written again");
-            format::write(data)?;
+            format::write(data, format)?;
         }
         let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
         let (logs, doubt) = ([first?, second?], Doubt::apart_from(lost));
-        Ok(FileDisk { data: data.into(), logs, chosen: 0, doubt, are_logs_given_up: false, blobs, _lock })
+        Ok(FileDisk { data: data.into(), format, logs, chosen: 0, doubt, are_logs_given_up: false, blobs, _lock })
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -100,6 +96,15 @@ impl FileDisk {
 fn lock(data: &Path) -> Result<FileLock, DiskError> {
     let lock = open_or_create(&data.join(LOCK_FILE)).and_then(FileLock::take).map_err(failure)?;
     lock.ok_or_else(|| DiskError::Failed(format!("another peer is using {}", data.display())))
+}
+
+/// An error if this build cannot read it. If the file that says so is damaged, the store's head decides. Nothing is written.
+pub(crate) fn format_of(data: &Path, lost: &BadPages) -> Result<u32, DiskError> {
+    match format::read(data)? {
+        Some(format) => Ok(format),
+        None if is_empty(data) => Ok(FORMAT),
+        None => Ok(format::of_folder(OldStore::open(Box::new(ScratchDisk::open_without(data, lost)?))?.format())),
+    }
 }
 
 /// Both logs and their copies.
@@ -148,7 +153,7 @@ fn write_empty_files(draft: &Path) -> Result<(), DiskError> {
     DirBuilder::new().mode(0o700).create(draft).map_err(failure)?;
     table::create(&draft.join(BLOBS))?;
     log_files(draft).iter().try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
-    format::write(draft)
+    format::write(draft, FORMAT)
 }
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
@@ -197,6 +202,10 @@ pub(crate) fn failure(error: io::Error) -> DiskError {
     }
 }
 
+pub(crate) fn failure_in(error: anyhow::Error) -> DiskError {
+    failure(error.downcast().unwrap_or_else(io::Error::other))
+}
+
 impl Disk for FileDisk {
     fn choose_log(&mut self, which: usize) {
         self.chosen = which;
@@ -241,6 +250,10 @@ impl Disk for FileDisk {
     fn give_up_logs(&mut self) -> Result<(), DiskError> {
         self.are_logs_given_up = self.logs.iter().any(|log| log.used_bytes() > 0);
         self.doubt.check()
+    }
+
+    fn presumed_format(&self) -> Option<u32> {
+        Some(format::of_store(self.format))
     }
 
     fn has_gone_back(&mut self) -> Result<bool, DiskError> {

@@ -19,6 +19,7 @@ pub struct ScratchDisk {
     /// Each with its copy.
     logs: [[Vec<u8>; 2]; 2],
     chosen: usize,
+    format: Option<u32>,
     doubt: Doubt,
     table: Table,
     written: BTreeMap<u64, Option<Blob>>,
@@ -37,7 +38,7 @@ impl ScratchDisk {
 
     /// The same, and gives these pages up.
     pub fn open_without(data: &Path, lost: &BadPages) -> Result<ScratchDisk, DiskError> {
-        format::is_sound(data)?;
+        let format = format::read(data)?;
         let path = data.join(BLOBS);
         let table = match table::open_if_sound(&path, Writes::InMemory, lost)? {
             Some(blobs) => Table::Sound(blobs),
@@ -45,7 +46,7 @@ impl ScratchDisk {
         };
         let mut doubt = Doubt::apart_from(lost);
         let [first, second] = LOGS.map(|name| log::read_with_copy(&data.join(name), &mut doubt));
-        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, doubt, table, written: BTreeMap::new() })
+        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, format, doubt, table, written: BTreeMap::new() })
     }
 }
 
@@ -87,6 +88,10 @@ impl Disk for ScratchDisk {
 
     fn give_up_logs(&mut self) -> Result<(), DiskError> {
         self.doubt.check()
+    }
+
+    fn presumed_format(&self) -> Option<u32> {
+        self.format.map(format::of_store)
     }
 
     fn has_gone_back(&mut self) -> Result<bool, DiskError> {

@@ -9,8 +9,8 @@ use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
-use crate::random;
-use anyhow::{Result, bail};
+use crate::{random, upgrade};
+use anyhow::Result;
 use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
 use driftline_protocol::ledger::Motion;
@@ -18,7 +18,6 @@ use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
 use driftline_text::Span;
-use std::io;
 use std::time::{Duration, Instant};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
@@ -174,9 +173,7 @@ impl Supervisor {
         self.mode = Mode::Troubled { error: error.clone(), retry, stand_in: None };
         let data = self.folder.data();
         match &error {
-            DiskError::Format { .. } => {
-                bail!("{error}; nothing was changed, so run the version of Driftline that wrote {}", data.display())
-            }
+            DiskError::Format { .. } => return Err(self.folder.refusal(&error)),
             DiskError::Damaged(_) => tracing::error!(%error, "opening the disk again, to mend it"),
             DiskError::Full | DiskError::Failed(_) | DiskError::Unreadable(_) => {
                 tracing::error!(%error, "cannot save anything for now");
@@ -266,16 +263,19 @@ impl Supervisor {
     }
 
     fn open_for_real(&mut self, clock: &Clock) -> Result<Peer, DiskError> {
-        let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
-        self.folder.note_start().map_err(failure)?;
         let lost = match self.mode {
             Mode::Troubled { error: DiskError::Unreadable(_), .. } => {
                 self.patience.lost_pages(&self.folder.data(), clock.now())
             }
             _ => BadPages::default(),
         };
-        let disk = self.folder.open_data(|data| FileDisk::open_without(data, &lost))?;
-        self.config.storage_id = self.folder.storage_id().map_err(failure)?;
+        upgrade::around(&self.folder.clone(), &lost, || self.open_without(&lost, clock))
+    }
+
+    fn open_without(&mut self, lost: &BadPages, clock: &Clock) -> Result<Peer, DiskError> {
+        self.folder.note_start().map_err(disk::failure_in)?;
+        let disk = self.folder.open_data(|data| FileDisk::open_without(data, lost))?;
+        self.config.storage_id = self.folder.storage_id().map_err(disk::failure_in)?;
         let mut peer = self.open_on(disk, clock)?;
         (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
         if let Some(writer) = self.observation.clone() {

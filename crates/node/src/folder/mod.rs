@@ -20,7 +20,8 @@ pub use spares::DamagedFile;
 use crate::disk::FileLock;
 use crate::transport::Secret;
 use crate::{disk, hex, random};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::Write;
@@ -101,11 +102,19 @@ impl Folder {
     /// Takes the lock, and mends the small files and their permissions.
     pub fn prepare_to_run(&self) -> Result<Lock> {
         let lock = self.lock()?;
+        if let Err(error @ DiskError::Format { .. }) = disk::format_of(&self.data(), &disk::BadPages::default()) {
+            return Err(self.refusal(&error));
+        }
         self.withdraw_announcement();
         self.ensure_token()?;
         self.keep_secrets_private()?;
         self.restore_from_spares()?;
         Ok(lock)
+    }
+
+    /// What to tell a user whose data has a format that this build cannot read.
+    pub(crate) fn refusal(&self, error: &DiskError) -> anyhow::Error {
+        anyhow!("{error}; nothing was changed, so run the version of Driftline that wrote {}", self.data().display())
     }
 
     /// Fails if a peer is running here.

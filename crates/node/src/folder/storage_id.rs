@@ -18,6 +18,7 @@ use super::spares::checksum;
 use super::{Folder, PRIVATE};
 use crate::{disk, random};
 use anyhow::Result;
+use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Metadata};
 use std::io::Write;
@@ -73,6 +74,15 @@ impl Folder {
             let _or_it_passes_for_a_copy = self.write_note(Note { blobs_born, ..note });
         }
         opened
+    }
+
+    /// Lets `write` replace the file `format`, which would otherwise make the data a copy, also if it is cut short.
+    pub(crate) fn change_format(&self, write: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
+        if let Some(note) = self.note() {
+            self.write_note(Note { format_changed: None, ..note }).map_err(disk::failure_in)?;
+        }
+        write()?;
+        self.storage_id().map(drop).map_err(disk::failure_in)
     }
 
     /// Whether a start that was cut short has rebuilt the one table as the other. A rebuilding makes the new table, and

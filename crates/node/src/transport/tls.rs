@@ -14,7 +14,7 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use std::sync::Arc;
 
 /// The version of everything on the wire. Peers that differ fail their handshake, and say so.
-pub const WIRE_FORMAT: &str = "driftline/14";
+pub const WIRE_FORMAT: &str = "driftline/15";
 
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";

@@ -9,8 +9,9 @@ use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::naming::is_hidden;
 use crate::repair::readable_text;
-use crate::store::{Disk, DiskError, Kind, Slot, Store, StoreLoss};
+use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
+use crate::upgrade;
 use std::collections::BTreeMap;
 
 /// What was found on a disk.
@@ -53,7 +54,7 @@ pub enum Salvaged {
 impl Examination {
     /// It mends as a start does, so the disk should keep its writes to itself.
     pub fn of(disk: Box<dyn Disk>) -> Result<Examination, DiskError> {
-        let mut store = Store::open(disk)?;
+        let mut store = upgrade::open(disk)?;
         let (loss, mut damaged, mut remains) = (store.loss(), Vec::new(), Vec::new());
         for slot in store.find_damaged() {
             let stored = DOCUMENT_SLOTS.contains(&slot.kind).then(|| store.try_load(Kind::Metadata.slot(slot.number)));

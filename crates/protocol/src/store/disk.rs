@@ -84,6 +84,11 @@ pub trait Disk: Send {
         Ok(())
     }
 
+    /// The format of the slots, if the driver can tell. It counts only if both copies of the head are lost.
+    fn presumed_format(&self) -> Option<u32> {
+        None
+    }
+
     /// Whether the blobs are known to have been newer once. Only a start asks.
     fn has_gone_back(&mut self) -> Result<bool, DiskError> {
         Ok(false)

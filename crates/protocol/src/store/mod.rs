@@ -18,6 +18,7 @@ pub(crate) mod fuzzing;
 mod layers;
 mod log;
 mod memory;
+mod older;
 mod read;
 mod recovery;
 mod scrub;
@@ -28,11 +29,12 @@ mod tests;
 
 pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
-pub use contents::{DOUBT, Damaged};
+pub use contents::{DOUBT, Damaged, FORMAT};
 pub use disk::{Blob, Disk, DiskError, LogHealth, Room};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
+pub use older::{OLDEST_FORMAT, OldStore};
 pub(crate) use recovery::Orphan;
 pub use recovery::StoreLoss;
 pub use slot::{Kind, Slot};
@@ -70,12 +72,17 @@ pub struct Store {
     scrub: Scrub,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
+    found_format: u32,
 }
 
 impl Store {
     /// Recovers whatever was committed and can still be read, and drops a torn tail.
     pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let Recovered { contents, wal, needs_flush, loss, orphans } = Recovered::of(disk)?;
+        Store::open_from(FORMAT, disk)
+    }
+
+    fn open_from(oldest_format: u32, disk: Box<dyn Disk>) -> Result<Store, DiskError> {
+        let Recovered { contents, wal, needs_flush, loss, orphans, format } = Recovered::of(disk, oldest_format)?;
         Ok(Store {
             contents,
             wal,
@@ -86,6 +93,7 @@ impl Store {
             scrub: Scrub::default(),
             loss,
             orphans,
+            found_format: format,
         })
     }
 

@@ -38,14 +38,17 @@ pub struct Recovered {
     pub needs_flush: bool,
     pub loss: Option<StoreLoss>,
     pub orphans: Vec<Result<Orphan, Damaged>>,
+    pub format: u32,
 }
 
 impl Recovered {
-    pub fn of(disk: Box<dyn Disk>) -> Result<Recovered, DiskError> {
+    pub fn of(disk: Box<dyn Disk>, oldest_format: u32) -> Result<Recovered, DiskError> {
+        let format = disk.presumed_format().unwrap_or(FORMAT);
         let mut contents = Contents::open(disk)?;
         let needs_flush = contents.restore_from_spares();
-        let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
-        recovery.read_head()?;
+        let mut recovery =
+            Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new(), format };
+        recovery.read_head(oldest_format)?;
         if recovery.contents.blobs.extents(DOUBT.key()) > 0 {
             recovery.loss.get_or_insert(StoreLoss::Blobs);
             recovery.contents.remember(Write::Delete, DOUBT.key(), &[]);
@@ -66,11 +69,12 @@ impl Recovered {
         Ok(recovery)
     }
 
-    fn read_head(&mut self) -> Result<(), DiskError> {
+    fn read_head(&mut self, oldest_format: u32) -> Result<(), DiskError> {
         let bytes = self.contents.try_read(HEAD).ok().flatten().map(Vec::from).unwrap_or_default();
         self.contents.check()?;
-        if let Some(found) = postcard::from_bytes(&bytes).ok().filter(|&format| format != FORMAT) {
-            return Err(DiskError::Format { found, expected: FORMAT });
+        self.format = postcard::from_bytes(&bytes).unwrap_or(self.format);
+        if !(oldest_format..=FORMAT).contains(&self.format) {
+            return Err(DiskError::Format { found: self.format, expected: FORMAT });
         }
         let found = postcard::from_bytes::<(Superblock, Layers)>(&bytes).ok();
         let Some((head, layers)) = found.filter(|(_, layers)| layers.is_plausible()) else {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 /// The protocol's modules, from the top down. Each may use only those on later lines.
 const LAYERS: &[&[&str]] = &[
     &["peer"],
+    &["upgrade"],
     &["replication"],
     &["repair"],
     &["catch_up", "clients"],

@@ -7,7 +7,7 @@ use crate::change::{Change, Index};
 use crate::identity::Key;
 use crate::ledger::Denial;
 use crate::time::Wall;
-use driftline_text::{Renaming, Span, Splice, Version};
+use driftline_text::{Id, Renaming, Span, Splice, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -43,8 +43,30 @@ pub enum Request {
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
     },
+    /// An `Edit` whose author worked on an older text, as in a file or a draft. Its client has placed it by ids.
+    LateEdit {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// The revision on which the client placed it.
+        base: Revision,
+        /// Each refers to the text that the one before it left.
+        patches: Vec<Splice>,
+        /// How its author wants the text to read, from left to right.
+        passages: Vec<Passage>,
+    },
     /// Answers `Saved`.
     Append {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// For the end of the document.
+        text: String,
+    },
+    /// An `Append` that first ends the document's last line, if that is open.
+    AppendLines {
         /// The document's name.
         doc: Arc<str>,
         /// The client's own name for the edit.
@@ -78,6 +100,21 @@ pub enum Request {
         /// A [`Loss::number`].
         through: u64,
     },
+}
+
+/// What the author of a [`Request::LateEdit`] has between two characters. Ids are those that the text was saved under.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passage {
+    /// The character on its left. None at the start of the text.
+    pub after: Option<Id>,
+    /// The character on its right. None at the end of the text.
+    pub before: Option<Id>,
+    /// What its author found there.
+    pub was: String,
+    /// What its author left there.
+    pub text: String,
+    /// What somebody else had made of it by the time it was placed. Then it is a conflict from the start.
+    pub rival: Option<String>,
 }
 
 /// The answer to a request that succeeded.
@@ -419,6 +456,8 @@ pub struct Edition {
 pub struct Comparison {
     /// All of it.
     pub text: String,
+    /// The ids that it was saved under, from left to right.
+    pub runs: Vec<Span>,
     /// Names it on this peer.
     pub revision: Revision,
     /// Names it on any peer.

@@ -97,6 +97,7 @@ export interface Agreed {}
 
 export interface Append {
   id: string;
+  own_line?: boolean;
   text: string;
 }
 
@@ -131,6 +132,7 @@ export interface CatchUp {
 
 export interface Compare {
   earlier: Edition | null;
+  runs?: boolean;
 }
 
 export interface Edition {
@@ -147,6 +149,7 @@ export interface Compared {
   fresh: boolean;
   lacks: Ids[];
   older_text: string | null;
+  runs: Ids[];
   text: string;
   version: Version;
 }
@@ -188,7 +191,15 @@ export interface DocumentMemory {
 export interface Edit {
   base: Version | null;
   id: string;
+  passages?: Passage[];
   patches: Patch[];
+}
+
+export interface Passage {
+  after: Ids | null;
+  before: Ids | null;
+  rival: string | null;
+  text: string;
 }
 
 export interface Epoch {

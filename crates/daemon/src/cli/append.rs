@@ -1,6 +1,7 @@
 //! `append`. An instrument may be piped in for weeks, so nothing that can pass ends it: not a full disk, a restart of
 //! the peer or a bad byte. If it must end with input that is not saved, it prints that.
 
+use super::decoding::Decoding;
 use super::run::stop_signal;
 use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
@@ -24,6 +25,9 @@ const READ_BYTES: usize = 4 << 10;
 /// While the peer cannot save, this many reads wait in memory: 18 hours of a line a second, and 256 MiB at most. After that the
 /// pipe fills, and its writer has to wait.
 const READS_AHEAD: usize = 1 << 16;
+const LINE_ENDS: [char; 2] = ['\r', '\n'];
+/// Between two notes of bad bytes, since an instrument may have one in every line.
+const TIME_TO_REMIND: Duration = Duration::from_secs(3600);
 const PAUSE: Duration = Duration::from_millis(250);
 /// For an old disk to find a member that has the earlier lines.
 const TIME_TO_MEET: Duration = Duration::from_secs(30);
@@ -31,30 +35,30 @@ const TIME_TO_MEET: Duration = Duration::from_secs(30);
 const TIME_TO_STOP: Duration = Duration::from_secs(5);
 
 /// Sends whole lines as they come. It fails at once if no peer is running when it begins.
-pub async fn append(folder: &Folder, mut peer: Client, doc: &str) -> Result<()> {
+pub async fn append(folder: &Folder, mut peer: Client, doc: &str, decoding: Decoding) -> Result<()> {
     match peer.put::<Created>(&document_path(doc), &()).await {
         Err(error) if error.is::<NoPeer>() => return Err(error),
         Err(error) if !Problem::may_pass(&error) => return Err(error.context(format!("cannot create {doc}"))),
         _ => {}
     }
-    let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(), unsaved: Vec::new() });
+    let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(decoding), unsaved: String::new() });
     let too_late = signal.clone().then(|()| sleep(TIME_TO_STOP));
     let ending = tokio::select! {
         ending = input.save_all(folder, &mut peer, doc, signal) => ending,
         () = too_late => Err(anyhow!("it was stopped before the peer had taken all of the input")),
     };
     input.reads.close();
-    while let Some(bytes) = input.reads.recv().await {
-        input.unsaved.extend(bytes.unwrap_or_default());
+    while let Some(text) = input.reads.recv().await {
+        input.unsaved += &text.unwrap_or_default();
     }
     hand_back(&input.unsaved);
     ending
 }
 
 struct Input {
-    reads: Receiver<io::Result<Vec<u8>>>,
+    reads: Receiver<io::Result<String>>,
     /// What has been taken from there, until the peer says that it is saved.
-    unsaved: Vec<u8>,
+    unsaved: String,
 }
 
 impl Input {
@@ -70,6 +74,7 @@ impl Input {
         let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
         patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
         let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);
+        let mut own_line = true;
         loop {
             let first = tokio::select! {
                 biased;
@@ -80,24 +85,24 @@ impl Input {
                 first = self.reads.recv() => first,
             };
             let (mut ending, mut is_cut_short) = (first.is_none().then_some(Ok(())), false);
-            for bytes in first.into_iter().chain(std::iter::from_fn(|| self.reads.try_recv().ok())) {
-                match bytes {
-                    Ok(bytes) => self.unsaved.extend(bytes),
+            for read in first.into_iter().chain(std::iter::from_fn(|| self.reads.try_recv().ok())) {
+                match read {
+                    Ok(text) => self.unsaved += &text,
                     Err(error) => ending = Some(Err(error)),
                 }
                 if self.unsaved.len() >= EDIT_BYTES {
                     break;
                 }
             }
-            if ending.is_some() && self.unsaved.last().is_some_and(|byte| !b"\r\n".contains(byte)) {
+            if ending.is_some() && !self.unsaved.is_empty() && !self.unsaved.ends_with(LINE_ENDS) {
                 // A shutdown may reach the instrument a moment before it reaches this.
                 let patience = if last.is_some() { PAUSE } else { Duration::ZERO };
                 is_cut_short = timeout(patience, signal.clone()).await.is_ok();
             }
             let ready = if ending.is_some() && !is_cut_short { self.unsaved.len() } else { ready_bytes(&self.unsaved) };
             if ready > 0 {
-                let text = String::from_utf8_lossy(&self.unsaved[..ready]).into_owned();
-                let append = Append { id: hex(&random::<12>()), text };
+                let append = Append { id: hex(&random::<12>()), text: without_marks(&self.unsaved[..ready]), own_line };
+                own_line = append.text.ends_with(LINE_ENDS);
                 let missed = OnceCell::new();
                 let save = async |peer: &Client| {
                     // The peer may have come back with an older disk, which lacks the document.
@@ -139,40 +144,52 @@ async fn require_the_end(peer: &Client, path: &str, last: Option<Ids>, missed: &
 }
 
 /// A service's standard error is its log, from which a person can take the lines.
-fn hand_back(unsaved: &[u8]) {
+fn hand_back(unsaved: &str) {
     if !unsaved.is_empty() {
-        let text = harmless_lines(&String::from_utf8_lossy(unsaved));
+        let text = harmless_lines(unsaved);
         let _ = writeln!(io::stderr(), "this input is not known to be saved:\n{}", text.trim_end_matches('\n'));
     }
 }
 
 /// An error is the last thing that it sends.
-fn read_ahead() -> Receiver<io::Result<Vec<u8>>> {
+fn read_ahead(decoding: Decoding) -> Receiver<io::Result<String>> {
     let (sender, receiver) = mpsc::channel(READS_AHEAD);
     std::thread::spawn(move || {
-        let mut buffer = [0; READ_BYTES];
+        let (mut buffer, mut decoder, mut next_note) = ([0; READ_BYTES], decoding.of_stream(), Instant::now());
         loop {
-            match io::stdin().read(&mut buffer) {
-                Ok(0) => return,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return drop(sender.blocking_send(Err(error))),
-                Ok(len) if sender.blocking_send(Ok(buffer[..len].to_vec())).is_ok() => {}
-                Ok(len) => return hand_back(&buffer[..len]),
+            let (len, failure) = match io::stdin().read(&mut buffer) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) => (0, Some(error)),
+                Ok(len) => (len, None),
+            };
+            let (text, complaint) = decoder.decode(&buffer[..len]);
+            if let Some(complaint) = complaint.filter(|_| next_note <= Instant::now()) {
+                let _ = writeln!(io::stderr(), "note: {complaint}");
+                next_note = Instant::now() + TIME_TO_REMIND;
+            }
+            if let Err(unsent) = sender.blocking_send(Ok(text)) {
+                return hand_back(&unsent.0.unwrap_or_default());
+            } else if len == 0 {
+                return drop(failure.map(|error| sender.blocking_send(Err(error))));
             }
         }
     });
     receiver
 }
 
-/// Up to the last line break. A line that never ends is cut before its last character, which may be incomplete.
-fn ready_bytes(unsent: &[u8]) -> usize {
+/// Up to the last line break, unless a line never ends.
+fn ready_bytes(unsent: &str) -> usize {
     // Some instruments end a line with a carriage return alone. Only the next byte shows that.
-    let certain = unsent.strip_suffix(b"\r").unwrap_or(unsent);
-    match certain.iter().rposition(|byte| b"\r\n".contains(byte)) {
+    match unsent.strip_suffix('\r').unwrap_or(unsent).rfind(LINE_ENDS) {
         Some(last) => last + 1,
         None if unsent.len() < EDIT_BYTES => 0,
-        None => unsent.len() - unsent.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len()),
+        None => unsent.len(),
     }
+}
+
+/// `cat *.csv` puts each file's byte order mark at the start of a line.
+fn without_marks(lines: &str) -> String {
+    lines.split_inclusive(LINE_ENDS).map(|line| line.trim_start_matches('\u{feff}')).collect()
 }
 
 /// Asks again for as long as the fault may pass.

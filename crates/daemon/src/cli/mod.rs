@@ -1,6 +1,7 @@
 //! The command line. `init`, `join`, `run` and `doctor` work on a peer's folder; the rest are clients of its API.
 
 mod append;
+mod decoding;
 mod doctor;
 mod documents;
 mod files;
@@ -60,7 +61,11 @@ enum Command {
     /// Print a document
     Cat { doc: String },
     /// Add standard input to the end of a document, line by line as it comes; creates the document if need be
-    Append { doc: String },
+    Append {
+        doc: String,
+        #[command(flatten)]
+        decoding: decoding::Decoding,
+    },
     /// Find documents by their words
     Search {
         #[arg(required = true)]
@@ -145,7 +150,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Status(ask) => status::status(&peer.await?, ask).await,
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
-        Command::Append { doc } => append::append(&folder, peer.await?, &doc).await,
+        Command::Append { doc, decoding } => append::append(&folder, peer.await?, &doc, decoding).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,

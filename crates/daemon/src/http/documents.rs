@@ -1,9 +1,11 @@
 //! Reading and editing documents.
 
+use super::passage::Passage;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::ids::{Ids, Patch, RevisionTag};
+use driftline_node::problem::Code;
 use driftline_node::schema;
 use driftline_protocol::api::{self, Comparison, Outcome, Reach, Reply, Request};
 use driftline_protocol::change::Index;
@@ -97,11 +99,16 @@ pub struct Edition {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Compare {
     pub earlier: Option<Edition>,
+    /// Whether to answer with the ids of the text too.
+    #[serde(default)]
+    pub runs: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Compared {
     pub text: String,
+    /// The ids of its characters, from left to right, if they were asked for.
+    pub runs: Vec<Ids>,
     pub version: RevisionTag,
     pub confirmed: bool,
     pub fresh: bool,
@@ -122,7 +129,7 @@ pub struct Compared {
 pub(super) async fn compare(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
-    Body(Compare { earlier }): Body<Compare>,
+    Body(Compare { earlier, runs: wants_runs }): Body<Compare>,
 ) -> Answer<Compared> {
     let earlier = earlier.map(|Edition { ids, read, held, term }| api::Edition {
         ids: ids.into_iter().map(|ids| ids.0).collect(),
@@ -131,12 +138,23 @@ pub(super) async fn compare(
         term,
     });
     let compared = app.engine.inspect(move |node| {
-        let Comparison { text, revision, edition, lacks, discarded, older_text } =
+        let Comparison { text, runs, revision, edition, lacks, discarded, older_text } =
             node.peer.compare(&name, earlier.as_ref())?;
-        let [ids, lacks] = [edition.ids, lacks].map(|spans| spans.into_iter().map(Ids).collect());
+        let runs = if wants_runs { runs } else { Vec::new() };
+        let [ids, lacks, runs] = [edition.ids, lacks, runs].map(|spans| spans.into_iter().map(Ids).collect());
         let edition = Edition { ids, read: edition.read.0, held: edition.held.0, term: edition.term };
         let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
-        Ok(Compared { text, version: RevisionTag(revision), confirmed, fresh, edition, lacks, discarded, older_text })
+        Ok(Compared {
+            text,
+            runs,
+            version: RevisionTag(revision),
+            confirmed,
+            fresh,
+            edition,
+            lacks,
+            discarded,
+            older_text,
+        })
     });
     compared.await.map(Json)
 }
@@ -148,6 +166,10 @@ pub struct Edit {
     /// The version that positions refer to. The current one, if none.
     pub base: Option<RevisionTag>,
     pub patches: Vec<Patch>,
+    /// For an edit that was made to an older text, and then placed by ids: how its author wants the text to read.
+    /// It needs a `base`.
+    #[schema(nullable = false)]
+    pub passages: Option<Vec<Passage>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -155,6 +177,9 @@ pub struct Append {
     /// A retry with the same id within 24 hours takes effect once.
     pub id: String,
     pub text: String,
+    /// Whether to end the document's last line first, if that is open.
+    #[serde(default)]
+    pub own_line: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -172,7 +197,11 @@ pub struct Saved {
 )]
 pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(edit): Body<Edit>) -> Answer<Saved> {
     let (base, patches) = (edit.base.map(|base| base.0), edit.patches.into_iter().map(Into::into).collect());
-    save(app, Request::Edit { doc: named.name, id: edit.id, base, patches }).await
+    let (doc, id) = (named.name, edit.id);
+    let Some(passages) = edit.passages else { return save(app, Request::Edit { doc, id, base, patches }).await };
+    let base = base.ok_or_else(|| Code::Malformed.because("an edit with passages needs a base"))?;
+    let passages = passages.into_iter().map(Into::into).collect();
+    save(app, Request::LateEdit { doc, id, base, patches, passages }).await
 }
 
 /// Add text at the end. Answers once it is on disk
@@ -180,7 +209,8 @@ pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(
     post, path = "/v1/docs/{name}/append", params(Named), request_body = Append, responses((status = OK, body = Saved))
 )]
 pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Body(it): Body<Append>) -> Answer<Saved> {
-    save(app, Request::Append { doc: named.name, id: it.id, text: it.text }).await
+    let (doc, Append { id, text, own_line }) = (named.name, it);
+    save(app, if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } }).await
 }
 
 async fn save(app: App, request: Request) -> Answer<Saved> {

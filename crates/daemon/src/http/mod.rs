@@ -10,6 +10,7 @@ pub mod losses;
 mod metrics;
 pub mod operate;
 pub mod page;
+pub mod passage;
 pub(crate) mod proof;
 pub mod search;
 mod server;

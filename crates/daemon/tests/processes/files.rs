@@ -219,7 +219,7 @@ async fn more_changes_than_one_edit_holds_are_imported_in_steps() {
     let [ada] = fleet(["ada"], &"a, b, c, d\n".repeat(4000)).await;
     ada.says("export work");
     write(&ada, "log", "A colleague's line.\n").await;
-    let (table, large) = ("a; b; c; d\n".repeat(4000), "\0å".repeat(3 << 20));
+    let (table, large) = ("a; b; c; d\n".repeat(4000), "\u{1}å".repeat(3 << 20));
     put_file(&ada, "work/log", &table);
     put_file(&ada, "work/large", &large);
     ada.says("import work");

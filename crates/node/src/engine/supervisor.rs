@@ -89,7 +89,10 @@ impl Supervisor {
     }
 
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
-        if matches!(request, Request::Edit { .. } | Request::Append { .. }) {
+        if matches!(
+            request,
+            Request::Edit { .. } | Request::LateEdit { .. } | Request::Append { .. } | Request::AppendLines { .. }
+        ) {
             self.require_room()?;
         }
         let only_reads = matches!(request, Request::Read { .. } | Request::Watch { .. } | Request::Unwatch { .. });

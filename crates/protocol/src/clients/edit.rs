@@ -3,6 +3,7 @@
 //! Receipts can go with a disk. An edit that names its base still cannot be applied twice, since no start knows another's
 //! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make three times as dear.
 
+use super::lines::on_a_new_line;
 use super::read::{look_at, shows};
 use super::rebase::{Rebased, ids_at, rebase};
 use crate::api::{Rejection, Reply, Revision};
@@ -25,6 +26,8 @@ pub enum Draft {
     Patches(Option<Revision>, Vec<Splice>),
     /// This, at the end.
     Append(String),
+    /// This, at the end, and on a line of its own.
+    Lines(String),
 }
 
 impl Draft {
@@ -63,7 +66,7 @@ pub fn save(
         return recall(env, documents, reports, receipt);
     }
     let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
-    let is_append = matches!(draft, Draft::Append(_));
+    let is_append = matches!(draft, Draft::Append(_) | Draft::Lines(_));
     let request = (!has_base).then(|| RequestHash::of(documents.name(doc), &id, &draft));
     if let Some(reply) = request.and_then(|_| recall_by_stub(env, documents, reports, doc, &id, request)) {
         return reply;
@@ -161,6 +164,10 @@ fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
         Draft::Append(text) => {
             Ok(vec![Splice { position: documents.view(env, doc)?.document.len(), deleted: 0, inserted: text.into() }]
                 .into())
+        }
+        Draft::Lines(text) => {
+            let text = on_a_new_line(&documents.view(env, doc)?.document, text);
+            patches_of(env, documents, doc, Draft::Append(text))
         }
         Draft::Patches(_, patches) if patches.len() > MAX_PATCHES => Err(Rejection::TooLarge),
         Draft::Patches(base, patches) => {

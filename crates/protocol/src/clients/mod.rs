@@ -5,6 +5,7 @@
 //! [`reports`](crate::reports).
 
 pub mod edit;
+mod lines;
 pub mod read;
 mod rebase;
 mod transcript;

@@ -50,7 +50,8 @@ pub fn compare(
 ) -> Result<Comparison, Rejection> {
     let document = &documents.view_to_read(env, doc)?.document;
     let (text, last_ids) = (document.text(), Vec::from_iter(driftline_text::last_ids(document)));
-    let authors = document.authors();
+    let (authors, runs) = (document.authors(), document.runs(0..document.len()));
+    let runs = documents.renames.original_runs(runs);
     let (read, held) = (documents.progress.read(), documents.shown(doc).index);
     let (mut lacks, mut discarded) = (Vec::new(), false);
     if let Some(earlier) = earlier {
@@ -75,7 +76,7 @@ pub fn compare(
     });
     let edition =
         Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held, term: trail.term_at(held) };
-    Ok(Comparison { text, revision: documents.catalog[doc].revision, edition, lacks, discarded, older_text })
+    Ok(Comparison { text, runs, revision: documents.catalog[doc].revision, edition, lacks, discarded, older_text })
 }
 
 /// Whether a read would include all that was saved under these ids.

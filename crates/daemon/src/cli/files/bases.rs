@@ -4,8 +4,9 @@
 //! `import` undo or repeat an edit, while one that is known to be gone only makes it refuse. So a new base is written down
 //! before its file is replaced, and an edit before it is sent.
 
-use crate::http::documents::{Edit, Edition};
+use crate::http::documents::Edition;
 use cap_std::fs::{Dir, File, MetadataExt, OpenOptions, OpenOptionsExt};
+use driftline_node::ids::{Patch, RevisionTag};
 use rustix::fs::{RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use std::fs::TryLockError;
@@ -29,6 +30,14 @@ pub struct Base {
     pub edition: Edition,
     /// The edit that brings the document this far, and when it was sent.
     pub edit: Option<(Edit, u64)>,
+}
+
+/// Unlike the API's own, it gains no field without a new [`FORMAT`].
+#[derive(Serialize, Deserialize)]
+pub struct Edit {
+    pub id: String,
+    pub base: Option<RevisionTag>,
+    pub patches: Vec<Patch>,
 }
 
 impl Base {

@@ -1,17 +1,18 @@
 //! `import`. A file's changes are one edit, unless they are more than an edit can hold. Then they are several, and the
 //! base moves on with each. So an import that is stopped, or run twice at once, loses and doubles nothing.
 
-use super::bases::{BASES, Base, Bases, take_turn};
+use super::bases::{BASES, Base, Bases, Edit, take_turn};
 use super::diff::{Hunk, apply_part, diff};
 use super::imported::Imported;
 use super::merge::{Sent, merge};
 use super::source::Source;
 use super::{Outcome, compare, finish_all, warn};
+use crate::cli::decoding::Decoding;
 use crate::cli::losses::give_up_if_hopeless;
 use crate::cli::words::count;
 use crate::client::{Client, document_path};
 use crate::http::MAX_REQUEST_BYTES;
-use crate::http::documents::{Authors, Compared, Created, Edit, Edition, Saved};
+use crate::http::documents::{Authors, Compared, Created, Edition, Saved};
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, bail, ensure};
@@ -53,6 +54,8 @@ pub struct Import {
     // Off for that reason. Use it for an edit that is lost for good, or a new file at sea. There is no gain to measure.
     // See journal/bugs/import-on-an-old-disk.md.
     force: bool,
+    #[command(flatten)]
+    decoding: Decoding,
 }
 
 impl Import {
@@ -67,7 +70,7 @@ impl Import {
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         let imports = source.files.iter().map(async |file| {
             let import = async {
-                let (name, text) = (&source.document_of(file)?, source.root.read_to_string(file)?);
+                let (name, text) = (&source.document_of(file)?, self.decoding.of_file(&source.root.read(file)?)?);
                 let bases = source.bases.as_ref();
                 let importer = Importer {
                     options: self,

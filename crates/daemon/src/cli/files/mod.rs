@@ -43,7 +43,7 @@ enum Outcome {
 /// The document's text, and what it misses of the one that `base` came from.
 async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compared> {
     let earlier = base.map(|base| base.edition.clone());
-    peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier }).await
+    peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier, runs: false }).await
 }
 
 fn warn(warning: &str) {

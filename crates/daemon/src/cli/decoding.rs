@@ -1,0 +1,116 @@
+//! How the bytes of a file or a pipe become text. Nothing is guessed: a byte order mark decides, or else `--encoding`.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use encoding_rs::{Decoder, Encoding, UTF_8};
+
+#[derive(Args, Clone, Copy)]
+pub struct Decoding {
+    /// The encoding of input that has no byte order mark, such as windows-1252 or utf-16le
+    #[arg(long, default_value = "utf-8", value_parser = by_name)]
+    encoding: &'static Encoding,
+}
+
+fn by_name(name: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(name.as_bytes())
+        .context("no encoding has that name; try utf-8, utf-16le, latin1, windows-1252, koi8-r or shift_jis")
+}
+
+impl Default for Decoding {
+    fn default() -> Decoding {
+        Decoding { encoding: UTF_8 }
+    }
+}
+
+impl Decoding {
+    /// The text of a whole file, without its byte order mark.
+    pub fn of_file(self, bytes: &[u8]) -> Result<String> {
+        let (text, encoding, is_malformed) = self.encoding.decode(bytes);
+        let line_of = |c: char| text.lines().position(|line| line.contains(c)).unwrap_or(0) + 1;
+        ensure!(
+            !text.contains('\0'),
+            "it has NUL bytes, from line {}: a crash has zeroed it, or it is no text, \
+             or it is UTF-16 with no byte order mark and needs --encoding utf-16le",
+            line_of('\0')
+        );
+        ensure!(
+            !is_malformed,
+            "line {} is not {}; if the file was saved in another encoding, name that, as in --encoding windows-1252",
+            line_of(char::REPLACEMENT_CHARACTER),
+            encoding.name()
+        );
+        Ok(text.into_owned())
+    }
+
+    pub fn of_stream(self) -> StreamDecoder {
+        StreamDecoder(self.encoding.new_decoder())
+    }
+}
+
+/// For input that comes in pieces, and cannot be asked for again.
+pub struct StreamDecoder(Decoder);
+
+impl StreamDecoder {
+    /// The text so far, with `�` for each bad byte and `␀` for each NUL, and a complaint if there are any.
+    /// No `bytes` mean the end of the input.
+    pub fn decode(&mut self, bytes: &[u8]) -> (String, Option<String>) {
+        let room = self.0.max_utf8_buffer_length(bytes.len()).expect("a read is far smaller than memory");
+        let mut text = String::with_capacity(room);
+        let (_, _, is_malformed) = self.0.decode_to_string(bytes, &mut text, bytes.is_empty());
+        let encoding = self.0.encoding().name();
+        let complaint = if is_malformed {
+            Some(format!(
+                "the input has bytes that are not {encoding}, which are saved as \u{fffd}; \
+                 if it has another encoding, name that, as in --encoding windows-1252"
+            ))
+        } else {
+            text.contains('\0').then(|| {
+                format!(
+                    "the input has NUL bytes, which are saved as \u{2400}; \
+                     if it is UTF-16 and not {encoding}, say so with --encoding utf-16le"
+                )
+            })
+        };
+        (text.replace('\0', "\u{2400}"), complaint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str = "-18.5°C 🐧\r\n";
+
+    fn marked_spellings() -> [Vec<u8>; 3] {
+        let marked = format!("\u{feff}{TEXT}");
+        let [little, big] = [u16::to_le_bytes, u16::to_be_bytes].map(|it| marked.encode_utf16().flat_map(it).collect());
+        [marked.into_bytes(), little, big]
+    }
+
+    #[test]
+    fn a_byte_order_mark_decides_and_is_no_part_of_the_text() {
+        for decoding in ["utf-8", "latin1"].map(|name| Decoding { encoding: by_name(name).unwrap() }) {
+            for bytes in marked_spellings() {
+                assert_eq!(decoding.of_file(&bytes).unwrap(), TEXT);
+                let mut stream = decoding.of_stream();
+                let pieces = Vec::from_iter(bytes.chunks(1).chain([&[][..]]).map(|byte| stream.decode(byte)));
+                assert!(pieces.iter().all(|(_, complaint)| complaint.is_none()));
+                assert_eq!(String::from_iter(pieces.into_iter().map(|(text, _)| text)), TEXT);
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_no_text_is_refused_with_its_line_and_the_likely_cause() {
+        for (bytes, cause) in [
+            (&b"Calm.\n-18\xb0C\n"[..], "line 2 is not UTF-8"),
+            (b"Calm.\n\xc3", "line 2 is not UTF-8"),
+            (b"\xff\xfeC\0a", "line 1 is not UTF-16LE"),
+            (b"C\0a\0", "--encoding utf-16le"),
+            (b"Calm.\n\0\0\0", "NUL bytes, from line 2"),
+        ] {
+            let refusal = Decoding::default().of_file(bytes).unwrap_err().to_string();
+            assert!(refusal.contains(cause), "{refusal}");
+        }
+    }
+}

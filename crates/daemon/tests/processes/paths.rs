@@ -11,7 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 /// `ada:secret` and `SHIP\ada:p^w@/#`, in Base64.
 const CREDENTIALS: [&str; 2] = ["YWRhOnNlY3JldA==", "U0hJUFxhZGE6cF53QC8j"];
 
-/// An HTTP proxy that asks for a password, and alone knows that `hub.invalid` is `hub`. It passes only port 443.
+/// An HTTP proxy that asks for a password, and alone knows that `hub..invalid` is `hub`. It passes only port 443.
+/// No name server is ever asked for a name with an empty label.
 async fn proxy(hub: SocketAddr) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
@@ -21,7 +22,7 @@ async fn proxy(hub: SocketAddr) -> SocketAddr {
         let user = CREDENTIALS.iter().position(|it| head.contains(&format!("Proxy-Authorization: Basic {it}\r\n")));
         if user.is_none() {
             return stream.write_all(b"HTTP/1.1 407 Who are you\r\n\r\n").await;
-        } else if !head.starts_with("CONNECT hub.invalid:443 ") {
+        } else if !head.starts_with("CONNECT hub..invalid:443 ") {
             return stream.write_all(b"HTTP/1.1 403 Not there\r\n\r\n").await;
         }
         let status = if user == Some(0) { 200 } else { 204 };
@@ -57,7 +58,7 @@ async fn says_of_a_try(station: &Station, words: &str) {
 #[tokio::test]
 async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
     let [hub] = fleet(["hub"], "one").await;
-    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:7701", ""));
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub..invalid:7701", ""));
     ship.start_with(with_proxy(format!("http://ada:guess@{proxy}"))).await;
     says_of_a_try(&ship, "the environment's proxy wants another user name or password").await;
     says_of_a_try(&ship, "the name cannot be looked up").await;
@@ -76,11 +77,11 @@ async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
 #[tokio::test]
 async fn a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed() {
     let [mut hub] = fleet(["hub"], "one").await;
-    let (proxy, nowhere) = (proxy(hub.settings.listen).await, Some("nowhere.invalid:7701".to_owned()));
+    let (proxy, nowhere) = (proxy(hub.settings.listen).await, Some("nowhere..invalid:7701".to_owned()));
     hub.stop();
     hub.folder.save_settings(&Settings { advertise: nowhere.clone(), ..hub.folder.settings().unwrap() }).unwrap();
     hub.start().await;
-    let mut ship = ship(&hub, "hub.invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
+    let mut ship = ship(&hub, "hub..invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
     let knows = async |ship: &Station, name: &str| {
         let is_known =
             || ship.folder.contacts().unwrap().peers.iter().any(|it| it.name == name && it.address == nowhere);
@@ -103,7 +104,7 @@ async fn a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_
 #[tokio::test]
 async fn a_proxy_in_the_environment_is_used_or_complained_of_and_never_passed_over() {
     let [hub] = fleet(["hub"], "one").await;
-    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:443", ""));
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub..invalid:443", ""));
     ship.start_with(with_proxy(format!("gopher://{proxy}"))).await;
     says_of_a_try(&ship, "the environment's proxy cannot be used").await;
     ship.stop();
@@ -116,7 +117,7 @@ async fn a_proxy_in_the_environment_is_used_or_complained_of_and_never_passed_ov
 #[tokio::test]
 async fn no_part_of_a_password_is_shown_whatever_characters_it_has() {
     let [hub] = fleet(["hub"], "one").await;
-    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:7701", ""));
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub..invalid:7701", ""));
     for password in ["open@sesame", "sesame#1", "sesame/2"] {
         ship.start_with(with_proxy(format!("http://localhost:{password}@{proxy}"))).await;
         says_of_a_try(&ship, "proxy").await;
@@ -129,7 +130,7 @@ async fn no_part_of_a_password_is_shown_whatever_characters_it_has() {
 async fn a_proxy_that_leads_to_another_peer_is_found_out() {
     let ([hub], [impostor]) = (fleet(["hub"], "one").await, fleet(["hub"], "two").await);
     let proxy = proxy(impostor.settings.listen).await;
-    let mut ship = ship(&hub, "hub.invalid:7701", &format!("--proxy http://ada:secret@{proxy}"));
+    let mut ship = ship(&hub, "hub..invalid:7701", &format!("--proxy http://ada:secret@{proxy}"));
     ship.start().await;
     says_of_a_try(&ship, "another peer answers there").await;
     says_of_a_try(&ship, "will not connect there").await;
@@ -138,9 +139,12 @@ async fn a_proxy_that_leads_to_another_peer_is_found_out() {
 #[tokio::test]
 async fn status_names_an_address_of_a_family_that_the_peer_does_not_listen_on() {
     let [hub] = fleet(["hub"], "one").await;
-    let mut ship = ship(&hub, "[::1]:9", "--proxy none");
+    // The ship tries TCP too, so the port must be nobody else's. Without IPv6, every port is nobody's.
+    let own = TcpListener::bind("[::1]:0").await;
+    let address = own.as_ref().map_or("[::1]:9".into(), |own| own.local_addr().unwrap().to_string());
+    let mut ship = ship(&hub, &address, "--proxy none");
     ship.start().await;
-    says_of_a_try(&ship, "hub at UDP [::1]:9").await;
+    says_of_a_try(&ship, &format!("hub at UDP {address}")).await;
     says_of_a_try(&ship, "this peer listens on IPv4 only").await;
 }
 
@@ -155,7 +159,7 @@ async fn strangers_that_hold_tcp_connections_or_send_noise_keep_no_tunnel_out() 
     }
     assert!(matches!(strangers[0].read(&mut [0]).await, Ok(0) | Err(_)), "the oldest has made room");
     let proxy = proxy(hub.settings.listen).await;
-    let mut ship = ship(&hub, "hub.invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
+    let mut ship = ship(&hub, "hub..invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
     ship.start().await;
     ship.shows("one").await;
 }

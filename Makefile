@@ -56,6 +56,12 @@ fuzz: toolchain
 	cargo build --release $(SIMULATOR)
 	$(TARGET)/release/driftline-lab fuzz --seeds $(SEEDS) --first $$(od -An -N4 -tu4 /dev/urandom)
 
+# The main scenarios, with each figure beside the last recorded one. Leave the machine to it. WITH=--help says more.
+.PHONY: figures
+figures: toolchain page
+	cargo build --release --locked -p driftline -p driftline-lab
+	rigs/figures.py $(TARGET)/release/driftline-lab $(WITH)
+
 # Ten minutes of coverage-guided fuzzing for each group of decoders: see rigs/decoders.
 fuzz-decoders: toolchain
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked

@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-drive test-networks test-page api-types fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-drive test-networks test-page api-types fuzz-page bench-page screenshots chromium firefox page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -68,11 +68,11 @@ fuzz-decoders: toolchain
 	rigs/decoders/run
 
 # Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
-.PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-page-random
+.PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-firefox test-page-random
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
 	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated test-others
-	@$(SIDE_BY_SIDE) test-browser test-processes test-units test-page-random damage-short
+	@$(SIDE_BY_SIDE) test-browser test-firefox test-processes test-units test-page-random damage-short
 
 # One build serves every part of `make test`.
 programs: toolchain page
@@ -148,13 +148,16 @@ test-networks: toolchain
 	cargo build --release --locked -p driftline -p driftline-networks
 	$$([ $$(id -u) = 0 ] || echo sudo) $(TARGET)/release/driftline-networks $(TARGET)/release/driftline $(ONLY)
 
-test-page: lint-page test-page-units test-browser test-page-random
+test-page: lint-page test-page-units test-browser test-firefox test-page-random
 
 test-page-units: page
 	cd web && $(YIELDING) npm test --silent
 
 test-browser: programs chromium
 	cd web && npm run --silent test:browser
+
+test-firefox: programs firefox
+	cd web && npm run --silent test:firefox
 
 test-page-random: programs
 	cd web && npm run --silent test:random
@@ -177,8 +180,8 @@ screenshots: toolchain page chromium
 	cargo build --workspace --locked
 	cd web && npm run --silent screenshots
 
-chromium:
-	@web/find-chromium --install >/dev/null
+chromium firefox:
+	@web/find-$@ --install >/dev/null
 
 # A scenario on real processes. It spends its minute mostly waiting.
 real-%: programs

@@ -1,20 +1,23 @@
 // The frame around every page: where to go, what needs saying, and the save state.
 
 import { useComputed } from "@preact/signals";
+import { useRef } from "preact/hooks";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
 import { Empty } from "./parts/empty";
 import { useShortcut } from "./parts/hooks";
-import { contact, status } from "./peer/status";
+import { status } from "./peer/status";
 import { LossesPage } from "./report/losses-page";
 import { ReportPage } from "./report/report-page";
 import { route } from "./route";
 import { Attempts } from "./status/attempts";
+import { NoAnswer } from "./status/no-answer";
 import { Notices } from "./status/notices";
 import { StatusLine } from "./status/status-line";
 import { UnsavedTyping } from "./status/unsaved-typing";
 import icon from "./style/icon.svg";
+import { useRememberedScroll } from "./visit";
 
 export function App() {
   useShortcut("k", focusSearch);
@@ -23,11 +26,19 @@ export function App() {
       <TopBar />
       <Notices />
       <UnsavedTyping />
-      <main>
-        <Page />
-      </main>
+      <Main />
       <StatusLine />
     </div>
+  );
+}
+
+function Main() {
+  const main = useRef<HTMLElement>(null);
+  useRememberedScroll(main);
+  return (
+    <main ref={main}>
+      <Page />
+    </main>
   );
 }
 
@@ -67,16 +78,8 @@ function Page() {
   // The status is new every second. A page is drawn again only when these change.
   const state = useComputed(() => status.value?.state).value;
   const isRefused = useComputed(() => status.value?.refused).value;
-  const isSignedOut = useComputed(() => contact.value === "signed-out").value;
   const { path, query } = route.value;
-  if (state === undefined) {
-    return isSignedOut ? (
-      <Empty title="Sign in to this laptop’s Driftline">
-        Run <code>driftline open</code>. It opens this page signed in, and the browser remembers that until Driftline
-        stops.
-      </Empty>
-    ) : null;
-  }
+  if (state === undefined) return <NoAnswer />;
   if (path === "/losses") return <LossesPage />;
   if (state === "joining" && isRefused) {
     return <Empty title="This laptop has not been let in">The line above says why. An operator can help.</Empty>;

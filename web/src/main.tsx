@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { App } from "./app";
+import { watchForFailure } from "./failure";
 import { signIn } from "./peer/api";
 import { followStatus } from "./peer/status";
 import { followRoute } from "./route";
@@ -7,9 +8,12 @@ import { lookAfterTyping } from "./sync/this-tab";
 import "./style/base.css";
 import "./style/frame.css";
 
-const arrive = () => signIn().then(followRoute);
-addEventListener("hashchange", arrive);
-await arrive();
-followStatus();
-await lookAfterTyping();
-render(<App />, document.body);
+if (!document.body.hasAttribute("data-too-old")) {
+  watchForFailure();
+  const arrive = () => signIn().then(followRoute);
+  addEventListener("hashchange", arrive);
+  await arrive();
+  followStatus();
+  await lookAfterTyping();
+  render(<App />, document.body);
+}

@@ -5,13 +5,16 @@ import { signal } from "@preact/signals";
 interface Route {
   path: string;
   query: URLSearchParams;
+  /** Names this entry of the browser's history. */
+  visit: number;
 }
 
-export const route = signal<Route>({ path: "/", query: new URLSearchParams() });
+export const route = signal<Route>({ path: "/", query: new URLSearchParams(), visit: 0 });
 
 export function followRoute(): void {
   const [path, query] = location.hash.slice(1).split("?");
-  route.value = { path: path || "/", query: new URLSearchParams(query) };
+  if (history.state === null) history.replaceState(Math.random(), "");
+  route.value = { path: path || "/", query: new URLSearchParams(query), visit: history.state };
 }
 
 /** `text` is to be selected where it stands nearest to `position`, which counts code points. */

@@ -1,6 +1,7 @@
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { askAt } from "../src/peer/api";
@@ -78,6 +79,24 @@ test("a browser that has not signed in sees no documents, and is told what to do
   await page.goto(`${peer.url}/#token=${peer.token}`);
   await comesToSay(page, "secret.md");
   expect(page.url()).toBe(`${peer.url}/#/`);
+});
+
+test("a bookmark still opens after the peer has restarted, until the token is changed", async () => {
+  const [peer, profile] = [await lonePeer(), await newProfile()];
+  await peer.create("krill.md", "");
+  const page = await visit(peer, "#/", profile);
+  await comesToSay(page, "krill.md");
+  async function restart(meanwhile = () => {}) {
+    await page.goto("about:blank");
+    await peer.kill("SIGTERM");
+    meanwhile();
+    await peer.start();
+    await page.goto(peer.url);
+  }
+  await restart();
+  await comesToSay(page, "krill.md");
+  await restart(() => writeFileSync(join(peer.dir, "api-token"), (peer.token = "0".repeat(peer.token.length))));
+  await comesToSay(page, "driftline open");
 });
 
 test("a search that finds the peer down is answered once it is back", async () => {

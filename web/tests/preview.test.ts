@@ -1,7 +1,7 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { previewLink } from "../src/route";
-import { comesToSay, isUsable, newProfile, visit } from "./support/browser";
+import { comesToSay, isUsable, newProfile, testInChromium, visit } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "plans/cargo.md";
@@ -86,7 +86,7 @@ test("a box that two sites ticked while apart is still a ticked box", async () =
   await station.comesToShow(DOC, "- [ ] Fuel hose");
 });
 
-test("paper has the document in black, who printed it and when, and where its links lead", async () => {
+testInChromium("paper has the document in black, who printed it and when, and where its links lead", async () => {
   const peer = await lonePeer();
   await peer.create(DOC, "# Cargo\n\n[Tides](https://example.org/tides), or https://example.org\n\n- [x] Fuel");
   const page = await visit(peer, previewLink(DOC), await newProfile({ colorScheme: "dark" }));

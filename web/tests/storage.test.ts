@@ -4,7 +4,7 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { comesToSay, newProfile, openDoc, profileOnDisk, visit } from "./support/browser";
+import { comesToSay, newProfile, openDoc, profileOnDisk, testInChromium, visit } from "./support/browser";
 import { lonePeer, scratchFolder } from "./support/fleet";
 
 const DOC = "log.md";
@@ -19,7 +19,7 @@ function synced(page: Page): Promise<string> {
   });
 }
 
-test("typing is kept though a crash has taken localStorage back to before it", async () => {
+testInChromium("typing is kept though a crash has taken localStorage back to before it", async () => {
   const [folder, old] = [scratchFolder(), scratchFolder()];
   const quickStorage = join(folder, "Default", "Local Storage");
   const peer = await lonePeer();
@@ -59,4 +59,30 @@ test("where a browser stores nothing, the page works, and says that its tab must
   await comesToSay(page, "Keep this tab open");
   await peer.start();
   await peer.comesToShow(DOC, "Day 1. Day 2.");
+});
+
+test("typing is still kept through a crash after the browser has closed its database", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "Day 1.");
+  const profile = await newProfile();
+  await profile.addInitScript(() => {
+    const open = IDBFactory.prototype.open;
+    IDBFactory.prototype.open = function (...terms) {
+      const opening = open.apply(this, terms);
+      addEventListener("close-databases", () => opening.result.close());
+      return opening;
+    };
+  });
+  const page = await openDoc(peer, DOC, profile);
+  await page.evaluate(() => dispatchEvent(new Event("close-databases")));
+  await peer.kill();
+  await page.keyboard.type(" Day 2.");
+  await expect.poll(() => synced(page)).toContain(" Day 2.");
+
+  await page.evaluate(() => {
+    dispatchEvent(new Event("close-databases"));
+    Object.defineProperty(window, "indexedDB", { value: undefined });
+  });
+  await page.keyboard.type(" Day 3.");
+  await comesToSay(page, "could lose the last minute");
 });

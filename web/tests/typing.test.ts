@@ -1,6 +1,15 @@
 import { expect, test } from "vitest";
 import type { Patch } from "../src/peer/types";
-import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown } from "./support/browser";
+import {
+  becomesSaved,
+  comesToSay,
+  comesToShow,
+  IS_FIREFOX,
+  newProfile,
+  openDoc,
+  shown,
+  testInChromium,
+} from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "logs/ice 🧊.md";
@@ -55,7 +64,7 @@ test("a ship writes offline, is told so calmly, and merges when its link is back
   await ship.comesToShow(DOC, "Morning.\nFog at noon.");
   await comesToSay(page, "Offline");
   await comesToSay(page, "May be out of date");
-  expect(await page.locator(".save-state").textContent()).toBe("Saved on this laptop");
+  await expect.poll(() => page.locator(".save-state").textContent()).toBe("Saved on this laptop");
   expect(await page.locator("dialog").count()).toBe(0);
 
   link.isCut = false;
@@ -102,12 +111,14 @@ test("emoji, combining marks and CRLF survive editing", async () => {
   const text = "one 👩‍🔬!\r\nxy\r\n>two e\u0301threefour";
   await peer.comesToShow(DOC, text);
 
+  // Firefox saves the file, but does not tell the test.
+  if (IS_FIREFOX) return;
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name: "Download" }).click();
   expect(Buffer.concat(await (await (await download).createReadStream()).toArray()).toString()).toBe(text);
 });
 
-test("an input method's composition survives edits to the same line", async () => {
+testInChromium("an input method's composition survives edits to the same line", async () => {
   const peer = await lonePeer();
   await peer.create(DOC, "ice: ");
   const page = await openDoc(peer, DOC);
@@ -130,7 +141,7 @@ test("a carriage return is drawn unless it is part of a line end", async () => {
   await comesToShow(await openDoc(peer, DOC), "12CR5\n7CR\n8CR");
 });
 
-test("printing gives the whole document, as text and as a preview", async () => {
+testInChromium("printing gives the whole document, as text and as a preview", async () => {
   const peer = await lonePeer();
   const text = Array.from({ length: 600 }, (_, line) => `Reading ${line}`).join("\n\n");
   await peer.create(DOC, text);
@@ -183,7 +194,7 @@ async function interrupted(text: string, patch: Patch, lastWord = "") {
   return { peer, page, compose, finish: (text: string) => inputMethod.send("Input.insertText", { text }) };
 }
 
-test.each<[string, Patch, string]>([
+testInChromium.each<[string, Patch, string]>([
   ["ice: ", [2, 0, "¶\n"], "ic¶\ne: 氷!"],
   ["ice: ", [5, 0, "¶"], "ice: ¶氷!"],
   ["ice: ", [7, 0, "¶"], "ice: 氷!¶"],
@@ -203,7 +214,7 @@ test.each<[string, Patch, string]>([
   await comesToShow(page, merged);
 });
 
-test.each<[string, Patch, string, string]>([
+testInChromium.each<[string, Patch, string, string]>([
   ["ice: ", [2, 0, "¶\n"], "", "ic¶\ne: 氷"],
   ["the ice", [2, 0, "¶\n"], "ice", "th¶\ne 氷"],
   ["ice", [0, 0, "¶"], "ice", "¶氷"],
@@ -215,15 +226,18 @@ test.each<[string, Patch, string, string]>([
   await comesToShow(page, merged);
 });
 
-test("an edit that waits for a composition is warned of, and shown once that has rested for long", async () => {
-  const { peer, page } = await interrupted("ice: ", [2, 0, "¶\n"]);
-  await comesToSay(page, "May be out of date");
-  await page.evaluate(() => void (performance.now = () => 60_000));
-  await comesToShow(page, "ic¶\ne: こお");
-  await page.getByText("May be out of date").waitFor({ state: "detached" });
-  await page.keyboard.type("!");
-  await peer.comesToShow(DOC, "ic¶\ne: こお!");
-});
+testInChromium(
+  "an edit that waits for a composition is warned of, and shown once that has rested for long",
+  async () => {
+    const { peer, page } = await interrupted("ice: ", [2, 0, "¶\n"]);
+    await comesToSay(page, "May be out of date");
+    await page.evaluate(() => void (performance.now = () => 60_000));
+    await comesToShow(page, "ic¶\ne: こお");
+    await page.getByText("May be out of date").waitFor({ state: "detached" });
+    await page.keyboard.type("!");
+    await peer.comesToShow(DOC, "ic¶\ne: こお!");
+  },
+);
 
 test.each([
   ["all", 4, 11, "PlantenSail at duskEnd"],

@@ -4,7 +4,17 @@ import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown, visit } from "./support/browser";
+import {
+  becomesSaved,
+  comesToSay,
+  comesToShow,
+  IS_FIREFOX,
+  newProfile,
+  openDoc,
+  shown,
+  testInChromium,
+  visit,
+} from "./support/browser";
 import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
@@ -50,8 +60,8 @@ test("undo after a catch-up leaves alone a sentence that shares letters with the
   await ship.comesToShow(DOC, "Runway:\n");
   const profile = await newProfile();
   const heard: string[] = [];
-  profile.on("page", (page) =>
-    page.on("websocket", (socket) => socket.on("framereceived", ({ payload }) => heard.push(`${payload}`))),
+  await profile.routeWebSocket(/live/, (socket) =>
+    socket.connectToServer().onMessage((message) => (heard.push(`${message}`), socket.send(message))),
   );
   const page = await openDoc(ship, DOC, profile);
   await page.keyboard.insertText("Safe to land.");
@@ -196,7 +206,7 @@ test("a paste that is more than one message can hold stops nothing from being sa
   await page.locator(".cm-content").evaluate((editor) => {
     const clipboardData = new DataTransfer();
     clipboardData.setData("text/plain", `${"x".repeat(999)}\n`.repeat(34_000));
-    editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+    editor.dispatchEvent(Object.assign(new Event("paste", { bubbles: true, cancelable: true }), { clipboardData }));
   });
   await expect.poll(async () => (await peer.text(DOC)).length).toBeGreaterThan(1000);
   await press(page, "Control+z");
@@ -222,7 +232,7 @@ test("what a revoked laptop refuses is listed, and its editor takes no more", as
   await expect.poll(() => listed(next)).toEqual(["Last reading: 4.2"]);
 });
 
-test("where a browser has no locks, a crashed tab's draft is handed in", async () => {
+testInChromium("where a browser has no locks, a crashed tab's draft is handed in", async () => {
   const { peer, profile } = await alone("Day 1.\n");
   const config = join(peer.dir, "config.toml");
   writeFileSync(config, readFileSync(config, "utf8").replace("allowed_hosts = []", 'allowed_hosts = ["hut"]'));
@@ -273,7 +283,7 @@ test("a waiting delete finds its text, though damage to an earlier edit has had 
   await expect.poll(() => station.text(DOC)).not.toContain("The ice");
 });
 
-test.each(["keys", "a paste", "an input method"])(
+test.each(["keys", "a paste", ...(IS_FIREFOX ? [] : ["an input method"])])(
   "while shared typing is out of the editor, what %s would write over a selection is kept beside it",
   async (way) => {
     const { peer, profile } = await alone("Fuel is low. ");

@@ -5,5 +5,7 @@ import "../style/base.css";
 import "../style/frame.css";
 import "./tour.css";
 
-await signIn();
-render(<Tour />, document.body);
+if (!document.body.hasAttribute("data-too-old")) {
+  await signIn();
+  render(<Tour />, document.body);
+}

@@ -1,6 +1,6 @@
 // Every document, by folder and by recency, under a search box.
 
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ago, bytes, count, splitName } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
@@ -8,17 +8,19 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { secondsSince, status } from "../peer/status";
+import { secondsSince } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
+import { NoAnswer } from "../status/no-answer";
 import { FolderTree } from "./folder-tree";
+import { useOrder } from "./order";
 import { SearchResults } from "./search-results";
 import "./documents.css";
 
-export function focusSearch(): void {
+export function focusSearch(preventScroll = false): void {
   const search = document.querySelector<HTMLInputElement>("#search");
-  search?.select();
-  search?.focus();
+  search?.focus({ preventScroll });
+  search?.setSelectionRange(0, search.value.length);
   if (!search) location.hash = "/";
 }
 
@@ -28,7 +30,7 @@ export function DocumentsPage() {
   const words = route.value.query.get("q") ?? "";
   const folder = route.value.query.get("folder") ?? "";
   useTitle("Documents");
-  useLayoutEffect(focusSearch, []);
+  useLayoutEffect(() => focusSearch(true), []);
 
   function search(words: string) {
     replaceRoute(words ? `#/?q=${encodeURIComponent(words)}` : "#/");
@@ -56,9 +58,7 @@ export function DocumentsPage() {
         </button>
       </div>
       {words.trim() ? <SearchResults words={words} /> : listings && <Library listings={listings} folder={folder} />}
-      {!words.trim() && !listings && status.value?.confirmed === false && (
-        <Empty title="Catching up">The documents will come by themselves.</Empty>
-      )}
+      {!words.trim() && !listings && <NoAnswer />}
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
     </div>
   );
@@ -85,11 +85,12 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   // A phone has room for the tree only when it is asked for.
   const [showsTree, setShowsTree] = useState(false);
   useLayoutEffect(() => setShowsTree(false), [folder]);
+  const { compare, chooser } = useOrder();
   if (listings.length === 0) {
     return <Empty title="No documents yet">Make the first one. Every member of the fleet will get a copy.</Empty>;
   }
   const prefix = folder && `${folder}/`;
-  const listed = listings.filter(({ name }) => name.startsWith(prefix)).sort((a, b) => b.changed - a.changed);
+  const listed = listings.filter(({ name }) => name.startsWith(prefix)).sort(compare);
   return (
     <div class="library">
       <button class="choose-folder" aria-expanded={showsTree} onClick={() => setShowsTree(!showsTree)}>
@@ -97,8 +98,8 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
       </button>
       <FolderTree listings={listings} chosen={folder} />
       <div>
-        {listed.length === 0 && <p class="faint">There are no documents in {prefix}</p>}
-        <Some key={folder} of={listed} first={50}>
+        {listed.length === 0 ? <p class="faint">There are no documents in {prefix}</p> : chooser}
+        <Some name="documents" of={listed} first={50}>
           {(shown) =>
             shown.length > 0 && (
               <ul class="rows card">
@@ -122,6 +123,8 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
 }
 
 function NewDocument({ folder, onClose }: { folder: string; onClose: () => void }) {
+  const input = useRef<HTMLInputElement>(null);
+  useLayoutEffect(() => input.current!.setSelectionRange(folder.length + 1, folder.length + 1), []);
   async function run(form: FormData) {
     const name = String(form.get("name")).trim();
     await ask("PUT", docPath(name));
@@ -132,7 +135,9 @@ function NewDocument({ folder, onClose }: { folder: string; onClose: () => void 
       <label>
         Name
         <input
+          ref={input}
           name="name"
+          title="A name must follow the last slash."
           required
           pattern=".*[^\/\s]\s*"
           autocomplete="off"

@@ -11,7 +11,7 @@ export interface Folder {
 }
 
 /** "day 9" comes before "day 10". */
-const { compare } = new Intl.Collator("en-GB", { numeric: true });
+export const { compare: compareNames } = new Intl.Collator("en-GB", { numeric: true });
 
 /** The folders around a document or a folder, outermost first, without the root. */
 export function foldersAround(name: string): string[] {
@@ -33,6 +33,6 @@ export function rootFolder(names: string[]): Folder {
       parent.size++;
     }
   }
-  for (const { children } of [root, ...folders.values()]) children.sort((a, b) => compare(a.path, b.path));
+  for (const { children } of [root, ...folders.values()]) children.sort((a, b) => compareNames(a.path, b.path));
   return root;
 }

@@ -1,6 +1,7 @@
 import type { EditorView } from "@codemirror/view";
 import { effect, untracked, useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { failure } from "../failure";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
@@ -29,7 +30,9 @@ export function EditorPage({ name }: { name: string }) {
   const { query } = route.value;
   const isPreview = query.has("preview");
   const setPreview = (isOn: boolean) => replaceRoute(isOn ? previewLink(name) : docLink(name));
-  const isReadOnly = useComputed(() => session.isRevoked.value || isFinal(status.value!.state)).value;
+  const isReadOnly = useComputed(
+    () => session.isRevoked.value || isFinal(status.value!.state) || !!failure.value,
+  ).value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
 

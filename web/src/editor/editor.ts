@@ -71,8 +71,13 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     ],
     dispatchTransactions(transactions) {
       if (transactions.some((it) => isTyping(it) && isRefused(it.changes))) return;
-      view.update(transactions);
-      for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
+      try {
+        view.update(transactions);
+        for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
+      } catch (error) {
+        // CodeMirror would only log it, and leave the typing on the screen as if it were saved.
+        return reportError(error);
+      }
       const { empty, from, to, head } = view.state.selection.main;
       if (empty) return;
       // CodeMirror turns a selection inside out if the text around it is replaced.

@@ -7,7 +7,7 @@ import type { Blocker, Fleet } from "../peer/types";
 export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Blocker[]) => void }) {
   const { blockers, cost } = fleet;
   const waits = status.value?.waits ?? [];
-  const isCouncilStuck = waits.some(({ what }) => what.includes("council"));
+  const isCouncilStuck = fleet.council.waiting_for.length > 0 || waits.some(({ what }) => what.includes("council"));
   const price = (
     <>
       this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text, about <b>{bytes(cost.bytes)}</b>.

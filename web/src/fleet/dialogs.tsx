@@ -1,52 +1,71 @@
 // What only operators may do.
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { bytes, count, names, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
 import { ask, explain } from "../peer/api";
-import type { Expelled, Member } from "../peer/types";
+import type { Expelled, Invited, Member } from "../peer/types";
+import { followUndecided, NO_WAY_BACK } from "./undecided";
 
 const WAITING = "Waiting for the council…";
 
+/** Far inside what the peer can count. */
+const MOST = { uses: 10_000, days: 3650 };
+
 export function InviteDialog({ onClose }: { onClose: () => void }) {
-  const [invitation, setInvitation] = useState<{ ticket: string; expires: number }>();
+  const [invitation, setInvitation] = useState<Invited>();
   async function run(form: FormData) {
     const terms = {
       uses: Number(form.get("uses")),
       expires_seconds: Number(form.get("days")) * 86400,
       operator: form.has("operator"),
     };
-    setInvitation(await ask<typeof invitation>("POST", "/fleet/invite", terms));
+    setInvitation(await ask<Invited>("POST", "/fleet/invite", terms));
   }
-  if (invitation) {
-    const command = `driftline join ${invitation.ticket}`;
-    return (
-      <Dialog key="ticket" title="The ticket is ready" onClose={onClose}>
-        <p>
-          Run this on the new laptop, and then <code>driftline run</code>. Anyone who has it can join until{" "}
-          {utc(invitation.expires)}.
-        </p>
-        <code class="ticket">{command}</code>
-        <CopyButton text={command} />
-      </Dialog>
-    );
-  }
+  if (invitation) return <Ticket {...invitation} onClose={onClose} />;
   return (
     <Dialog title="Invite to the fleet" submit={{ label: "Make a ticket", busyLabel: WAITING, run }} onClose={onClose}>
       <label>
         Laptops that may use it
-        <input name="uses" type="number" min="1" defaultValue="1" required />
+        <input name="uses" type="number" min="1" max={MOST.uses} defaultValue="1" required />
       </label>
       <label>
         Days until it expires
-        <input name="days" type="number" min="1" defaultValue="7" required />
+        <input name="days" type="number" min="1" max={MOST.days} defaultValue="7" required />
       </label>
       <label class="choice">
         <input name="operator" type="checkbox" /> They may invite and remove others
       </label>
     </Dialog>
   );
+}
+
+function Ticket({ ticket, expires, onClose }: Invited & { onClose: () => void }) {
+  const [name, setName] = useState("");
+  const [site, setSite] = useState("");
+  const command = `driftline join ${ticket} --name ${shellWord(name || "NAME")} --site ${shellWord(site || "SITE")}`;
+  return (
+    <Dialog title="The ticket is ready" onClose={onClose}>
+      <label>
+        The new laptop’s name
+        <input autocomplete="off" onInput={(event) => setName(event.currentTarget.value.trim())} />
+      </label>
+      <label>
+        Its ship or station
+        <input autocomplete="off" onInput={(event) => setSite(event.currentTarget.value.trim())} />
+      </label>
+      <p>
+        Run this on it, and then <code>driftline run</code>. Anyone who has the ticket can join until {utc(expires)}.
+      </p>
+      <code class="ticket">{command}</code>
+      <CopyButton text={command} />
+    </Dialog>
+  );
+}
+
+function shellWord(text: string): string {
+  return /^[\w.-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;
 }
 
 /** The three ways out of the fleet: for a laptop that is away, one that is broken or sold, and one that is stolen. */
@@ -83,13 +102,24 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
       .then(describe, explain)
       .then(setPreview);
   }, [way, who]);
+  const request = `${label} ${names(who.map(({ name }) => name))}`;
+  const [decision, setDecision] = useState<Promise<unknown>>();
+  // By the time of the answer, another dialog may be open.
+  const isOpen = useRef(true);
   async function run(form: FormData) {
-    await ask("POST", `/fleet/${way}`, { names: keys, reason: form.get("reason") });
+    const asked = ask("POST", `/fleet/${way}`, { names: keys, reason: form.get("reason") });
+    setDecision(asked);
+    await asked;
+    if (isOpen.current) onClose();
+  }
+  function close() {
+    isOpen.current = false;
+    if (decision) followUndecided(request, decision);
     onClose();
   }
-  const submit = { label, busyLabel: WAITING, isGrave: true, run };
+  const submit = { label, busyLabel: WAITING, busyNote: NO_WAY_BACK, isGrave: true, run };
   return (
-    <Dialog title={`${label} ${names(who.map(({ name }) => name))}?`} submit={submit} onClose={onClose}>
+    <Dialog title={`${request}?`} submit={submit} isPastCancelling={!!decision} onClose={close}>
       <p class="notice calm" role="status">
         {preview}
       </p>
@@ -102,7 +132,8 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   );
 }
 
-function describe({ frees, still_blocking }: Expelled): string {
+function describe({ frees, still_blocking, obstacle }: Expelled): string {
+  if (obstacle) return obstacle;
   const gain =
     frees.markers === 0
       ? "This frees nothing for now."

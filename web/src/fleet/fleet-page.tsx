@@ -4,9 +4,10 @@ import { useState } from "preact/hooks";
 import { bytes, number } from "../format";
 import { useTitle } from "../parts/hooks";
 import { usePolled } from "../peer/polling";
-import { status } from "../peer/status";
+import { mayOperate } from "../peer/status";
 import type { Fleet, Sample } from "../peer/types";
 import { Attempts } from "../status/attempts";
+import { NoAnswer } from "../status/no-answer";
 import { Waits } from "../status/waits";
 import { Cleanup } from "./cleanup";
 import { InviteDialog, LeaveDialog, type Leaving } from "./dialogs";
@@ -21,12 +22,11 @@ export function FleetPage() {
   const [isInviting, setInviting] = useState(false);
   const [leaving, setLeaving] = useState<Leaving>();
   useTitle("Fleet");
-  if (!fleet) return null;
-  const peer = status.peek()!;
+  if (!fleet) return <NoAnswer />;
   const members = fleet.members.filter(({ standing }) => standing === "member");
   const present = members.filter(({ in_contact }) => in_contact);
   const siteCount = (list: typeof members) => number(new Set(list.map(({ site }) => site)).size);
-  const onLeave = peer.operator ? setLeaving : undefined;
+  const onLeave = mayOperate.value ? setLeaving : undefined;
   const onRemove = onLeave && ((who: Leaving["who"]) => onLeave({ way: "remove", who }));
   const tile = (label: string, value: string, rest: string) => (
     <div class="card">
@@ -40,7 +40,7 @@ export function FleetPage() {
     <div class="page fleet">
       <div class="heading">
         <h1>Fleet</h1>
-        {peer.operator && <button onClick={() => setInviting(true)}>Invite</button>}
+        {mayOperate.value && <button onClick={() => setInviting(true)}>Invite</button>}
       </div>
       <Cleanup fleet={fleet} onRemove={onRemove} />
       <Waits />

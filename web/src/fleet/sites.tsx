@@ -9,7 +9,7 @@ import type { Fleet, Member } from "../peer/types";
 import { type Leaving, WAYS_OUT } from "./dialogs";
 
 /** From the most to the least in need of a look. */
-const CONDITIONS = { waiting: "holds up cleanup", away: "out of contact", out: "removed", well: "in contact" };
+const CONDITIONS = { waiting: "holds up cleanup", away: "out of contact", out: "out of the fleet", well: "in contact" };
 type Condition = keyof typeof CONDITIONS;
 const ORDER = Object.keys(CONDITIONS) as Condition[];
 
@@ -80,16 +80,18 @@ export function Sites({ fleet, onLeave }: Props) {
                   {member.voter && <span class="tag">voter</span>}
                   <small>{describeMember(member, fleet)}</small>
                 </span>
-                {onLeave &&
-                  waysOut(member).map((way) => (
-                    <button
-                      type="button"
-                      aria-label={`${WAYS_OUT[way].label} ${member.name}`}
-                      onClick={() => onLeave({ way, who: [member] })}
-                    >
-                      {WAYS_OUT[way].label}…
-                    </button>
-                  ))}
+                <span class="ways-out">
+                  {onLeave &&
+                    waysOut(member).map((way) => (
+                      <button
+                        type="button"
+                        aria-label={`${WAYS_OUT[way].label} ${member.name}`}
+                        onClick={() => onLeave({ way, who: [member] })}
+                      >
+                        {WAYS_OUT[way].label}…
+                      </button>
+                    ))}
+                </span>
               </li>
             ))}
           </ul>
@@ -105,7 +107,9 @@ function waysOut({ key, standing }: Member): Leaving["way"][] {
 }
 
 function describeContact(members: Member[]): string {
-  if (members.every(({ standing }) => standing !== "member")) return members[0].standing;
+  // A laptop that can return says more about its site than those that it has replaced.
+  const standings = new Set(members.map(({ standing }) => standing));
+  if (!standings.has("member")) return standings.has("removed") ? "removed" : [...standings].join(" or ");
   if (members.some(({ in_contact }) => in_contact)) return "in contact";
   const last = Math.max(...members.map(({ last_contact }) => last_contact ?? 0));
   return last > 0 ? `heard ${ago(secondsSince(last))}` : "not heard from";

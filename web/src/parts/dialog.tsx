@@ -1,17 +1,26 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { useAction } from "./hooks";
+import { Sentence } from "./sentence";
 
 interface Props {
   title: string;
   /** Without it there is only a way out. */
-  submit?: { label: string; busyLabel: string; isGrave?: boolean; run: (form: FormData) => Promise<unknown> };
+  submit?: {
+    label: string;
+    busyLabel: string;
+    busyNote?: string;
+    isGrave?: boolean;
+    run: (form: FormData) => Promise<unknown>;
+  };
+  /** What was asked for goes on, even if the dialog is closed. */
+  isPastCancelling?: boolean;
   onClose: () => void;
   children: ComponentChildren;
 }
 
 /** A form that the user asked for. The page never opens one by itself. */
-export function Dialog({ title, submit, onClose, children }: Props) {
+export function Dialog({ title, submit, isPastCancelling, onClose, children }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   const action = useAction();
   useLayoutEffect(() => dialog.current!.showModal(), []);
@@ -26,14 +35,19 @@ export function Dialog({ title, submit, onClose, children }: Props) {
       >
         <h2>{title}</h2>
         {children}
+        {action.isBusy && submit?.busyNote && (
+          <p class="notice waiting" role="status">
+            {submit.busyNote}
+          </p>
+        )}
         {action.error && (
           <p class="error" role="alert">
-            {action.error}
+            <Sentence text={action.error} />
           </p>
         )}
         <div class="buttons">
           <button type="button" onClick={() => dialog.current!.close()}>
-            {submit && !action.isBusy ? "Cancel" : "Close"}
+            {submit && !action.isBusy && !isPastCancelling ? "Cancel" : "Close"}
           </button>
           {submit && (
             <button class={submit.isGrave ? "grave" : "primary"} aria-disabled={action.isBusy}>

@@ -5,20 +5,25 @@ const RETRY_MS = 1500;
 
 export const MODIFIER = /Mac/.test(navigator.userAgent) ? "⌘" : "Ctrl";
 
-/** Ctrl, or ⌘, with `key`. */
+/** Ctrl, or ⌘, with `key`. A function key works by itself. */
 export function useShortcut(key: string, action: () => void): void {
   const latest = useRef(action);
   latest.current = action;
   useLayoutEffect(() => {
     const listener = (event: KeyboardEvent) => {
       const isModified = MODIFIER === "⌘" ? event.metaKey : event.ctrlKey;
-      if (event.key !== key || !isModified || event.altKey) return;
+      if (event.key !== key || isModified === /^F\d/.test(key) || event.altKey || event.defaultPrevented) return;
       event.preventDefault();
-      latest.current();
+      if (!event.repeat && !document.querySelector("dialog[open]")) latest.current();
     };
     addEventListener("keydown", listener);
     return () => removeEventListener("keydown", listener);
   }, [key]);
+}
+
+/** A click handler for which a double click is one click. */
+export function once(action: () => unknown): (event: MouseEvent) => void {
+  return ({ detail }) => void (detail > 1 || action());
 }
 
 export function useTitle(title: string): void {
@@ -29,11 +34,15 @@ export function useTitle(title: string): void {
 export function useAction() {
   const [isBusy, setBusy] = useState(false);
   const [error, setError] = useState<string>();
+  // A second click can come before the first is drawn.
+  const isRunning = useRef(false);
   async function run(task: () => Promise<unknown>) {
-    if (isBusy) return;
+    if (isRunning.current) return;
+    isRunning.current = true;
     setBusy(true);
     setError(undefined);
     await task().catch((error) => setError(explain(error)));
+    isRunning.current = false;
     setBusy(false);
   }
   return { isBusy, error, run };

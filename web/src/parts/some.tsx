@@ -1,10 +1,12 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useId } from "preact/hooks";
 import { number } from "../format";
+import { useRemembered } from "../visit";
 
-/** The start of a long list, and a button for more. */
-export function useSome<T>(all: T[], first: number): { shown: T[]; more: ComponentChildren } {
-  const [limit, setLimit] = useState(first);
+/** The start of a long list, and a button for more. A list that has a `name` is as long again after Back. */
+export function useSome<T>(all: T[], first: number, name?: string): { shown: T[]; more: ComponentChildren } {
+  const id = useId();
+  const [limit, setLimit] = useRemembered(name ?? id, first);
   const left = all.length - limit;
   const more = left > 0 && (
     <button class="quiet more" onClick={() => setLimit(limit * 4)}>
@@ -14,8 +16,8 @@ export function useSome<T>(all: T[], first: number): { shown: T[]; more: Compone
   return { shown: all.slice(0, limit), more };
 }
 
-export function Some<T>(props: { of: T[]; first: number; children: (shown: T[]) => ComponentChildren }) {
-  const { shown, more } = useSome(props.of, props.first);
+export function Some<T>(props: { of: T[]; first: number; name?: string; children: (shown: T[]) => ComponentChildren }) {
+  const { shown, more } = useSome(props.of, props.first, props.name);
   return (
     <>
       {props.children(shown)}

@@ -1,6 +1,6 @@
 // Requests to the peer that served the page, and signing in to it.
 
-import { currentToken, renewToken, signInWith } from "./tokens";
+import { currentToken, renewToken, signInWith, trade } from "./tokens";
 
 /** The peer answered, and said no. Any other error means that it did not answer. */
 export class Problem extends Error {
@@ -57,9 +57,8 @@ export async function signIn(): Promise<void> {
   const code = fragment.get("code");
   if (location.hash.startsWith("#/") || (code === null && !fragment.has("token"))) return;
   history.replaceState(null, "", `#${fragment.get("to") ?? "/"}`);
-  const trade = () => askAt<{ token: string }>({ url: "", token: null }, "POST", "/sign-in", { code });
-  const reply = code === null ? null : await trade().catch(() => null);
-  const token = reply?.token ?? fragment.get("token");
+  const bought = code === null ? undefined : await trade(code).catch(() => undefined);
+  const token = bought ?? fragment.get("token");
   if (token !== null) await signInWith(token).catch(() => {});
 }
 

@@ -11,9 +11,12 @@ export function repeat(task: () => Promise<unknown>, pauseMs: number): () => voi
   return () => (stopped = true);
 }
 
+const latest = new Map<string, unknown>();
+
 /** The peer's latest answer to `GET path`. It is kept through failures, which the status line explains. */
 export function usePolled<T>(path: string, pauseMs: number): T | undefined {
-  const [value, setValue] = useState<T>();
-  useEffect(() => repeat(() => ask<T>("GET", path).then(setValue, () => {}), pauseMs), [path, pauseMs]);
-  return value;
+  const [, redraw] = useState({});
+  const take = (value: T) => (latest.set(path, value), redraw({}));
+  useEffect(() => repeat(() => ask<T>("GET", path).then(take, () => {}), pauseMs), [path, pauseMs]);
+  return latest.get(path) as T | undefined;
 }

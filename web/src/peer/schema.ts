@@ -87,6 +87,8 @@ export type FromPeer =
 
 export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "undeleted";
 
+export type Topic = "problem" | "losses" | "damaged" | "last-copy" | "reads-wait" | "reports";
+
 export interface Acknowledgement {
   acked: number;
   name: string;
@@ -200,6 +202,7 @@ export interface Passage {
   before: Ids | null;
   rival: string | null;
   text: string;
+  was: string;
 }
 
 export interface Epoch {
@@ -223,6 +226,7 @@ export interface Expelled {
   epoch: number;
   frees: Cost;
   names: string[];
+  obstacle: string | null;
   still_blocking: string[];
 }
 
@@ -434,12 +438,14 @@ export interface Status {
   reports: number;
   reports_digest: string;
   site: string;
+  sites_in_contact: number;
   stable: number;
   state: "joining" | "member" | "removed" | "rejoining" | "retired" | "revoked";
   stranded: number;
   uptime_seconds: number;
   version: string;
   waits: Wait[];
+  warnings: Warning[];
 }
 
 export interface Wait {
@@ -466,6 +472,11 @@ export interface Wait {
   since: number;
   what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "profile" | "council")[];
   whom: string[];
+}
+
+export interface Warning {
+  text: string;
+  topic: Topic;
 }
 
 export interface Token {

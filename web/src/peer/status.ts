@@ -3,10 +3,13 @@
 import { computed, signal } from "@preact/signals";
 import { ask, Problem } from "./api";
 import { repeat } from "./polling";
-import type { Reach, Status } from "./types";
+import type { Reach, Status, Topic } from "./types";
 
 /** A peer that hangs neither answers nor refuses. */
 const PATIENCE_MS = 5000;
+
+/** Beside a warning of these, "Held by everyone" would be false comfort. */
+const ENDANGERING: Topic[] = ["last-copy", "losses", "damaged"];
 
 export const status = signal<Status>();
 export const contact = signal<"waiting" | "answering" | "silent" | "signed-out">("waiting");
@@ -22,8 +25,12 @@ export const reach = computed<Reach>(() => {
   // A status that was asked for before the last save says nothing about that save.
   if (!peer || savesInStatus.value !== saves.value) return "this-peer";
   // Where this laptop is everyone, an edit is still on one disk.
-  return peer.member_count > 1 ? peer.reach : "this-peer";
+  const isInDoubt = peer.member_count === 1 || peer.state !== "member" || peer.stranded > 0;
+  return isInDoubt || peer.warnings.some(({ topic }) => ENDANGERING.includes(topic)) ? "this-peer" : peer.reach;
 });
+
+/** The council takes no request from an operator who is out of the fleet. */
+export const mayOperate = computed(() => !!status.value?.operator && status.value.state === "member");
 
 /** By the peer's clock, which may differ from the browser's. */
 export function secondsSince(moment: number): number {

@@ -41,13 +41,7 @@ export function ReportPage() {
   const byDoc = useMemo(() => Map.groupBy(reports ?? [], ({ doc }) => doc), [reports]);
   const { shown, more } = useSome(summaries, 8);
   if (!known) return error ? <Empty title="The report cannot be read">{error}</Empty> : null;
-  if (summaries.length === 0) {
-    return (
-      <Empty title="Nothing to report">
-        If this laptop is ever removed while it is out of contact, this page will show what became of your edits.
-      </Empty>
-    );
-  }
+  if (summaries.length === 0) return <NoReports />;
   const revoked = [...new Set(reports!.flatMap(({ author }) => author ?? []))];
   const provisional = reports!.filter(({ provisional }) => provisional).length;
   const markShown = () => {
@@ -101,6 +95,19 @@ export function ReportPage() {
       ))}
       {more}
     </div>
+  );
+}
+
+function NoReports() {
+  const { carries_for } = status.value!;
+  return carries_for.length > 0 ? (
+    <Empty title="Keep this laptop’s documents">
+      None of your own edits needs a report, but they may have the only copy of edits by {names(carries_for)}.
+    </Empty>
+  ) : (
+    <Empty title="Nothing to report">
+      If this laptop is ever removed while it is out of contact, this page will show what became of your edits.
+    </Empty>
   );
 }
 

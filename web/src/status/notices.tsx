@@ -1,12 +1,15 @@
 // The few things worth a line above the page: a removal, a return, a failing disk.
 
 import type { ComponentChildren } from "preact";
-import { count, names, utc } from "../format";
+import { failure } from "../failure";
+import { Undecided } from "../fleet/undecided";
+import { count, utc } from "../format";
+import { Sentence } from "../parts/sentence";
 import { isFinal, status } from "../peer/status";
-import type { Status } from "../peer/types";
+import type { Status, Warning } from "../peer/types";
 import { hasNewReports } from "../report/reading";
 import { route } from "../route";
-import { isRoutine, Sentence } from "./waits";
+import { isRoutine } from "./waits";
 
 export function Notices() {
   const peer = status.value;
@@ -14,25 +17,28 @@ export function Notices() {
   const isBack = peer.state === "member" && peer.stranded === 0;
   return (
     <aside class="notices" aria-label="Notices" aria-live="polite">
-      {peer.problem && (
+      {failure.value && (
         <Notice tone="grave">
-          <Sentence text={`There is a problem: ${peer.problem}.`} />{" "}
-          {peer.losses > 0 && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
+          <b>This page has failed, and your last typing may not be saved.</b> Copy it, and then reload the page. (
+          {failure.value})
         </Notice>
       )}
-      {peer.damaged.length > 0 && (
-        <Notice tone="waiting">
-          This laptop’s disk damaged {names(peer.damaged)}. A good copy is being fetched from other members.
-        </Notice>
-      )}
+      {peer.warnings.map((warning) => (
+        <PeerWarning key={warning.text} {...warning} />
+      ))}
+      <Undecided />
       {isFinal(peer.state) && (
         <Notice tone="grave">
           <b>
             This laptop{peer.state === "retired" ? " has been retired" : "’s access has been revoked"}
             {circumstances(peer)}.
           </b>{" "}
-          What it had not sent is in the <a href="#/report">report</a>, for you to copy. To join again, ask an operator
-          for a new ticket.
+          {peer.reports > 0 && (
+            <>
+              What it had not sent is in the <a href="#/report">report</a>, for you to copy.{" "}
+            </>
+          )}
+          To join again, ask an operator for a new ticket.
         </Notice>
       )}
       {peer.state === "removed" && (
@@ -61,6 +67,18 @@ export function Notices() {
         </Notice>
       )}
     </aside>
+  );
+}
+
+/** In the words that `driftline status` has too. Reports are announced only until they are read, by `Notices`. */
+function PeerWarning({ topic, text }: Warning) {
+  if (topic === "reports") return null;
+  const isGrave = topic === "problem" || topic === "losses" || isFinal(status.peek()!.state);
+  return (
+    <Notice tone={isGrave ? "grave" : "waiting"}>
+      <Sentence text={text} />{" "}
+      {topic === "losses" && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
+    </Notice>
   );
 }
 

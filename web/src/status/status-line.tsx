@@ -1,22 +1,23 @@
 // Always in view: how safe the user's typing is, and how the link is doing. Being offline is said calmly.
 
 import { useComputed } from "@preact/signals";
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
+import { failure } from "../failure";
 import { count, duration, number } from "../format";
 import { contact, isCutOff, reach, status } from "../peer/status";
-import { thisTab } from "../sync/this-tab";
+import { isStorageFragile, thisTab } from "../sync/this-tab";
 
-const STAGES = ["unsaved", "this-peer", "another-site", "everyone"] as const;
-
+/** In the order in which an edit gets there. */
 const LABELS = {
-  unsaved: "Not yet saved",
   "this-peer": "Saved on this laptop",
   "another-site": "Reached another site",
   everyone: "Held by everyone",
 };
 
-/** Saving takes a few milliseconds. Saying so at each keystroke would only flicker. */
-const FLICKER_MS = 250;
+/** A save takes a few milliseconds. One that takes longer than this is pointed out. */
+const SLOW_MS = 250;
+/** "Saving…" stays this long after the peer's answer, so that the line does not flicker from one key to the next. */
+const SETTLING_MS = 500;
 
 export function StatusLine() {
   return (
@@ -31,32 +32,38 @@ function SaveState() {
   const isPending = useComputed(() => thisTab.pending.value.length + thisTab.draftsElsewhere.value > 0).value;
   const isListed = thisTab.unsaved.entries.value.length > 0;
   const hasStatus = useComputed(() => status.value !== undefined).value;
-  const isSlow = useLasting(isPending, FLICKER_MS);
+  const isSlow = useLasting(isPending, SLOW_MS, false);
+  const isSettled = useLasting(!isPending, SETTLING_MS, true);
   if (!hasStatus) return null;
-  const isAwaited = isPending && (isSlow || (!isListed && reach.value !== "this-peer"));
-  const stage = isAwaited || isListed ? "unsaved" : reach.value;
   const refusal = thisTab.pending.value.find((session) => session.refusal.value)?.refusal.value;
+  const [stage, label] = ((): [string, string] => {
+    if (failure.value) return ["unsaved", "Not saving: the page has failed"];
+    if (isSlow) return ["unsaved", "Not yet saved"];
+    if (isListed) return ["unsaved", "Some typing was not saved"];
+    return isSettled ? [reach.value, LABELS[reach.value]] : ["saving", "Saving…"];
+  })();
   return (
     <span class="save-state" role="status" data-stage={stage} data-pending={isPending}>
       <span class="meter" aria-hidden="true">
-        {STAGES.slice(1).map((step) => (
-          <i class={STAGES.indexOf(step) <= STAGES.indexOf(stage) ? "reached" : ""} title={LABELS[step]} />
+        {Object.values(LABELS).map((title, step) => (
+          <i class={step <= Object.keys(LABELS).indexOf(stage) ? "reached" : ""} title={title} />
         ))}
       </span>
-      {isListed && !isAwaited ? "Some typing was not saved" : LABELS[stage]}
+      {label}
       {refusal && `: ${refusal.detail}`}
     </span>
   );
 }
 
-function useLasting(condition: boolean, delayMs: number): boolean {
-  const [hasLasted, setLasted] = useState(false);
-  useEffect(() => {
+/** Whether `condition` holds, and has for `delayMs`. */
+function useLasting(condition: boolean, delayMs: number, atFirst: boolean): boolean {
+  const [hasLasted, setLasted] = useState(atFirst);
+  useLayoutEffect(() => {
     if (!condition) return setLasted(false);
     const timer = setTimeout(() => setLasted(true), delayMs);
     return () => clearTimeout(timer);
   }, [condition]);
-  return hasLasted;
+  return condition && hasLasted;
 }
 
 function Connection() {
@@ -69,7 +76,7 @@ function Connection() {
   );
   const keeping = thisTab.isOverflowing.value
     ? "Keep this tab open: the browser cannot store your typing."
-    : "This browser keeps your typing.";
+    : `This browser keeps your typing${isStorageFragile.value ? ", but could lose the last minute of it in a crash" : ""}.`;
   if (contact.value === "silent") return line("waiting", `Driftline is not running, or not answering. ${keeping}`);
   if (!peer) return null;
   if (contact.value === "signed-out") return line("waiting", `Signed out. Run “driftline open” to go on. ${keeping}`);
@@ -86,6 +93,8 @@ function Connection() {
   if (peer.state !== "member") return line("away", "Not syncing with the fleet");
   if (peer.member_count === 1) return line("well", "The only member so far");
   if (peer.in_contact <= 1) return line("away", "Offline. Keep writing: it will be sent later.");
-  if (isCutOff.value) return line("away", `Offline, with ${count(peer.in_contact - 1, "other member")} in reach`);
-  return line("well", `${number(peer.in_contact)} of ${number(peer.member_count)} members in contact`);
+  const members = `${number(peer.in_contact)} of ${number(peer.member_count)} members in contact`;
+  if (!isCutOff.value) return line("well", members);
+  if (peer.sites_in_contact > 1) return line("away", `${members}, at ${count(peer.sites_in_contact, "site")}`);
+  return line("away", `Offline, with ${count(peer.in_contact - 1, "other member")} in reach`);
 }

@@ -1,6 +1,7 @@
 // Whatever is waiting, in the peer's own words: for what or whom, and what to do.
 
 import { duration } from "../format";
+import { Sentence } from "../parts/sentence";
 import { secondsSince, status } from "../peer/status";
 import type { Wait } from "../peer/types";
 
@@ -9,11 +10,6 @@ export function isRoutine({ what, remedy }: Wait): boolean {
   if (remedy === "patience") return true;
   const isOwnAdmission = status.value?.state !== "member" && (what.includes("join") || what.includes("return"));
   return !isOwnAdmission && ["connect", "connect-or-remove", "connect-or-restore"].includes(remedy);
-}
-
-/** Commands come between backticks. */
-export function Sentence({ text }: { text: string }) {
-  return <>{text.split("`").map((part, at) => (at % 2 === 1 ? <code>{part}</code> : part))}</>;
 }
 
 export function Waits() {

@@ -4,6 +4,8 @@
 // each write also goes to IndexedDB, which syncs it within moments. Writes are stamped, and `localStorage` notes the
 // last stamp that it took. Whatever IndexedDB has with a later one was lost in a crash, and is written again.
 
+import { signal } from "@preact/signals";
+import { commit, openDatabase, resultOf } from "../database";
 import type { Store } from "../storage";
 
 const LAST_STAMP = "driftline.written";
@@ -11,6 +13,8 @@ const TABLE = "writes";
 
 /** By then `localStorage` has long had a write on its own disk. */
 const KEPT_MS = 3600 * 1000;
+
+const RETRY_MS = 2000;
 
 interface Write {
   key: string;
@@ -20,6 +24,8 @@ interface Write {
 }
 
 export class DurableStore implements Store {
+  /** Writes are not reaching IndexedDB, so a crash of the browser could take the last minute of them. */
+  readonly isFailing = signal(false);
   private database?: IDBDatabase;
   private readonly unsynced = new Map<string, Write>();
   private isSyncing = false;
@@ -29,10 +35,7 @@ export class DurableStore implements Store {
   /** Must be over before the first write. If the browser has no IndexedDB to give, `localStorage` is all there is. */
   async recover(): Promise<void> {
     try {
-      const opening = indexedDB.open("driftline");
-      opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE, { keyPath: "key" });
-      this.database = await resultOf(opening);
-      const table = this.database.transaction(TABLE, "readwrite").objectStore(TABLE);
+      const table = (await this.begin()).objectStore(TABLE);
       const writes = await resultOf<Write[]>(table.getAll());
       const last = this.lastStamp;
       for (const { key, stamp } of writes) if (stamp <= last && stamp < Date.now() - KEPT_MS) table.delete(key);
@@ -86,21 +89,37 @@ export class DurableStore implements Store {
     }
   }
 
-  private sync(): void {
-    if (this.isSyncing || this.unsynced.size === 0 || !this.database) return;
-    const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
-    for (const write of this.unsynced.values()) transaction.objectStore(TABLE).put(write);
-    this.unsynced.clear();
+  private async sync(): Promise<void> {
+    if (this.isSyncing) return;
     this.isSyncing = true;
-    transaction.oncomplete = transaction.onabort = () => ((this.isSyncing = false), this.sync());
-    // Or a tab that is frozen now would hold up the others.
-    transaction.commit();
+    while (this.unsynced.size > 0) {
+      try {
+        await this.writeUnsynced();
+        this.isFailing.value = false;
+      } catch {
+        this.isFailing.value = true;
+        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      }
+    }
+    this.isSyncing = false;
   }
-}
 
-function resultOf<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
+  private async writeUnsynced(): Promise<void> {
+    const transaction = await this.begin();
+    const writes = [...this.unsynced.values()];
+    for (const write of writes) transaction.objectStore(TABLE).put(write);
+    await commit(transaction);
+    for (const write of writes) if (this.unsynced.get(write.key) === write) this.unsynced.delete(write.key);
+  }
+
+  /** A browser may close the database at any time, as it does when the site's data is cleared. */
+  private async begin(): Promise<IDBTransaction> {
+    const begin = (database: IDBDatabase) => database.transaction(TABLE, "readwrite", { durability: "strict" });
+    try {
+      if (this.database) return begin(this.database);
+    } catch {
+      // It has been closed.
+    }
+    return begin((this.database = await openDatabase("driftline", TABLE)));
+  }
 }

@@ -1,5 +1,6 @@
 // The tab that the page runs in.
 
+import { failure } from "../failure";
 import { openSocket } from "../peer/api";
 import { repeat } from "../peer/polling";
 import { noteSaved, status } from "../peer/status";
@@ -9,6 +10,8 @@ import { browserLocks } from "./locks";
 import { Tab } from "./tab";
 
 const store = new DurableStore(browserStore());
+
+export const isStorageFragile = store.isFailing;
 
 export const thisTab = new Tab({
   store,
@@ -25,5 +28,5 @@ export async function lookAfterTyping(): Promise<void> {
   thisTab.refresh();
   repeat(() => thisTab.adoptDrafts(), 500);
   addEventListener("storage", () => thisTab.refresh());
-  addEventListener("beforeunload", (event) => thisTab.isAllStored || event.preventDefault());
+  addEventListener("beforeunload", (event) => (thisTab.isAllStored && !failure.peek()) || event.preventDefault());
 }

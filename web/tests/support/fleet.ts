@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
-import { createSocket } from "node:dgram";
+import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -31,7 +31,7 @@ export async function stop(child: ChildProcess | undefined, signal: NodeJS.Signa
 }
 
 /** Below the range that the system hands out, so that it is still free after a restart. */
-async function freePort(): Promise<number> {
+export async function freePort(): Promise<number> {
   const server = createServer();
   const port = randomInt(12_000, 32_000);
   try {
@@ -134,20 +134,22 @@ export class Peer {
   }
 }
 
-/** Relays one ship's packets to the station and back, unless it is cut. */
+/** Relays the packets of a ship's laptops to the station and back, unless it is cut. */
 class Link {
   isCut = false;
 
   async open(stationPort: number): Promise<number> {
-    const socket = createSocket("udp4");
-    let shipPort = 0;
-    socket.on("message", (packet, { port }) => {
-      if (port !== stationPort) shipPort = port;
-      if (!this.isCut && shipPort) socket.send(packet, port === stationPort ? shipPort : stationPort, "127.0.0.1");
+    const front = createSocket("udp4");
+    const backs = new Map<number, Socket>();
+    const pass = (packet: Buffer, socket: Socket, port: number) => this.isCut || socket.send(packet, port, "127.0.0.1");
+    const backFor = (port: number) => createSocket("udp4", (reply) => pass(reply, front, port)).bind(0, "127.0.0.1");
+    front.on("message", (packet, { port }) => {
+      if (!backs.has(port)) backs.set(port, backFor(port));
+      pass(packet, backs.get(port)!, stationPort);
     });
-    await once(socket.bind(0, "127.0.0.1"), "listening");
-    onTestFinished(() => void socket.close());
-    return socket.address().port;
+    await once(front.bind(0, "127.0.0.1"), "listening");
+    onTestFinished(() => [front, ...backs.values()].forEach((socket) => socket.close()));
+    return front.address().port;
   }
 }
 

@@ -120,6 +120,7 @@ pub async fn expel(peer: &Client, Expel { names, sites, reason, preview, wait }:
         }
         false => format!("The council has {verb}d {who}, in epoch {}. That frees about {frees} here.", done.epoch),
     })?;
+    done.obstacle.map_or(Ok(()), say)?;
     match &done.still_blocking[..] {
         [] => Ok(()),
         others => say(format!("Cleanup also waits for {}.", list(others))),

@@ -6,6 +6,7 @@ use crate::Client;
 use crate::http::fleet::Fleet;
 use crate::http::operate::{Expel, Expelled};
 use crate::http::status::Status;
+use crate::http::warnings::Warning;
 use anyhow::{Result, bail};
 use clap::Args;
 use driftline_protocol::api::{Reach, State};
@@ -27,7 +28,7 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
     }
     let status: Status = peer.get("/v1/status").await?;
     let mut lines = vec![("This peer", standing(&status))];
-    lines.extend(warnings(&status).into_iter().map(|warning| ("Note", warning)));
+    lines.extend(status.warnings.iter().map(|warning| ("Note", note(warning))));
     if status.epoch > 0 && !ask.format.json {
         let fleet: Fleet = peer.get("/v1/fleet").await?;
         lines.extend([("Your edits", edits(&status, &fleet)), ("Contact", contact(&status, &fleet))]);
@@ -87,38 +88,8 @@ fn standing(status: &Status) -> String {
     format!("{} at {} {what}.", status.name, status.site)
 }
 
-fn warnings(status: &Status) -> Vec<String> {
-    let mut warnings = Vec::new();
-    warnings.extend(status.problem.as_ref().map(|problem| format!("There is a problem: {problem}.")));
-    if !status.damaged.is_empty() {
-        warnings.push(format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
-    }
-    if !status.carries_for.is_empty() {
-        let authors = list(&status.carries_for);
-        let advice = match status.state {
-            State::Retired | State::Revoked => {
-                "It cannot send them, so `driftline export` the documents and keep those"
-            }
-            _ => "Keep it until they have reached another site",
-        };
-        warnings.push(format!("This disk may have the only copy of edits by {authors}. {advice}."));
-    }
-    if status.reads_wait {
-        warnings.push(
-            "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
-             If nobody in contact can vouch for the text, it answers with what it has after four minutes."
-                .into(),
-        );
-    }
-    if status.dropped > 0 {
-        let edits = count(status.dropped, "edit");
-        warnings.push(format!("This peer dropped {edits} by a revoked one; `driftline reports` has the text."));
-    }
-    if status.reports > status.dropped {
-        let edits = count(status.reports - status.dropped, "edit");
-        warnings.push(format!("`driftline reports` says what became of {edits} that the fleet lacked."));
-    }
-    warnings
+fn note(Warning { topic, text }: &Warning) -> String {
+    topic.command().map_or_else(|| text.clone(), |command| format!("{text} See `{command}`."))
 }
 
 fn edits(status: &Status, fleet: &Fleet) -> String {
@@ -182,7 +153,9 @@ fn documents(status: &Status) -> String {
         }
         None if !status.damaged.is_empty() => format!("{} damaged", status.damaged.len()),
         None if !status.confirmed => "Not yet known to have all that the others have, so they may be old".into(),
-        None if status.in_contact == 1 && status.member_count > 1 => "They may lack what others wrote lately".into(),
+        None if status.in_contact == 1 && (status.member_count > 1 || status.state != State::Member) => {
+            "They may lack what others wrote lately".into()
+        }
         None if status.waits.iter().any(|wait| wait.remedy == Remedy::Patience) => "More is on its way".into(),
         None => "Up to date with everyone in contact".into(),
     };
@@ -205,6 +178,7 @@ async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&
     let preview: Expelled = peer.post("/v1/fleet/remove", &Expel { names, preview: true, ..Expel::default() }).await?;
     let (who, frees) = (list(&preview.names), count(preview.frees.markers, "marker"));
     lines.push(("", format!("Removing {who} would free about {frees} ({}).", bytes(preview.frees.bytes))));
+    lines.extend(preview.obstacle.map(|obstacle| ("", obstacle)));
     lines.extend(first.removal_at.map(|at| ("", format!("The fleet's policy will do that on {} or later.", date(at)))));
     Ok(lines)
 }

@@ -25,7 +25,7 @@ pub struct Guard {
     /// It reads `/metrics`, and nothing else. Nobody can work `token` out from it.
     pub(crate) metrics_token: String,
     pub(super) codes: Codes,
-    run: Run,
+    pub(super) run: Run,
     allowed_hosts: Vec<String>,
     allowed_origins: Vec<String>,
     page_policy: HeaderValue,

@@ -77,10 +77,12 @@ impl Loss {
     }
 }
 
+pub(super) const HARM: &str = "damage to a disk may have cost edits";
+
 /// For [`Status::problem`](super::status::Status::problem).
 pub(super) fn problem(losses: usize) -> Option<String> {
     let reports = count(losses, "report");
-    (losses > 0).then(|| format!("damage to a disk may have cost edits; read the {reports} with `driftline losses`"))
+    (losses > 0).then(|| format!("{HARM}; read the {reports} with `driftline losses`"))
 }
 
 /// What damage has cost this peer, oldest first

@@ -19,6 +19,7 @@ mod socket;
 pub mod status;
 mod unaccented;
 pub mod waits;
+pub mod warnings;
 mod websocket;
 mod whom;
 

@@ -4,6 +4,7 @@ use super::fleet::{Cost, Policy};
 use super::waits::waits;
 use super::whom::{self, Whom};
 use super::{Answer, App, Body, cleanup};
+use crate::cli::words::list;
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
@@ -120,6 +121,8 @@ pub struct Expelled {
     /// An estimate, for this peer.
     pub frees: Cost,
     pub still_blocking: Vec<String>,
+    /// In a preview: why it cannot be done now, in a sentence.
+    pub obstacle: Option<String>,
 }
 
 /// Stop waiting for members. They return by themselves when next in contact
@@ -181,8 +184,8 @@ async fn expel(app: App, mut wait: Wait, it: Expel, event: EpochKind) -> Answer<
         _ => Motion::Remove { peers, reason },
     };
     let _ = submit(&app, wait, motion).await?;
-    expelled.epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
-    Ok(Json(expelled))
+    let epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
+    Ok(Json(Expelled { epoch, obstacle: None, ..expelled }))
 }
 
 /// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
@@ -194,7 +197,10 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
         (Some(_), None) => 1.0,
         (Some(first), Some(next)) => 1.0 - next.silent_for.div_duration_f64(first.silent_for),
     };
+    let awaited = node.names_of(&cleanup::awaited_voters(node, ledger));
+    let obstacle = format!("That cannot be done now: the council needs contact with {} to decide it.", list(&awaited));
     Expelled {
+        obstacle: (!awaited.is_empty()).then_some(obstacle),
         names: node.names_of(peers),
         epoch: ledger.epoch(),
         frees: Cost::of((node.peer.health().markers as f64 * freed_share) as u64),

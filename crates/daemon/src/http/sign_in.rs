@@ -5,6 +5,7 @@ use axum::http::{HeaderName, HeaderValue};
 use axum::{Json, extract::State};
 use driftline_node::problem::Code;
 use driftline_node::{hex, random};
+use ring::hmac;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -21,6 +22,8 @@ pub(super) const RUN: HeaderName = HeaderName::from_static("driftline-run");
 pub(super) struct Run {
     pub name: HeaderValue,
     pub token: String,
+    /// Buys `token`. A browser makes it with a key that it can keep and use but not read, and only HMAC has such keys.
+    code: String,
 }
 
 impl Run {
@@ -28,7 +31,9 @@ impl Run {
         let name = hex(&random::<16>());
         let key = blake3::derive_key("Driftline 2027 token for one run", lasting_token.as_bytes());
         let token = blake3::keyed_hash(&key, name.as_bytes()).to_string();
-        Run { name: name.try_into().expect("hex fits in a header"), token }
+        let browser_key = blake3::derive_key("Driftline 2027 key for a browser", lasting_token.as_bytes());
+        let code = hex(hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &browser_key), name.as_bytes()).as_ref());
+        Run { name: name.try_into().expect("hex fits in a header"), token, code }
     }
 }
 
@@ -65,6 +70,10 @@ pub(super) async fn issue_code(State(app): State<App>) -> Json<SignInCode> {
 /// Trade a code for the token
 #[utoipa::path(post, path = "/v1/sign-in", security(()), request_body = SignInCode, responses((status = OK, body = Token)))]
 pub(super) async fn sign_in(State(app): State<App>, Body(offered): Body<SignInCode>) -> Answer<Token> {
+    let run = &app.guard.run;
+    if run.code.as_bytes().ct_eq(offered.code.as_bytes()).into() {
+        return Ok(Json(Token { token: run.token.clone() }));
+    }
     let mut codes = app.guard.codes.good();
     match codes.extract_if(.., |(code, _)| code.as_bytes().ct_eq(offered.code.as_bytes()).into()).next() {
         Some(_) => Ok(Json(Token { token: app.guard.token.clone() })),

@@ -2,6 +2,7 @@
 
 use super::attempts::{Attempt, attempts};
 use super::waits::{Wait, waits};
+use super::warnings::{Warning, warnings};
 use super::{Answer, App, Body, cleanup, losses};
 use axum::Json;
 use axum::extract::{self, Query};
@@ -13,6 +14,7 @@ use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::wait::Remedy;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -57,6 +59,8 @@ pub struct Status {
     pub dropped: usize,
     pub catch_up: Option<CatchUp>,
     pub in_contact: usize,
+    /// Its own included.
+    pub sites_in_contact: usize,
     pub member_count: usize,
     pub members: Vec<Acknowledgement>,
     /// The members that hold up cleanup.
@@ -66,7 +70,9 @@ pub struct Status {
     pub waits: Vec<Wait>,
     /// While no other site is in contact, each address that is being tried. Otherwise those of peers that only TCP reaches.
     pub attempts: Vec<Attempt>,
-    /// Something that its user should know, in a sentence.
+    /// All that its user should be warned of, in words.
+    pub warnings: Vec<Warning>,
+    /// The gravest of those, in one sentence.
     pub problem: Option<String>,
     /// The fleet will not let this peer in as things are, and `problem` says why.
     pub refused: bool,
@@ -129,14 +135,12 @@ impl Status {
         });
         let waits = waits(node);
         let problems = waits.iter().filter(|wait| wait.problem && wait.remedy != Remedy::MendDisk).map(Wait::clause);
-        let problem = node
-            .trouble
-            .iter()
-            .cloned()
-            .chain(losses::problem(losses))
-            .chain(problems)
-            .reduce(|all, next| format!("{all}; also, {next}"));
-        Status {
+        let problems = Vec::from_iter(node.trouble.iter().cloned().chain(problems));
+        let problem =
+            problems.iter().cloned().chain(losses::problem(losses)).reduce(|all, next| format!("{all}; also, {next}"));
+        let reached = ledger.roster().members().filter(|member| node.peer.network().contact().contains(member.id));
+        let sites = BTreeSet::from_iter(reached.map(|member| &member.profile.site).chain([&node.profile.site]));
+        let status = Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
             key: hex(&node.profile.key.0),
@@ -166,6 +170,7 @@ impl Status {
                 seconds_left: node.history.seconds_left(health.behind),
             }),
             in_contact: node.peer.network().contact().len().max(1),
+            sites_in_contact: sites.len(),
             member_count: ledger.roster().members().count(),
             members: members.collect(),
             blockers: cleanup::blockers(node, ledger).iter().map(|blocker| node.name_of(blocker.peer)).collect(),
@@ -175,13 +180,15 @@ impl Status {
                 at: epoch.wall.unix_seconds,
             }),
             attempts: attempts(node),
+            warnings: Vec::new(),
             problem,
             refused: waits.iter().any(|wait| wait.remedy == Remedy::JoinAgain),
             waits,
             damaged: health.damaged.iter().map(ToString::to_string).collect(),
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,
-        }
+        };
+        Status { warnings: warnings(&status, &problems), ..status }
     }
 }
 

@@ -1,0 +1,97 @@
+// What the page says of the fleet and of this laptop's place in it, and what it offers an operator.
+
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import type { Fleet, Status } from "../src/peer/types";
+import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
+import { freePort, lonePeer, Peer, stationAndShip } from "./support/fleet";
+
+/** The fleet view of a peer whose answers are changed on their way. */
+async function viewOf(status: Partial<Status>, rewrite = (fleet: Fleet) => fleet): Promise<Page> {
+  const [peer, profile] = [await lonePeer(), await newProfile(PHONE)];
+  const [json, fleet] = [{ ...(await peer.status()), ...status }, rewrite(await peer.ask<Fleet>("GET", "/fleet"))];
+  await profile.route("**/v1/status*", (route) => route.fulfill({ json }));
+  await profile.route("**/v1/fleet", (route) => route.fulfill({ json: fleet }));
+  const page = await visit(peer, "#/fleet", profile);
+  await comesToSay(page, "Members in contact");
+  return page;
+}
+
+test("a retired laptop with the last copy of a shipmate's log gets the warning that `status` gives", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const address = `127.0.0.1:${await freePort()}`;
+  const aboard = ["--listen", address, "--advertise", "none"];
+  const mate = await new Peer("cy", "aurora").setUp("join", await station.command("invite"), ...aboard);
+  await ship.restartWith((settings) => settings.replace("[addresses]", `[addresses]\ncy = "${address}"`));
+  await station.create("log.md", "Day 1.");
+  for (const peer of [ship, mate]) await peer.comesToShow("log.md", "Day 1.");
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(3);
+  link.isCut = true;
+  await mate.edit("log.md", [6, 0, " Day 2."]);
+  await ship.comesToShow("log.md", "Day 1. Day 2.");
+  await mate.kill();
+  await station.command("retire", "bo", "cy");
+  link.isCut = false;
+
+  const page = await visit(ship, "#/report");
+  await comesToSay(page, "This laptop has been retired");
+  const [warning] = /This disk may have the only copy of edits by cy.*/.exec(await ship.command("status"))!;
+  await comesToSay(page, warning.replaceAll("`", ""));
+  await page.locator("main .empty").waitFor();
+  expect(await page.locator("body").innerText()).not.toMatch(/Held by everyone|Nothing to report/);
+});
+
+test("a request that the council cannot decide promises nothing, and Escape does not pass for cancelling it", async () => {
+  const { station, link } = await stationAndShip(["ada", "bo"]);
+  const page = await visit(station, "#/fleet");
+  link.isCut = true;
+  await comesToSay(page, "Cleanup is waiting for the council");
+  const obstacle = "cannot be done now: the council needs contact with bo";
+  expect(await station.command("remove", "bo", "--preview")).toContain(obstacle);
+  await page.locator("button.site", { hasText: "aurora" }).click();
+  await page.getByRole("button", { name: "Retire bo" }).click();
+  await comesToSay(page, obstacle);
+  await page.getByRole("button", { name: "Retire", exact: true }).click();
+  await page.getByRole("dialog", { name: "Retire bo?" }).getByText("cannot be cancelled").waitFor();
+  await page.keyboard.press("Escape");
+  await page
+    .locator(".notices")
+    .getByText(/Retire bo: .*cannot be cancelled/)
+    .waitFor();
+});
+
+test("an invitation's command has a name and a site, and its days have a limit", async () => {
+  const page = await visit(await lonePeer(), "#/fleet");
+  await page.getByRole("button", { name: "Invite" }).click();
+  await page.getByLabel("Days").fill("99999");
+  expect(await page.locator("input:invalid").count()).toBe(1);
+  await page.getByLabel("Days").fill((await page.getByLabel("Days").getAttribute("max"))!);
+  await page.keyboard.press("Enter");
+  await comesToSay(page, /driftline join \S+ --name NAME --site SITE/);
+  await page.getByLabel("laptop’s name").fill("cy");
+  await page.getByLabel("ship or station").fill("Dumont d'Urville");
+  await comesToSay(page, `--name cy --site 'Dumont d'\\''Urville'`);
+});
+
+test("a hub that reaches other sites is not offline", async () => {
+  const page = await viewOf({ in_contact: 3, member_count: 9, sites_in_contact: 3 });
+  expect(await page.locator(".connection").textContent()).toBe("3 of 9 members in contact, at 3 sites");
+});
+
+test("an operator who has been retired is offered no invitation", async () => {
+  const page = await viewOf({ state: "retired" });
+  expect(await page.getByRole("button", { name: "Invite" }).count()).toBe(0);
+});
+
+test("a site whose new laptop is only removed says so, and its dialog fits a phone", async () => {
+  const page = await viewOf({}, (fleet) => {
+    const laptop = { ...fleet.members[0], site: "aurora", name: "chief_engineers_second_spare_laptop_in_the_hold" };
+    fleet.members.push({ ...laptop, key: "1", standing: "retired" }, { ...laptop, key: "2", standing: "removed" });
+    return fleet;
+  });
+  const site = page.locator("button.site", { hasText: "aurora" });
+  expect(await site.locator("small").textContent()).toBe("removed");
+  await site.click();
+  await page.getByRole("button", { name: "Revoke" }).waitFor();
+  await isUsable(page);
+});

@@ -16,6 +16,15 @@ pub const METHOD: &str = "SIGKILL, then every write and truncation since each fi
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
+/// What can strike a process in the middle of its writes.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// It is killed.
+    Crash,
+    /// Its writes fail, until [`Watch::make_room`].
+    FullDisk,
+}
+
 /// One folder, whose unsynced writes can be lost. Use it only while the process is frozen or gone.
 pub struct Watch {
     watched: PathBuf,
@@ -39,6 +48,22 @@ impl Watch {
     pub fn prepare(&self, command: &mut Command) {
         command.env("LD_PRELOAD", self.notes.join("shim.so"));
         command.env("POWERCUT_WATCHED", &self.watched).env("POWERCUT_NOTES", &self.notes);
+    }
+
+    /// The same, and the fault strikes just before that call. Writes, truncations, syncs, renames and deletions count, from one.
+    pub fn prepare_to_fail(&self, command: &mut Command, fault: Fault, call: u32) {
+        self.prepare(command);
+        command.env("POWERCUT_FAULT", format!("{fault:?} {call}"));
+    }
+
+    /// Whether the process has come to that call.
+    pub fn has_struck(&self) -> bool {
+        self.notes.join("struck").exists()
+    }
+
+    /// Ends a [`Fault::FullDisk`], if it has struck.
+    pub fn make_room(&self) {
+        let _unless_it_has_not = fs::remove_file(self.notes.join("struck"));
     }
 
     /// Counts all that is in the folder as synced, as after putting another disk in.

@@ -14,12 +14,17 @@ use std::mem::ManuallyDrop;
 use std::os::fd::FromRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
 const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
+const SIGKILL: c_int = 9;
+const ENOSPC: c_int = 28;
 
 unsafe extern "C" {
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    safe fn raise(signal: c_int) -> c_int;
+    safe fn __errno_location() -> *mut c_int;
 }
 
 static FOLDERS: LazyLock<Option<(PathBuf, PathBuf)>> =
@@ -37,10 +42,10 @@ enum Call {
     Sync,
 }
 
-/// Where the notes for this descriptor go, if it is a watched file.
+/// Where the notes for this descriptor go, if it is a watched file or folder.
 fn notes_of(file: &File, link: &str) -> Option<PathBuf> {
     let (watched, notes) = FOLDERS.as_ref()?;
-    let metadata = file.metadata().ok().filter(|metadata| metadata.is_file())?;
+    let metadata = file.metadata().ok().filter(|metadata| metadata.is_file() || metadata.is_dir())?;
     fs::read_link(link).ok()?.starts_with(watched).then(|| notes.join(metadata.ino().to_string()))
 }
 
@@ -54,7 +59,21 @@ fn note(link: &str, notes: &PathBuf, offset: u64, count: u64) -> io::Result<()> 
     File::options().create(true).append(true).open(notes)?.write_all(&[head, old].concat())
 }
 
-fn around<T: Default + PartialEq>(fd: c_int, call: Call, real: impl FnOnce() -> T) -> T {
+/// Counts one call, and lets the fault strike if it is due. Says whether the disk is full.
+fn count_call() -> bool {
+    static CALLS: AtomicU32 = AtomicU32::new(1);
+    let (Ok(fault), Some((_, notes))) = (std::env::var("POWERCUT_FAULT"), &*FOLDERS) else { return false };
+    let (kind, due) = fault.split_once(' ').expect("a fault has a kind and a call");
+    if due.parse() == Ok(CALLS.fetch_add(1, Ordering::Relaxed)) {
+        File::create(notes.join("struck")).expect("a fault can be noted");
+        if kind == "Crash" {
+            raise(SIGKILL);
+        }
+    }
+    notes.join("struck").exists()
+}
+
+fn around<T: Default + PartialEq + From<i8>>(fd: c_int, call: Call, real: impl FnOnce() -> T) -> T {
     if fd < 0 {
         return real();
     }
@@ -62,6 +81,11 @@ fn around<T: Default + PartialEq>(fd: c_int, call: Call, real: impl FnOnce() -> 
     let mut file = ManuallyDrop::new(unsafe { File::from_raw_fd(fd) });
     let link = format!("/proc/self/fd/{fd}");
     let Some(notes) = notes_of(&file, &link) else { return real() };
+    if count_call() && matches!(call, Call::Write(_) | Call::WriteAt(..)) {
+        // SAFETY: errno is this thread's own.
+        unsafe { *__errno_location() = ENOSPC };
+        return T::from(-1);
+    }
     let turn = TURNS.lock().expect("nothing panics under it").entry(notes.clone()).or_default().clone();
     let _turn = turn.lock();
     let (offset, count) = match call {
@@ -81,29 +105,37 @@ fn around<T: Default + PartialEq>(fd: c_int, call: Call, real: impl FnOnce() -> 
     real()
 }
 
+/// For a call that needs no notes, since it counts as synced at once.
+fn counted(real: impl FnOnce() -> c_int) -> c_int {
+    count_call();
+    real()
+}
+
 macro_rules! stand_in {
-    ($($name:ident($fd:ident $(, $argument:ident: $kind:ty)*) -> $result:ty = $call:expr;)*) => {$(
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty = $wrap:ident($($first:expr),*);)*) => {$(
         /// # Safety
         /// As for the C library's function of this name.
         #[unsafe(no_mangle)]
-        pub unsafe extern "C" fn $name($fd: c_int $(, $argument: $kind)*) -> $result {
-            type Real = unsafe extern "C" fn(c_int $(, $kind)*) -> $result;
+        pub unsafe extern "C" fn $name($($argument: $kind),*) -> $result {
+            type Real = unsafe extern "C" fn($($kind),*) -> $result;
             // SAFETY: the next definition of this name is the C library's, which has this signature.
             let real = unsafe {
                 std::mem::transmute::<*mut c_void, Real>(dlsym(RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast()))
             };
             // SAFETY: the caller's arguments go on unchanged.
-            around($fd, $call, || unsafe { real($fd $(, $argument)*) })
+            $wrap($($first,)* || unsafe { real($($argument),*) })
         }
     )*};
 }
 
 stand_in! {
-    write(fd, bytes: *const c_void, count: usize) -> isize = Call::Write(count);
-    pwrite(fd, bytes: *const c_void, count: usize, offset: i64) -> isize = Call::WriteAt(offset, count);
-    pwrite64(fd, bytes: *const c_void, count: usize, offset: i64) -> isize = Call::WriteAt(offset, count);
-    ftruncate(fd, len: i64) -> c_int = Call::Truncate(len);
-    ftruncate64(fd, len: i64) -> c_int = Call::Truncate(len);
-    fsync(fd) -> c_int = Call::Sync;
-    fdatasync(fd) -> c_int = Call::Sync;
+    write(fd: c_int, bytes: *const c_void, count: usize) -> isize = around(fd, Call::Write(count));
+    pwrite(fd: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize = around(fd, Call::WriteAt(offset, count));
+    pwrite64(fd: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize = around(fd, Call::WriteAt(offset, count));
+    ftruncate(fd: c_int, len: i64) -> c_int = around(fd, Call::Truncate(len));
+    ftruncate64(fd: c_int, len: i64) -> c_int = around(fd, Call::Truncate(len));
+    fsync(fd: c_int) -> c_int = around(fd, Call::Sync);
+    fdatasync(fd: c_int) -> c_int = around(fd, Call::Sync);
+    rename(from: *const c_char, to: *const c_char) -> c_int = counted();
+    unlink(path: *const c_char) -> c_int = counted();
 }

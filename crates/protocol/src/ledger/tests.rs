@@ -1,4 +1,5 @@
 mod forgeries;
+mod frozen;
 
 use super::*;
 use crate::change::Index;

@@ -1,0 +1,8 @@
+//! Folders that earlier builds made, opened by this one. They are in `rigs/upgrade/kept`: see docs/upgrading.md.
+
+mod interruptions;
+mod kept;
+mod opening;
+#[allow(dead_code, reason = "the other process tests use the rest")]
+#[path = "../processes/station.rs"]
+mod station;

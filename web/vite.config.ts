@@ -6,7 +6,7 @@ const patient = { testTimeout: 600_000, hookTimeout: 600_000, expect: { poll: { 
 // Node.js has them by default from version 22.
 const WEBSOCKETS = "WebSocket" in globalThis ? [] : ["--experimental-websocket"];
 
-const OF_SAVING = ["tests/{typing,restarts,unsaved,storage,failures,preview}.test.ts"];
+const OF_SAVING = ["tests/{typing,restarts,unsaved,storage,failures,preview,keys}.test.ts"];
 
 export default defineConfig({
   build: { rolldownOptions: { input: ["index.html", "demo.html"] }, chunkSizeWarningLimit: 600 },

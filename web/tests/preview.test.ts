@@ -1,7 +1,8 @@
-import type { Page } from "playwright-core";
+import type { Locator, Page } from "playwright-core";
 import { expect, test } from "vitest";
+import type { Patch } from "../src/peer/types";
 import { previewLink } from "../src/route";
-import { comesToSay, isUsable, newProfile, testInChromium, visit } from "./support/browser";
+import { comesToSay, isUsable, newProfile, openDoc, testInChromium, visit } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "plans/cargo.md";
@@ -105,3 +106,115 @@ testInChromium("paper has the document in black, who printed it and when, and wh
     ["rgb(0, 0, 0)", "none"],
   ]);
 });
+
+const valves = (count: number, words = "") =>
+  Array.from({ length: count }, (_, index) => `- [ ] Valve ${index + 1}.${words}\n`).join("");
+
+const centreOf = async (locator: Locator) => {
+  const { x, y, width, height } = (await locator.boundingBox())!;
+  return [x + width / 2, y + height / 2] as const;
+};
+
+test.each<[string, number, number, Patch]>([
+  ["adds an item above a long list", 100, 50, [0, 0, "- [ ] Valve 0.\n"]],
+  ["adds one above a list too short to scroll", 5, 3, [0, 0, "- [ ] Valve 0.\n"]],
+  ["deletes its first item", 5, 3, [0, 15, ""]],
+  ["splits the list with a heading", 100, 50, [15, 0, "\n# Aft\n\n"]],
+])("the box under the pointer stays there when a colleague %s", async (_name, count, number, patch) => {
+  const peer = await lonePeer();
+  await peer.create(DOC, valves(count));
+  const page = await visit(peer, previewLink(DOC));
+  await box(page, `Valve ${number}.`).hover();
+  const [x, y] = await centreOf(box(page, `Valve ${number}.`));
+  await peer.edit(DOC, [valves(count).length, 0, "\nChanged"], patch);
+  await page.locator(".preview").getByText("Changed").waitFor();
+  await page.mouse.click(x, y);
+  await expect.poll(async () => (await peer.text(DOC)).match(/\[x\].*/g)).toEqual([`[x] Valve ${number}.`]);
+});
+
+test("a box that slides into the place of a deleted one takes no click at once, and a selection outlasts that", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, `${valves(3)}\nSigned`);
+  const page = await visit(peer, previewLink(DOC));
+  await page.locator(".preview").getByText("Signed").selectText();
+  await box(page, "Valve 2.").hover();
+  const hit = await page.evaluateHandle(
+    ([x, y]) => ({
+      afterDrawing: new Promise((resolve) => {
+        const observer = new MutationObserver(() => resolve(document.elementFromPoint(x, y)!.tagName));
+        observer.observe(document.querySelector(".preview")!, { childList: true, subtree: true });
+      }),
+    }),
+    await centreOf(box(page, "Valve 2.")),
+  );
+  await peer.edit(DOC, [15, 15, ""]);
+  expect(await hit.evaluate(({ afterDrawing }) => afterDrawing)).not.toBe("INPUT");
+  expect(await page.evaluate(() => getSelection()!.toString().trim())).toBe("Signed");
+});
+
+test("the preview and the editor open where the other was, and F2 works in both", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, `${FILLER}## Stores\n\n### Flour\n`);
+  const page = await openDoc(peer, DOC);
+  const isInEditor = () =>
+    expect.poll(async () => (await centreOf(page.locator(".cm-line", { hasText: "Stores" })))[1] < 720);
+  await isInEditor().toBe(true);
+  await page.keyboard.press("ControlOrMeta+e");
+  await isOnScreen(page, "Stores").toBe(true);
+  const size = (tag: string) =>
+    page.locator(`.preview ${tag}`).evaluate((it) => parseFloat(getComputedStyle(it).fontSize));
+  expect(await size("h2")).toBeGreaterThan(await size("h3"));
+  await page.keyboard.press("ControlOrMeta+e");
+  await isInEditor().toBe(true);
+  await page.keyboard.press("ControlOrMeta+e");
+  await page.locator(".preview:focus").press("F2");
+  await page.locator(".cm-content:focus").pressSequentially("Calm.");
+  await expect.poll(() => peer.text(DOC)).toMatch(/UTC, ada\n\nCalm\./);
+});
+
+testInChromium.each(["screen", "print"] as const)("a table keeps its numbers whole, in %s", async (media) => {
+  const peer = await lonePeer();
+  const row = (cell: string, last: string) => `|${`${cell}|`.repeat(11)}${last}|\n`;
+  await peer.create(DOC, row("hPa", "Remarks") + row("-", "-") + row("1009.8", "Wind backing and rising. ".repeat(20)));
+  const page = await visit(peer, previewLink(DOC), await newProfile({ viewport: { width: 640, height: 900 } }));
+  await page.locator("table").waitFor();
+  await page.emulateMedia({ media });
+  const lines = (cell: Element) => {
+    const range = new Range();
+    range.selectNodeContents(cell);
+    return range.getClientRects().length;
+  };
+  await expect.poll(() => page.locator("table").evaluate((it) => it.getBoundingClientRect().right <= 640)).toBe(true);
+  expect(await page.locator("td").first().evaluate(lines)).toBe(1);
+  expect(await page.locator("table").evaluate((it) => it.scrollWidth > it.clientWidth + 1)).toBe(media === "screen");
+});
+
+testInChromium("a tick in a megabyte draws one line again, and is not called out of date", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, valves(10_000, " Close it by hand, and check the gland.".repeat(2)));
+  const page = await visit(peer, previewLink(DOC));
+  await page.locator(".preview input").first().waitFor();
+  const seen = await page.evaluateHandle(() => {
+    const changed = new Set<string>();
+    const note = (records: MutationRecord[]) => records.forEach(({ target }) => changed.add(target.nodeName));
+    for (const part of document.querySelectorAll(".doc-bar, .preview"))
+      new MutationObserver(note).observe(part, { childList: true, subtree: true });
+    return changed;
+  });
+  await page.locator(".preview input").first().click();
+  await expect.poll(() => seen.evaluate((changed) => changed.size)).toBeGreaterThan(0);
+  expect(await seen.evaluate((changed) => [...changed])).toEqual(["LI"]);
+});
+
+testInChromium(
+  "paper gets the whole text while the preview is still being made, and the screen says that it is",
+  async () => {
+    const [peer, profile] = [await lonePeer(), await newProfile()];
+    await peer.create(DOC, valves(300));
+    await profile.addInitScript(() => (Worker.prototype.postMessage = () => {}));
+    const page = await visit(peer, previewLink(DOC), profile);
+    await comesToSay(page, "Laying out the preview");
+    await page.emulateMedia({ media: "print" });
+    await expect.poll(() => page.locator("main").innerText()).toContain(valves(300).trim());
+  },
+);

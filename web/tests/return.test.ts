@@ -52,8 +52,8 @@ test("an operator removes a ship, which returns and is told where its edits went
   await ship.edit(DOC, [0, 12, ""]);
   await comesToShow(page, merged);
   expect(await page.locator(".notice").count()).toBe(0);
-  await page.keyboard.press("Delete");
-  for (const peer of [ship, station]) await peer.comesToShow(DOC, merged.replace(" Battery flat.", ""));
+  for (const key of ["Delete", "Enter", "!"]) await page.keyboard.press(key);
+  for (const peer of [ship, station]) await peer.comesToShow(DOC, merged.replace("flat.", "flat.!"));
 });
 
 test("a revoked laptop's user is told, and can copy what was refused", async () => {

@@ -4,19 +4,23 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
-import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
+import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
 import { contact, isFinal, isCutOff, status } from "../peer/status";
 import { docLink, folderLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
 import { isHoldingBack } from "./composition";
-import { createEditor, makeReadOnly, reveal } from "./editor";
+import { createEditor, makeReadOnly, scrollToTop, topOffset } from "./editor";
+import { isPreviewLate } from "./follower";
 import { linkedRange } from "./linked";
 import { addLogEntry } from "./log-entry";
-import { isPreviewLate, Preview } from "./preview";
+import { pointOut } from "./pointing";
+import { Preview } from "./preview";
 import { PrintedText, PrintedWhen } from "./printed";
+import { Tools, TouchTools } from "./tools";
 import "./editor.css";
+import "./preview.css";
 
 const AUTHORS_NAMED = 12;
 
@@ -29,12 +33,28 @@ export function EditorPage({ name }: { name: string }) {
   const { folder, file } = splitName(name);
   const { query } = route.value;
   const isPreview = query.has("preview");
-  const setPreview = (isOn: boolean) => replaceRoute(isOn ? previewLink(name) : docLink(name));
+  const top = useRef<() => number>(() => 0);
   const isReadOnly = useComputed(
     () => session.isRevoked.value || isFinal(status.value!.state) || !!failure.value,
   ).value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
+  useShortcut("F2", newEntry);
+
+  /** Either opens at the line that the other had at its top. */
+  function setPreview(isOn: boolean) {
+    if (!view || isOn === isPreview) return;
+    const offset = isOn ? topOffset(view) : top.current();
+    top.current = () => (isOn ? offset : 0);
+    replaceRoute(isOn ? previewLink(name) : docLink(name));
+    if (!isOn) scrollToTop(view, offset);
+  }
+
+  function newEntry() {
+    if (!view || isReadOnly) return;
+    setPreview(false);
+    addLogEntry(view, me);
+  }
 
   useLayoutEffect(() => {
     let view: EditorView | undefined;
@@ -51,7 +71,7 @@ export function EditorPage({ name }: { name: string }) {
 
   useLayoutEffect(() => {
     const range = view && linkedRange(query, session.replica);
-    if (range && !isHoldingBack.peek()) reveal(view, range);
+    if (range && !isHoldingBack.peek()) pointOut(view, range);
   }, [view, query]);
 
   useLayoutEffect(() => {
@@ -62,8 +82,7 @@ export function EditorPage({ name }: { name: string }) {
     if (view && isReadOnly) makeReadOnly(view);
   }, [view, isReadOnly]);
 
-  const isLate = isPreviewLate.value || isHoldingBack.value;
-  const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isLate;
+  const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isHoldingBack.value;
   const refusal = view ? undefined : session.refusal.value;
   return (
     <div class="editor-page">
@@ -72,8 +91,11 @@ export function EditorPage({ name }: { name: string }) {
           {folder && <a href={folderLink(folder)}>{folder}/</a>}
           {file}
         </h1>
-        {view && isStale && (
-          <span class="tag stale" title="Others may have made changes that have not reached this laptop yet.">
+        {view && (isStale || isPreviewLate.value) && (
+          <span
+            class={`tag stale ${isStale ? "" : "screen-only"}`}
+            title="Others may have made changes that have not reached this laptop yet."
+          >
             May be out of date
           </span>
         )}
@@ -81,14 +103,11 @@ export function EditorPage({ name }: { name: string }) {
         {view && isReadOnly && <span class="tag">Read only</span>}
         <PrintedWhen />
         {view && (
-          <div class="tools">
-            <button
-              hidden={isReadOnly}
-              onClick={() => (setPreview(false), addLogEntry(view, me))}
-              title={`F2 or ${MODIFIER} Enter`}
-            >
+          <Tools>
+            <button hidden={isReadOnly} onClick={once(newEntry)} title={`F2 or ${MODIFIER} Enter`}>
               New entry <kbd class="wide-only">F2</kbd>
             </button>
+            {!isPreview && <TouchTools view={view} isReadOnly={isReadOnly} />}
             <button class="quiet" aria-pressed={showsAuthors} onClick={() => setShowsAuthors(!showsAuthors)}>
               Authors
             </button>
@@ -100,10 +119,10 @@ export function EditorPage({ name }: { name: string }) {
             >
               Preview
             </button>
-            <button class="quiet download" onClick={() => download(file, view.state.doc.toString())}>
+            <button class="quiet" onClick={() => download(file, view.state.doc.toString())}>
               Download
             </button>
-          </div>
+          </Tools>
         )}
       </div>
       {view && showsAuthors && <Legend view={view} session={session} />}
@@ -113,7 +132,8 @@ export function EditorPage({ name }: { name: string }) {
         </Empty>
       )}
       <div class="editor" ref={host} hidden={isPreview} />
-      {view && (isPreview ? <Preview key={isReadOnly} view={view} name={name} /> : <PrintedText view={view} />)}
+      {view &&
+        (isPreview ? <Preview key={isReadOnly} view={view} name={name} top={top} /> : <PrintedText view={view} />)}
     </div>
   );
 }

@@ -1,6 +1,6 @@
 // CodeMirror, bound to a session.
 
-import { historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
+import { historyKeymap, insertNewline, simplifySelection, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
 import {
   type ChangeDesc,
@@ -8,10 +8,11 @@ import {
   Compartment,
   EditorSelection,
   EditorState,
+  type SelectionRange,
   Transaction,
 } from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
-import type { Range } from "../sync/runs";
+import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
 import { HeldChanges } from "./composition";
@@ -20,7 +21,9 @@ import { dragging } from "./dragging";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
-import { fromPeer, ownHistory } from "./undo";
+import { pointing } from "./pointing";
+import { isRestoredBy, restOf, severalSelections } from "./selections";
+import { fromPeer, ownHistory, withoutDoubles } from "./undo";
 import { wholeCharacters } from "./whole-characters";
 
 const FIND_LABELS = {
@@ -53,6 +56,8 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       wholeCharacters(),
       // Its filter must come first, and they run from the last.
       dragging,
+      pointing,
+      severalSelections,
       markdown,
       authorColours,
       search({ top: true }),
@@ -61,35 +66,41 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       EditorView.contentAttributes.of({ "aria-label": session.doc, tabindex: "0" }),
       EditorState.phrases.of(FIND_LABELS),
       keymap.of([
-        { key: "F2", run: newEntry },
         { key: "Mod-Enter", run: newEntry },
         { key: "Enter", run: insertNewline, shift: insertNewline },
         ...standardKeymap,
         ...historyKeymap,
         ...searchKeymap,
+        { key: "Escape", run: simplifySelection },
       ]),
     ],
     dispatchTransactions(transactions) {
       if (transactions.some((it) => isTyping(it) && isRefused(it.changes))) return;
+      const mending = transactions.length === 1 ? withoutDoubles(transactions[0]) : undefined;
+      const all = mending ? [...transactions, mending] : transactions;
       try {
-        view.update(transactions);
-        for (const transaction of transactions.filter(isTyping)) session.type(held.carry(transaction));
+        view.update(all);
+        const typed = all.filter(isTyping).map((transaction) => held.carry(transaction));
+        if (typed.length > 0) session.type(composeAll(typed));
       } catch (error) {
         // CodeMirror would only log it, and leave the typing on the screen as if it were saved.
         return reportError(error);
       }
-      const { empty, from, to, head } = view.state.selection.main;
-      if (empty) return;
+      const { ranges, main } = view.state.selection;
       // CodeMirror turns a selection inside out if the text around it is replaced.
-      const isStale = from > to || transactions.some(restoresAnOldSelection);
+      const isStale = (range: SelectionRange) => range.from > range.to || all.some((it) => isRestoredBy(it, range));
       // What cannot be deleted cannot be selected, or all that is typed over it would be refused too.
-      if (isStale || isRefused(view.state.changes({ from, to })))
-        view.dispatch({ selection: { anchor: head }, annotations: Transaction.addToHistory.of(false) });
+      const isLocked = ({ from, to }: SelectionRange) => isRefused(view.state.changes({ from, to }));
+      if (ranges.some((range) => !range.empty && (isStale(range) || isLocked(range))))
+        view.dispatch({ selection: { anchor: main.head }, annotations: Transaction.addToHistory.of(false) });
     },
   });
   const held = new HeldChanges(view, ({ changes, author }) =>
     view.dispatch(
-      { ...fromPeer(changes), selection: behindOwnTyping(view, session, changes) ?? restOfSelection(view, changes) },
+      {
+        ...fromPeer(changes),
+        selection: behindOwnTyping(view, session, changes) ?? restOf(view.state.selection, changes),
+      },
       { annotations: writtenBy.of(author) },
     ),
   );
@@ -114,29 +125,6 @@ function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet)
   return selection;
 }
 
-/** Left to itself, a selection takes in whatever replaces its text, and the next key would delete all that unseen. */
-function restOfSelection(view: EditorView, changes: ChangeSet): EditorSelection | undefined {
-  const { empty, from, to, head } = view.state.selection.main;
-  if (empty || !changes.touchesRange(from, to)) return undefined;
-  const ends: number[] = [];
-  changes.iterGaps((before, after, length) => {
-    const [start, end] = [Math.max(from, before), Math.min(to, before + length)];
-    if (start < end) ends.push(start - before + after, end - before + after);
-  });
-  if (ends.length === 0) return EditorSelection.single(changes.mapPos(from, -1));
-  const [first, last] = [ends[0], ends.at(-1)!];
-  return head === to ? EditorSelection.single(first, last) : EditorSelection.single(last, first);
-}
-
-/** A selection from the history may have taken in a colleague's text, unless it has only what is being put back. */
-function restoresAnOldSelection(transaction: Transaction): boolean {
-  if (!["undo", "redo", "select.undo", "select.redo"].some((event) => transaction.isUserEvent(event))) return false;
-  const { from, to } = transaction.newSelection.main;
-  let isPutBack = false;
-  transaction.changes.iterChangedRanges((_from, _to, start, end) => (isPutBack ||= start <= from && to <= end));
-  return !isPutBack;
-}
-
 export function makeReadOnly(view: EditorView): void {
   view.dispatch({ effects: access.reconfigure(EditorState.readOnly.of(true)) });
 }
@@ -147,10 +135,11 @@ export function followChanges(view: EditorView, listener: (changes: ChangeDesc) 
   return () => view.dispatch({ effects: follower.reconfigure([]) });
 }
 
-/** Selects a stretch, and brings it to the middle of the screen. */
-export function reveal(view: EditorView, { from, to }: Range): void {
-  view.dispatch({
-    selection: EditorSelection.range(from, to),
-    effects: EditorView.scrollIntoView(from, { y: "center" }),
-  });
+/** The offset of the line at the top of the screen. */
+export function topOffset(view: EditorView): number {
+  return view.lineBlockAtHeight(view.scrollDOM.getBoundingClientRect().top + 1 - view.documentTop).from;
+}
+
+export function scrollToTop(view: EditorView, offset: number): void {
+  view.dispatch({ effects: EditorView.scrollIntoView(offset, { y: "start", yMargin: offset === 0 ? 100 : 0 }) });
 }

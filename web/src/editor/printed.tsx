@@ -17,18 +17,23 @@ export function PrintedWhen() {
 /** Text that is made only when it is about to be printed. */
 function OnPaper(props: { class: string; text: () => string }) {
   const paper = useRef<HTMLDivElement>(null);
+  usePrinting(
+    () => (paper.current!.textContent = props.text()),
+    () => paper.current!.replaceChildren(),
+  );
+  return <div class={props.class} ref={paper} />;
+}
+
+export function usePrinting(prepare: () => void, tidy = () => {}): void {
   useLayoutEffect(() => {
     const printing = matchMedia("print");
-    const fill = () => (paper.current!.textContent = props.text());
-    const clear = () => printing.matches || paper.current!.replaceChildren();
     const ending = new AbortController();
     const options = { signal: ending.signal };
-    addEventListener("beforeprint", fill, options);
-    addEventListener("afterprint", clear, options);
+    addEventListener("beforeprint", prepare, options);
+    addEventListener("afterprint", () => printing.matches || tidy(), options);
     // Some browsers send only this.
-    printing.addEventListener("change", () => (printing.matches ? fill() : clear()), options);
-    if (printing.matches) fill();
+    printing.addEventListener("change", () => (printing.matches ? prepare() : tidy()), options);
+    if (printing.matches) prepare();
     return () => ending.abort();
   }, []);
-  return <div class={props.class} ref={paper} />;
 }

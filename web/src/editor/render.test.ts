@@ -1,5 +1,17 @@
 import { expect, test } from "vitest";
-import { renderBounded, renderMarkdown } from "./render";
+import type { Block } from "./blocks";
+import { renderBounded } from "./render";
+
+function htmlOf(content: Block["content"]): string {
+  if (typeof content === "string") return content;
+  const opening = ({ tag, attributes }: Block) => [tag, ...attributes.map(([name, value]) => `${name}="${value}"`)];
+  return content.map((block) => `<${opening(block).join(" ")}>${htmlOf(block.content)}</${block.tag}>`).join("");
+}
+
+const leaves = (blocks: Block[]): Block[] =>
+  blocks.flatMap((block) => (typeof block.content === "string" ? block : leaves(block.content)));
+
+const renderMarkdown = (text: string, name = "") => htmlOf(renderBounded(text, name, false).blocks);
 
 test.each([
   "<script>alert(1)</script>",
@@ -46,8 +58,10 @@ test("headings that read alike have different anchors, and none has an id", () =
 
 test("a checkbox knows where it is in the text, whatever the line ends", () => {
   const text = "🐧\r\n\r- [ ] a\r\n  > 1. [xx] b\n-\n  [X]\n\n```\n- [ ] c\n```\n[ ] d\n- [x](e)\n- # [ ] f";
-  const boxes = Array.from(renderMarkdown(text).matchAll(/data-offset="(\d+)"( checked)?/g));
-  expect(boxes.map(([, offset, checked]) => [Number(offset), Boolean(checked)])).toEqual([
+  const boxes = leaves(renderBounded(text, "", false).blocks).filter(({ content }) =>
+    htmlOf(content).includes("<input"),
+  );
+  expect(boxes.map(({ box, content }) => [box, htmlOf(content).includes(" checked")])).toEqual([
     [text.indexOf("[ ] a"), false],
     [text.indexOf("[xx]"), true],
     [text.indexOf("[X]"), true],
@@ -63,16 +77,38 @@ test("a line of a log is not taken for the definition of a link", () => {
   expect(renderMarkdown("[Cargo][1]\n\n[1]: cargo.md")).toContain(">Cargo</a>");
 });
 
+test.each(["[14:00]: #3 (pump failed)", "[14:00]: weather.md", "[14:00]: https://example.org"])(
+  "nor is %j, which nothing links to, left out",
+  (line) => {
+    expect(renderMarkdown(`${line}\n\n> ${line}`)).toBe(`<p>${line}</p><blockquote><p>${line}</p></blockquote>`);
+  },
+);
+
+test("only the definition that a link uses is hidden", () => {
+  expect(renderMarkdown("[1]\n\n[1]: cargo.md\n[1]: fuel.md").replace(/<.*?>/g, "")).toBe("1[1]: fuel.md");
+});
+
+test.each(["\n", "\r\n", "\r"])("front matter is a list of terms, behind a byte order mark and with %j", (end) => {
+  const text = ["\ufeff---", "title: <Ice>", "by: ada", "---", "- [ ] Fuel"].join(end);
+  const { blocks } = renderBounded(text, "", false);
+  expect(blocks[0].content).toBe("<dt>title</dt><dd>&lt;Ice&gt;</dd><dt>by</dt><dd>ada</dd>");
+  expect(leaves(blocks).map(({ box }) => box)).toEqual([undefined, text.indexOf("[")]);
+});
+
+test("prose between two rules is no front matter", () => {
+  expect(renderMarkdown("---\nCalm.\nWind: none\n\n---")).toMatch(/^<hr>.*Calm/);
+});
+
 test("a little text that makes a million cells is cut short", () => {
   const table = `${"|a".repeat(250)}|\n${"|-".repeat(250)}|\n${"|a|\n".repeat(250)}\n`;
-  const { html, isCutShort } = renderBounded(table.repeat(16), "log.md", true);
-  expect([isCutShort, html.split("<td").length < 100_000]).toEqual([true, true]);
+  const { blocks, isCutShort } = renderBounded(table.repeat(16), "log.md", true);
+  expect([isCutShort, htmlOf(blocks).split("<td").length < 100_000]).toEqual([true, true]);
 });
 
 test("a very long line is broken, and loses nothing", () => {
   const text = "א1 🐧& ".repeat(10_000).trim();
-  const lines = renderBounded(text, "log.md", false).html.split('<span class="split"></span>');
+  const lines = renderMarkdown(text).split('<span class="split"></span>');
   expect(Math.max(...lines.map(({ length }) => length))).toBeLessThan(5000);
   expect(lines.every((line) => line.isWellFormed())).toBe(true);
-  expect(lines.join("")).toBe(renderMarkdown(text));
+  expect(lines.join("")).toBe(`<p>${text.replaceAll("&", "&amp;")}</p>`);
 });

@@ -1,14 +1,14 @@
-// Markdown to HTML, for text that anyone in the fleet may have written. HTML in the text is shown as text, links lead
+// Markdown to the preview's blocks, for text that anyone in the fleet may have written. HTML in the text is shown as text, links lead
 // only to documents and to web and mail addresses, and nothing is ever fetched: an image is a link to it.
 
 import Slugger from "github-slugger";
 import MarkdownIt, { type StateCore, type Token } from "markdown-it";
 import { previewLink } from "../route";
+import { type Block, toBlocks } from "./blocks";
 import { BOX } from "./checkboxes";
+import { hideUsedDefinitions, showDefinitions } from "./definitions";
+import { frontMatter } from "./front-matter";
 import { isOutside, linkWithin } from "./links";
-
-/** A table with more columns is squeezed to fit on paper. */
-const ROOMY_COLUMNS = 12;
 
 /** For a text that is too slow to parse in one go. */
 const PIECE_LENGTH = 8000;
@@ -17,72 +17,66 @@ const PIECE_LENGTH = 8000;
 const MOST_TAGS = 100_000;
 const MOST_HTML = 10_000_000;
 
-/** A browser can take the square of a paragraph's length to lay it out. */
-const LONGEST_BLOCK = 4000;
-
 export interface Rendered {
-  html: string;
+  blocks: Block[];
   isCutShort: boolean;
 }
 
-/** As much of the text as a tab can draw. */
+/** As much of the text as a tab can draw. `name` is the document's own, from which its links start. */
 export function renderBounded(text: string, name: string, isInPieces: boolean): Rendered {
-  const slugger = new Slugger();
-  let [html, tags] = ["", 0];
-  for (let from = 0, to; from < text.length; from = to) {
+  const [slugger, room] = [new Slugger(), { tags: MOST_TAGS, html: MOST_HTML }];
+  const start = text.startsWith("\ufeff") ? 1 : 0;
+  const [matter, length = 0] = frontMatter(text.slice(start), start, new MarkdownIt().utils.escapeHtml) ?? [];
+  const pieces = [matter ? [matter] : []];
+  for (let from = start + length, to; from < text.length && !isOverdrawn(room); from = to) {
     to = (isInPieces && text.indexOf("\n", from + PIECE_LENGTH) + 1) || text.length;
-    const piece = splitLongBlocks(renderMarkdown(text.slice(from, to), name, from, slugger));
-    for (const { index } of piece.matchAll(/<(?!\/)/g)) {
-      const isTooMuch = ++tags > MOST_TAGS || html.length + index > MOST_HTML;
-      if (isTooMuch) return { html: html + piece.slice(0, index), isCutShort: true };
-    }
-    html += piece;
+    pieces.push(fit(renderPiece(text.slice(from, to), name, from, slugger), room));
   }
-  return { html, isCutShort: false };
+  return { blocks: pieces.flat(), isCutShort: isOverdrawn(room) };
 }
 
-/** Between two lines where it can, and that does not show. */
-function splitLongBlocks(html: string): string {
-  let [block, line] = [0, 0];
-  return html.replace(/<[^>]*>|&[^;]*;|\n|[^<&\n ]{1,200} ?| /gu, (part) => {
-    if (/^<(p|li|t[dh]|h\d|pre)\b/.test(part)) block = line = 0;
-    if (part === "\n") line = 0;
-    if (part === "\n" || part.startsWith("<")) return part;
-    const isSplit = (line === 0 ? block : line) > LONGEST_BLOCK;
-    if (isSplit) block = line = 0;
-    [block, line] = [block + part.length, line + part.length];
-    return isSplit ? `<span class="split"></span>${part}` : part;
+type Room = { tags: number; html: number };
+
+const isOverdrawn = ({ tags, html }: Room) => tags < 0 || html < 0;
+
+/** The start of `blocks` for which there is `room`, which it uses up. */
+function fit(blocks: Block[], room: Room): Block[] {
+  return blocks.flatMap((block) => {
+    room.tags--;
+    if (isOverdrawn(room)) return [];
+    const { content } = block;
+    return { ...block, content: typeof content === "string" ? fitHtml(content, room) : fit(content, room) };
   });
 }
 
-/** `name` is the document's own, from which its links start. `text` begins at `offset` in it. */
-export function renderMarkdown(text: string, name = "", offset = 0, slugger = new Slugger()): string {
-  const renderer = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
+function fitHtml(html: string, room: Room): string {
+  const roomBefore = room.html;
+  room.html -= html.length;
+  for (const { index } of html.matchAll(/<(?!\/)/g))
+    if (--room.tags < 0 || index > roomBefore) return html.slice(0, index);
+  return html;
+}
+
+/** `text` begins at `offset` in its document. */
+function renderPiece(text: string, name: string, offset: number, slugger: Slugger): Block[] {
+  // The parser's own copy of the text will not do for offsets, since it has lost every "\r".
+  const lineStarts = [offset, ...Array.from(text.matchAll(/\r\n?|\n/g), (end) => offset + end.index + end[0].length)];
+  const boxOn = (line: number) => offset + text.indexOf("[", lineStarts[line] - offset);
+  const parser = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
   const isLink = (url: string) => isOutside(url) || linkWithin(url, name) !== undefined;
-  // A line that defines a link is not shown, and "[14:00]: Calm" is not meant as one.
-  renderer.validateLink = (url) => isLink(url) && (isOutside(url) || /^#|\.md(#|$)/.test(url));
-  renderer.core.ruler.after("block", "any-link", () => void (renderer.validateLink = isLink));
-  renderer.core.ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, text, offset));
-  renderer.core.ruler.push("links", (state) => directLinks(state, name));
-  renderer.core.ruler.push("anchors", (state) => addAnchors(state, name, slugger));
-  renderer.core.ruler.push("tables", markWideTables);
-  return renderer.render(text);
+  // "[14:00]: Calm" is not meant to make a link of every "[14:00]".
+  parser.validateLink = (url) => isLink(url) && (isOutside(url) || /^#|\.md(#|$)/.test(url));
+  const { ruler } = parser.core;
+  ruler.after("block", "any-link", () => void (parser.validateLink = isLink));
+  ruler.at("strip_references", showDefinitions);
+  ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, boxOn));
+  ruler.push("definitions", hideUsedDefinitions);
+  ruler.push("links", (state) => directLinks(state, name));
+  ruler.push("anchors", (state) => addAnchors(state, name, slugger));
+  return toBlocks(parser.parse(text, {}), parser, lineStarts);
 }
 
-function markWideTables({ tokens }: StateCore): void {
-  let [table, columns] = [tokens[0], 0];
-  for (const token of tokens) {
-    if (token.type === "table_open") [table, columns] = [token, 0];
-    if (token.type === "th_open" && ++columns > ROOMY_COLUMNS) {
-      table.attrSet("class", "wide");
-      table.attrSet("style", `--columns: ${columns}`);
-    }
-  }
-}
-
-/** Each box knows its offset in `text`. The parser's own copy will not do for that, since it has lost every "\r". */
-function addCheckboxes({ tokens, Token }: StateCore, text: string, offset: number): void {
-  const lineStarts = [0, ...Array.from(text.matchAll(/\r\n?|\n/g), (end) => end.index + end[0].length)];
+function addCheckboxes({ tokens, Token }: StateCore, boxOn: (line: number) => number): void {
   tokens.forEach((inline, index) => {
     const beginsItem = tokens[index - 1]?.type === "paragraph_open" && tokens[index - 2]?.type === "list_item_open";
     const match = beginsItem && BOX.exec(inline.content);
@@ -91,7 +85,7 @@ function addCheckboxes({ tokens, Token }: StateCore, text: string, offset: numbe
     const box = new Token("checkbox", "input", 0);
     box.attrSet("type", "checkbox");
     box.attrSet("aria-label", inline.content || "Done");
-    box.attrSet("data-offset", String(offset + text.indexOf("[", lineStarts[inline.map![0]])));
+    box.meta = { box: boxOn(inline.map![0]) };
     if (/x/i.test(match[1])) box.attrSet("checked", "");
     inline.children!.push(box);
     tokens[index - 2].attrSet("class", "task");

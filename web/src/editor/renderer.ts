@@ -6,27 +6,17 @@ import type { Rendered } from "./render";
 const WHOLE_MS = 5000;
 const IN_PIECES_MS = 120_000;
 
-const note = (words: string) => `<p class="notice waiting" role="status">${words}</p>`;
-
-const IN_PIECES = note("This document is slow to lay out, so it was done in pieces. Some may look wrong.");
-const CUT_SHORT = note(
-  "This is only the start of the document, which is too large to preview. The editor has all of it.",
-);
-export const FAILED = note("The preview cannot be made just now. The editor has the text.");
-
 export class Renderer {
   private worker?: Worker;
-  private isInPieces = false;
+  isInPieces = false;
   private deadline?: ReturnType<typeof setTimeout>;
 
   constructor(private readonly name: string) {}
 
   /** One at a time. Undefined if it failed, as it does if the peer is down and the browser lacks the worker's code. */
-  async render(text: string): Promise<string | undefined> {
+  async render(text: string): Promise<Rendered | undefined> {
     const result = await this.attempt(text);
-    if (typeof result === "object") {
-      return (result.isCutShort ? CUT_SHORT : "") + (this.isInPieces ? IN_PIECES : "") + result.html;
-    }
+    if (typeof result === "object") return result;
     this.stop();
     if (result === "failed" || this.isInPieces) return undefined;
     this.isInPieces = true;

@@ -1,0 +1,68 @@
+// A link to a search hit or a passage only points it out. Its user did not make that selection, so no key may replace
+// it: until they put the cursor somewhere, the editor is a page to read, in which Space scrolls and Ctrl C copies.
+
+import { EditorSelection, EditorState, Prec, StateEffect, StateField, Transaction } from "@codemirror/state";
+import { Decoration, EditorView, keymap, showPanel, WidgetType } from "@codemirror/view";
+import type { Range } from "../sync/runs";
+
+const point = StateEffect.define();
+
+class Caret extends WidgetType {
+  toDOM(): HTMLElement {
+    return Object.assign(document.createElement("span"), { className: "caret" });
+  }
+}
+
+/** For a cursor that the browser does not draw. */
+export const caret = Decoration.widget({ widget: new Caret() });
+
+function hint() {
+  const textContent = "To edit, click in the text or press Enter.";
+  return { dom: Object.assign(document.createElement("p"), { className: "hint", textContent }) };
+}
+
+const isPointing = StateField.define<boolean>({
+  create: () => false,
+  update(was, transaction) {
+    if (transaction.effects.some((effect) => effect.is(point))) return true;
+    return was && (!transaction.selection || !!transaction.annotation(Transaction.remote));
+  },
+  provide: (field) => [
+    EditorView.editable.from(field, (isOn) => !isOn),
+    showPanel.from(field, (isOn) => (isOn ? hint : null)),
+    EditorView.decorations.compute([field, "selection"], (state) => {
+      const { empty, head } = state.selection.main;
+      return Decoration.set(state.field(field) && empty ? caret.range(head) : []);
+    }),
+  ],
+});
+
+function beginEditing(view: EditorView, anchor = view.state.selection.main.to): boolean {
+  if (!view.state.field(isPointing)) return false;
+  view.dispatch({ selection: { anchor } });
+  // Firefox takes no typing in an element that had the focus before it became editable.
+  view.contentDOM.blur();
+  view.focus();
+  return true;
+}
+
+export const pointing = [
+  isPointing,
+  EditorState.transactionFilter.of((transaction) => {
+    const isKey = ["input", "delete", "move"].some((event) => transaction.isUserEvent(event));
+    const isRefused = isKey && !transaction.isUserEvent("input.replace") && transaction.startState.field(isPointing);
+    return isRefused ? [] : transaction;
+  }),
+  Prec.high(keymap.of(["Enter", "Escape"].map((key) => ({ key, run: (view) => beginEditing(view) })))),
+  EditorView.domEventObservers({
+    mousedown: (event, view) => void (event.button === 0 && beginEditing(view, view.posAtCoords(event, false))),
+  }),
+];
+
+/** Selects a stretch, and brings it to the middle of the screen. */
+export function pointOut(view: EditorView, { from, to }: Range): void {
+  view.dispatch({
+    selection: EditorSelection.range(from, to),
+    effects: [point.of(null), EditorView.scrollIntoView(from, { y: "center" })],
+  });
+}

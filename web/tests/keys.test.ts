@@ -1,0 +1,106 @@
+// A key or a click changes just the text that its user meant.
+
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { becomesSaved, comesToShow, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
+import { lonePeer, stationAndShip } from "./support/fleet";
+
+const DOC = "log.md";
+
+async function press(page: Page, ...keys: string[]) {
+  for (const key of keys) await page.keyboard.press(key);
+}
+
+async function peerWith(text: string) {
+  const peer = await lonePeer();
+  await peer.create(DOC, text);
+  return peer;
+}
+
+test.each(["Enter", "a click"])("no key replaces a search hit: Space scrolls, until %s begins editing", async (way) => {
+  const text = `Dense swarm${"\nNothing to report.".repeat(200)}`;
+  const peer = await peerWith(text);
+  const page = await visit(peer);
+  await page.locator("#search").fill("swarm");
+  await page.locator(".hit").click();
+  await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("swarm");
+  await press(page, "x", "Backspace", "Delete", "ControlOrMeta+x", "ControlOrMeta+v");
+  if (way === "Enter") {
+    await press(page, "Space");
+    await expect.poll(() => page.locator(".cm-scroller").evaluate((it) => it.scrollTop)).toBeGreaterThan(100);
+    await press(page, "Enter");
+  } else await page.locator(".cm-line").first().click();
+  await press(page, "!");
+  await peer.comesToShow(DOC, text.replace("swarm", "swarm!"));
+});
+
+test.each([
+  ["select", ["Shift+ArrowRight", "Shift+ArrowRight", "Shift+ArrowRight"]],
+  // Moving the cursor makes each key a step of its own in the history.
+  ["delete key by key", Array(3).fill(["Delete", "End", "ControlOrMeta+Home"]).flat()],
+])("two people %s the same number, type over it and undo, and it is back once", async (_name, keys) => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "120 Nm");
+  await ship.comesToShow(DOC, "120 Nm");
+  const pages = [await openDoc(station, DOC), await openDoc(ship, DOC)];
+  link.isCut = true;
+  await press(pages[0], "Home", ...keys, ..."135");
+  await press(pages[1], "Home", ...keys, ..."140");
+  await Promise.all([station.comesToShow(DOC, "135 Nm"), ship.comesToShow(DOC, "140 Nm")]);
+  link.isCut = false;
+  await expect.poll(() => station.text(DOC)).toHaveLength(9);
+  for (const page of pages) {
+    await comesToShow(page, await station.text(DOC));
+    await press(page, ...Array(7).fill("ControlOrMeta+z"));
+    await becomesSaved(page);
+  }
+  expect(await ship.text(DOC)).toBe("120 Nm");
+  await station.comesToShow(DOC, "120 Nm");
+});
+
+test("undo puts back a letter beside its twin, and a word beside a colleague's other words", async () => {
+  const peer = await peerWith("all ice");
+  const page = await openDoc(peer, DOC);
+  await press(page, "Backspace", "Backspace", "Backspace", "ArrowLeft", "Backspace");
+  await peer.comesToShow(DOC, "al ");
+  await peer.edit(DOC, [3, 0, " twice"]);
+  await comesToShow(page, "al  twice");
+  await press(page, ...Array(4).fill("ControlOrMeta+z"));
+  await expect.poll(() => peer.text(DOC)).toBeOneOf(["all ice twice", "all  twiceice"]);
+});
+
+test("Find's “Select all” selects every match", async () => {
+  const peer = await peerWith("ice, ice and more ice");
+  const page = await openDoc(peer, DOC);
+  await press(page, "ControlOrMeta+f");
+  await page.locator("input[name=search]").pressSequentially("ice");
+  await page.getByRole("button", { name: "Select all" }).click();
+  await peer.edit(DOC, [5, 3, "fog"]);
+  await comesToShow(page, "ice, fog and more ice");
+  await page.keyboard.type("snow");
+  await peer.comesToShow(DOC, "snow, snowfog and more snow");
+});
+
+test("the buttons leave the cursor in the text, and a double click makes one entry", async () => {
+  const peer = await peerWith("");
+  const page = await openDoc(peer, DOC);
+  await page.getByRole("button", { name: "New entry" }).dblclick();
+  await page.getByRole("button", { name: "Authors" }).click();
+  await page.keyboard.type("All well.");
+  await expect.poll(() => peer.text(DOC)).toMatch(/^## [^#]*All well\./);
+});
+
+test("a phone has Find and Undo, and boxes that a thumb can hit", async () => {
+  const text = `- [ ] https://example.org/${"tides".repeat(30)}`;
+  const peer = await peerWith(text);
+  const page = await openDoc(peer, DOC, await newProfile({ viewport: PHONE.viewport }));
+  await press(page, "!");
+  await peer.comesToShow(DOC, `${text}!`);
+  await page.getByRole("button", { name: "Undo" }).click();
+  await peer.comesToShow(DOC, text);
+  await page.getByRole("button", { name: "Find" }).click();
+  await page.locator("input[name=search]:focus").waitFor();
+  await page.getByRole("button", { name: "Preview" }).click();
+  expect((await page.locator(".preview input").boundingBox())!.width).toBeGreaterThanOrEqual(24);
+  await isUsable(page);
+});

@@ -24,11 +24,11 @@ impl Default for Decoding {
 
 impl Decoding {
     /// The text of a whole file, without its byte order mark.
-    pub fn of_file(self, bytes: &[u8]) -> Result<String> {
+    pub fn of_file(self, bytes: &[u8], allowed_nuls: usize) -> Result<String> {
         let (text, encoding, is_malformed) = self.encoding.decode(bytes);
         let line_of = |c: char| text.lines().position(|line| line.contains(c)).unwrap_or(0) + 1;
         ensure!(
-            !text.contains('\0'),
+            text.matches('\0').count() <= allowed_nuls,
             "it has NUL bytes, from line {}: a crash has zeroed it, or it is no text, \
              or it is UTF-16 with no byte order mark and needs --encoding utf-16le",
             line_of('\0')
@@ -91,7 +91,7 @@ mod tests {
     fn a_byte_order_mark_decides_and_is_no_part_of_the_text() {
         for decoding in ["utf-8", "latin1"].map(|name| Decoding { encoding: by_name(name).unwrap() }) {
             for bytes in marked_spellings() {
-                assert_eq!(decoding.of_file(&bytes).unwrap(), TEXT);
+                assert_eq!(decoding.of_file(&bytes, 0).unwrap(), TEXT);
                 let mut stream = decoding.of_stream();
                 let pieces = Vec::from_iter(bytes.chunks(1).chain([&[][..]]).map(|byte| stream.decode(byte)));
                 assert!(pieces.iter().all(|(_, complaint)| complaint.is_none()));
@@ -109,7 +109,7 @@ mod tests {
             (b"C\0a\0", "--encoding utf-16le"),
             (b"Calm.\n\0\0\0", "NUL bytes, from line 2"),
         ] {
-            let refusal = Decoding::default().of_file(bytes).unwrap_err().to_string();
+            let refusal = Decoding::default().of_file(bytes, 0).unwrap_err().to_string();
             assert!(refusal.contains(cause), "{refusal}");
         }
     }

@@ -1,51 +1,20 @@
 //! What a folder remembers about its files. It lies in a hidden folder inside, so that it moves and is copied with them.
 //!
-//! A file's **base** is the text that the file had when the document last had all its changes. A wrong base would make
-//! `import` undo or repeat an edit, while one that is known to be gone only makes it refuse. So a new base is written down
-//! before its file is replaced, and an edit before it is sent.
+//! A wrong [base](super::base) would make `import` undo or repeat an edit, while one that is known to be gone only makes
+//! it refuse. So a new base is written down before its file is replaced, and an edit before it is sent.
 
-use crate::http::documents::Edition;
+use super::base::Base;
+use super::names::composed;
 use cap_std::fs::{Dir, File, MetadataExt, OpenOptions, OpenOptionsExt};
-use driftline_node::ids::{Patch, RevisionTag};
 use rustix::fs::{RenameFlags, renameat_with};
-use serde::{Deserialize, Serialize};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use unicode_normalization::UnicodeNormalization;
 
 pub const BASES: &str = ".driftline-bases";
-/// Begins each base.
-const FORMAT: u8 = 3;
 const DRAFT: &str = "draft";
 const SALVAGE: &str = "salvage";
-
-#[derive(Serialize, Deserialize)]
-pub struct Base {
-    /// Another fleet's document of the same name never had this text.
-    pub fleet: String,
-    /// The key of the peer that had it.
-    pub peer: String,
-    pub text: String,
-    /// What the document had then. A peer that lacks some of it has not deleted that text, but has yet to get it.
-    pub edition: Edition,
-    /// The edit that brings the document this far, and when it was sent.
-    pub edit: Option<(Edit, u64)>,
-}
-
-/// Unlike the API's own, it gains no field without a new [`FORMAT`].
-#[derive(Serialize, Deserialize)]
-pub struct Edit {
-    pub id: String,
-    pub base: Option<RevisionTag>,
-    pub patches: Vec<Patch>,
-}
-
-impl Base {
-    pub fn is_like(&self, other: &Base) -> bool {
-        (&self.fleet, &self.peer, &self.text, &self.edition.ids, self.edition.held, self.edition.term)
-            == (&other.fleet, &other.peer, &other.text, &other.edition.ids, other.edition.held, other.edition.term)
-    }
-}
 
 #[derive(Debug, PartialEq)]
 pub enum Replaced {
@@ -88,18 +57,41 @@ impl Bases {
         self.lock.is_some()
     }
 
+    /// Whether `file` has a base, or has had one.
+    pub fn knows(&self, file: &Path) -> bool {
+        self.has_entry(&self.spelling(file))
+    }
+
+    /// The path under which `file` got its base. A copy by way of a Mac may since have decomposed its accents.
+    pub fn spelling(&self, file: &Path) -> PathBuf {
+        let Some(path) = file.to_str().filter(|path| !path.is_ascii() && !self.has_entry(file)) else {
+            return file.into();
+        };
+        let inode = |path: &Path| self.root.symlink_metadata(path).ok().map(|it| it.ino());
+        let mut others = [composed(path), path.nfd().collect()].into_iter().map(PathBuf::from);
+        others.find(|it| self.has_entry(it) && [None, inode(file)].contains(&inode(it))).unwrap_or_else(|| file.into())
+    }
+
+    fn has_entry(&self, spelling: &Path) -> bool {
+        ["base", "next", "exported"].into_iter().any(|kind| self.dir.exists(key(spelling, kind)))
+    }
+
+    fn key(&self, file: &Path, kind: &str) -> String {
+        key(&self.spelling(file), kind)
+    }
+
     /// Fails if the file has a base that cannot be read, or has had one.
     pub fn get(&self, file: &Path) -> io::Result<Option<Base>> {
-        match self.read(&key(file, "base"))? {
-            _ if self.dir.exists(key(file, "new")) => Err(io::Error::other("an export was stopped")),
-            None if self.dir.exists(key(file, "exported")) => Err(io::Error::other("it is gone")),
+        match self.read(&self.key(file, "base"))? {
+            _ if self.dir.exists(self.key(file, "new")) => Err(io::Error::other("an export was stopped")),
+            None if self.dir.exists(self.key(file, "exported")) => Err(io::Error::other("it is gone")),
             base => Ok(base),
         }
     }
 
     /// The base that `file` will have if its edit turns out to be saved.
     pub fn proposed(&self, file: &Path) -> io::Result<Option<Base>> {
-        match self.read(&key(file, "next")) {
+        match self.read(&self.key(file, "next")) {
             // It was being written, so nothing had been sent.
             Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
             proposed => proposed,
@@ -107,31 +99,31 @@ impl Bases {
     }
 
     pub fn propose(&self, file: &Path, base: &Base) -> io::Result<()> {
-        let written = self.write(&key(file, "next"), file, base)?;
+        let written = self.write(&self.key(file, "next"), file, base)?;
         // Without an earlier base, a power cut can only leave none.
-        if self.dir.exists(key(file, "base")) { written.sync_all().and_then(|()| self.sync()) } else { Ok(()) }
+        if self.dir.exists(self.key(file, "base")) { written.sync_all().and_then(|()| self.sync()) } else { Ok(()) }
     }
 
     /// Makes `base` that of `file`, and drops any that was proposed.
     pub fn accept(&self, file: &Path, base: &Base) -> io::Result<()> {
         self.write(DRAFT, file, base)?.sync_all()?;
         // In two steps, so that a stop leaves no older proposal beside it.
-        self.dir.rename(DRAFT, &self.dir, key(file, "next"))?;
-        self.dir.rename(key(file, "next"), &self.dir, key(file, "base"))
+        self.dir.rename(DRAFT, &self.dir, self.key(file, "next"))?;
+        self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base"))
     }
 
     pub fn withdraw(&self, file: &Path) -> io::Result<()> {
-        self.remove(&key(file, "next"))
+        self.remove(&self.key(file, "next"))
     }
 
     /// Whether other users can read its base only if they can read `file`.
     pub fn is_as_private_as(&self, file: &Path) -> bool {
-        self.is_public(file) || self.dir.metadata(key(file, "base")).is_ok_and(|it| it.mode() & 0o077 == 0)
+        self.is_public(file) || self.dir.metadata(self.key(file, "base")).is_ok_and(|it| it.mode() & 0o077 == 0)
     }
 
     /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if the base is gone.
     pub fn was_exported(&self, file: &Path, text: &[u8]) -> bool {
-        let hashes = self.dir.read(key(file, "exported")).unwrap_or_default();
+        let hashes = self.dir.read(self.key(file, "exported")).unwrap_or_default();
         hashes.chunks(blake3::OUT_LEN).any(|hash| blake3::hash(text) == *hash)
     }
 
@@ -145,7 +137,7 @@ impl Bases {
             if now.ok().as_deref() == seen { self.swap_in(file, seen, is_unreadable) } else { Ok(Replaced::No) }
         };
         let replaced = replace();
-        let settled = self.settle(&key(file, "new"));
+        let settled = self.settle(&self.key(file, "new"));
         replaced.and_then(|replaced| settled.map(|()| replaced))
     }
 
@@ -155,12 +147,12 @@ impl Bases {
         old.map_or(Ok(()), |old| draft.set_permissions(old.permissions()))?;
         draft.write_all(base.text.as_bytes())?;
         draft.sync_all()?;
-        let mut hashes = self.create(&key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
+        let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
         for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
             hashes.write_all(blake3::hash(text).as_bytes())?;
         }
         hashes.sync_all()?;
-        self.write(&key(file, "new"), file, base)?.sync_all()?;
+        self.write(&self.key(file, "new"), file, base)?.sync_all()?;
         self.sync()
     }
 
@@ -228,7 +220,7 @@ impl Bases {
     fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
         let mut encoder = zstd::Encoder::new(self.create(key, self.is_public(file))?, 0)?;
         encoder.include_checksum(true)?;
-        encoder.write_all(&postcard::to_allocvec(&(FORMAT, base)).map_err(io::Error::other)?)?;
+        encoder.write_all(&base.to_bytes())?;
         encoder.finish()
     }
 
@@ -237,10 +229,8 @@ impl Bases {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             packed => packed?,
         };
-        match zstd::decode_all(&packed[..]).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
-            Some((FORMAT, base)) => Ok(Some(base)),
-            _ => Err(io::Error::new(ErrorKind::InvalidData, "it is damaged, or from another version")),
-        }
+        let base = zstd::decode_all(&packed[..]).ok().and_then(|bytes| Base::from_bytes(&bytes));
+        base.map(Some).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it is damaged, or from a later version"))
     }
 
     fn remove(&self, key: &str) -> io::Result<()> {
@@ -274,7 +264,7 @@ mod tests {
     use super::*;
 
     fn base(text: &str) -> Base {
-        Base { fleet: String::new(), peer: String::new(), text: text.into(), edition: Edition::default(), edit: None }
+        Base { text: text.into(), ..Base::default() }
     }
 
     #[test]

@@ -28,12 +28,12 @@ impl Stretch {
         Stretch { old: 0..old, new: 0..new }
     }
 
-    pub fn is_one_sided(&self) -> bool {
+    fn is_one_sided(&self) -> bool {
         self.old.is_empty() || self.new.is_empty()
     }
 
     /// What lies before each of `pairs`, with that pair, and then what lies after the last.
-    pub fn split(&self, pairs: impl IntoIterator<Item = Pair>) -> impl Iterator<Item = (Stretch, Option<Pair>)> {
+    pub fn split(self, pairs: impl IntoIterator<Item = Pair>) -> impl Iterator<Item = (Stretch, Option<Pair>)> {
         let (mut from, end) = ((self.old.start, self.new.start), (self.old.end, self.new.end));
         pairs.into_iter().map(Some).chain([None]).map(move |pair| {
             let to = pair.unwrap_or(end);
@@ -43,7 +43,7 @@ impl Stretch {
     }
 
     /// Makes a pair that counts from its start count from that of the sequences.
-    pub fn place(&self, (old, new): Pair) -> Pair {
+    fn place(&self, (old, new): Pair) -> Pair {
         (self.old.start + old, self.new.start + new)
     }
 }
@@ -63,7 +63,7 @@ pub fn common<T: Hash + Eq>(old: &[T], new: &[T]) -> Vec<Pair> {
 }
 
 /// Pairs of places whose key each side has just once, by their old places.
-pub fn unique<T: Hash + Eq>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> Vec<Pair> {
+fn unique<T: Hash + Eq>(old: impl Iterator<Item = T>, new: impl Iterator<Item = T>) -> Vec<Pair> {
     let mut seen: HashMap<T, [(usize, usize); 2]> = HashMap::new();
     old.enumerate().for_each(|(at, key)| {
         let [(count, place), _] = seen.entry(key).or_default();

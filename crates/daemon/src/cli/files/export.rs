@@ -1,7 +1,8 @@
 //! `export`. A file is replaced whole or not at all, and never over changes that have not been imported,
 //! over saved edits that this peer lacks, or with what is left of a damaged document.
 
-use super::bases::{Base, Bases, Replaced};
+use super::base::Base;
+use super::bases::{Bases, Replaced};
 use super::names::Paths;
 use super::{Outcome, compare, finish_all};
 use crate::cli::documents::note_unless;
@@ -53,8 +54,7 @@ impl Export {
                     !is_damaged || self.replace || !would_overwrite(),
                     "it is damaged here, so its file is left as it was"
                 );
-                let (text, edition) = (held.text.clone(), held.edition.clone());
-                let new = Base { fleet: fleet.id.clone(), peer: key.clone(), text, edition, edit: None };
+                let new = Base { fleet: fleet.id.clone(), peer: key.clone(), ..Base::of(&held) };
                 let outcome = self.write(&root, &bases, &file, old.as_ref(), &new, &held)?;
                 let is_kept = matches!(outcome, Outcome::Unchanged) && !held.discarded && bases.is_as_private_as(&file);
                 if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
@@ -84,7 +84,7 @@ impl Export {
         if !self.replace && root.exists(file) {
             let only_grows = on_disk.as_deref().is_some_and(|text| held.text.as_bytes().starts_with(text));
             let is_untouched = on_disk.as_deref().is_some_and(|text| match old {
-                Some(old) => text == old.text.as_bytes(),
+                Some(old) => old.is_of(text),
                 // It may be somebody's own file that only has the document's name.
                 None => only_grows || held.confirmed && bases.was_exported(file, text),
             });

@@ -1,20 +1,20 @@
 //! `import` and `export`: documents as a folder of plain files.
 //!
-//! The folder remembers each file's [base](bases), the text that it had when it was last exported or imported. `import`
+//! The folder remembers each file's [base], the text that it had when it was last exported or imported. `import`
 //! [merges](merge) what has changed since then into the document, so it never undoes a colleague's work. Both commands
 //! stay inside the folder, carry on past a file that fails, and say so at the end.
 
+mod base;
 mod bases;
 mod common;
 mod diff;
 mod export;
 mod import;
-mod imported;
 mod lines;
 mod merge;
 mod names;
-mod placing;
-mod source;
+mod origins;
+mod saved;
 
 pub use bases::Bases;
 pub use export::Export;
@@ -26,7 +26,7 @@ use super::words::{count, harmless, progress};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Compare, Compared};
 use anyhow::{Result, ensure};
-use bases::Base;
+use base::Base;
 use futures_util::{StreamExt, stream};
 
 /// Enough for the peer to commit them in groups.
@@ -43,7 +43,11 @@ enum Outcome {
 /// The document's text, and what it misses of the one that `base` came from.
 async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compared> {
     let earlier = base.map(|base| base.edition.clone());
-    peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier, runs: false }).await
+    peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier, runs: true }).await
+}
+
+fn note(note: &str) {
+    eprintln!("note: {}", harmless(note));
 }
 
 fn warn(warning: &str) {

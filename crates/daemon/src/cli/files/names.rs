@@ -29,6 +29,11 @@ pub fn document_of(file: &Path) -> Option<String> {
     Some(unbroken.split('/').map(unescape).collect::<Vec<_>>().join("/"))
 }
 
+/// With each accent and its letter as one character, where Unicode has one.
+pub fn composed(name: &str) -> String {
+    name.nfc().collect()
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Kind {
     File,
@@ -46,6 +51,8 @@ pub struct Paths<'a> {
 struct Listing {
     /// By the escaped part of a name that each stands for.
     entries: HashMap<(String, Kind), String>,
+    /// The entries that a document has been given.
+    placed: HashSet<(String, Kind)>,
     /// Folded. Links count too, so that none is followed or replaced.
     taken: HashSet<String>,
 }
@@ -67,14 +74,18 @@ impl Paths<'_> {
     }
 
     pub fn below(&mut self, mut path: PathBuf, document: &str) -> io::Result<PathBuf> {
-        let mut parts = document.split('/').map(escape).flat_map(break_up).peekable();
-        while let Some(part) = parts.next() {
+        let mut parts = document.split('/').map(escape).rev().collect::<Vec<_>>();
+        while let Some(mut part) = parts.pop() {
             if !self.listings.contains_key(&path) {
                 self.listings.insert(path.clone(), Listing::read(self.root, &path, None)?);
             }
-            let kind = if parts.peek().is_some() { Kind::Folder } else { Kind::File };
-            let entry = self.listings.entry(path.clone()).or_default().place(part, kind);
-            path.push(entry);
+            let listing = self.listings.entry(path.clone()).or_default();
+            let kind = |rest: &[String]| if rest.is_empty() { Kind::File } else { Kind::Folder };
+            // Somebody's own file may have a longer name than one that is made here.
+            if !listing.finds(&part, kind(&parts)) {
+                parts.extend(break_off(&mut part));
+            }
+            path.push(listing.place(part, kind(&parts)));
         }
         Ok(path)
     }
@@ -101,7 +112,20 @@ impl Listing {
         Ok(listing)
     }
 
+    /// Whether an entry stands for `part`. One whose accents are spelt otherwise does so from now on.
+    fn finds(&mut self, part: &str, kind: Kind) -> bool {
+        let key = (part.to_owned(), kind);
+        if !self.entries.contains_key(&key) {
+            let mut others = [composed(part), part.nfd().collect()].into_iter().map(|other| (other, kind));
+            let other = others.find(|other| self.entries.contains_key(other) && !self.placed.contains(other));
+            let entry = other.and_then(|other| self.entries.remove(&other));
+            self.entries.extend(entry.map(|entry| (key.clone(), entry)));
+        }
+        self.entries.contains_key(&key)
+    }
+
     fn place(&mut self, part: String, kind: Kind) -> &str {
+        self.placed.insert((part.clone(), kind));
         self.entries.entry((part.clone(), kind)).or_insert_with(|| {
             // Before the first dot, so that the file keeps its type. A name that is reserved is so with any type.
             let (stem, rest) = part.split_at(part.find('.').unwrap_or(part.len()));
@@ -137,17 +161,14 @@ fn unescape(part: &str) -> String {
     if escape(&plain) == part { plain.into() } else { part.into() }
 }
 
-fn break_up(mut part: String) -> Vec<String> {
-    let mut pieces = Vec::new();
-    while part.len() > MAX_PART_BYTES {
-        // What follows must not begin with a dot, which would hide it.
-        let mut places = (MAX_PART_BYTES / 2..=MAX_PART_BYTES).rev();
-        let Some(at) = places.find(|&at| part.get(at..).is_some_and(|rest| !rest.starts_with('.'))) else { break };
-        let rest = part.split_off(at);
-        pieces.push(std::mem::replace(&mut part, rest) + BREAK);
-    }
-    pieces.push(part);
-    pieces
+/// Makes a folder's name of the start of a part that is too long, and returns the rest.
+fn break_off(part: &mut String) -> Option<String> {
+    (part.len() > MAX_PART_BYTES).then_some(())?;
+    // What follows must not begin with a dot, which would hide it.
+    let mut places = (MAX_PART_BYTES / 2..=MAX_PART_BYTES).rev();
+    let rest = part.split_off(places.find(|&at| part.get(at..).is_some_and(|rest| !rest.starts_with('.')))?);
+    part.push_str(BREAK);
+    Some(rest)
 }
 
 fn without_counter(entry: &str) -> String {

@@ -1,0 +1,86 @@
+//! A file's **base**: the text that it had when the document last had all its changes, and how that is stored.
+
+use super::origins::Origins;
+use crate::http::documents::{Compared, Edition};
+use driftline_node::ids::{Patch, RevisionTag};
+use serde::{Deserialize, Serialize};
+
+/// Begins each stored base.
+const FORMAT: u8 = 4;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Base {
+    /// Another fleet's document of the same name never had this text.
+    pub fleet: String,
+    /// The key of the peer that had it.
+    pub peer: String,
+    /// Its document, whatever that is called now. A base of format 3 is of the one that was created with its file's name.
+    pub identity: Option<String>,
+    pub text: String,
+    pub origins: Origins,
+    /// Of the file's bytes, which may spell the text in another encoding, or with other line ends.
+    pub digest: [u8; blake3::OUT_LEN],
+    /// What the document had then. A peer that lacks some of it has not deleted that text, but has yet to get it.
+    pub edition: Edition,
+    /// The edit that brings the document this far, until that is answered.
+    pub sent: Option<Sent>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sent {
+    pub id: String,
+    pub version: Option<RevisionTag>,
+    /// How many characters it inserts. They get its last ids.
+    pub inserted: u64,
+    pub unix_seconds: u64,
+}
+
+#[derive(Deserialize)]
+struct Format3 {
+    fleet: String,
+    peer: String,
+    text: String,
+    edition: Edition,
+    edit: Option<(String, Option<RevisionTag>, Vec<Patch>, u64)>,
+}
+
+pub fn digest(bytes: impl AsRef<[u8]>) -> [u8; blake3::OUT_LEN] {
+    blake3::hash(bytes.as_ref()).into()
+}
+
+impl Base {
+    /// Of a file that says just what a peer has given. It names no fleet and no peer yet.
+    pub fn of(held: &Compared) -> Base {
+        let (text, edition) = (held.text.clone(), held.edition.clone());
+        Base { origins: Origins::of(&held.runs), digest: digest(&text), text, edition, ..Base::default() }
+    }
+
+    pub fn is_like(&self, other: &Base) -> bool {
+        let [this, other] = [self, other].map(|Base { fleet, peer, identity, digest, origins, edition, .. }| {
+            (fleet, peer, identity, digest, origins, &edition.ids, edition.held, edition.term)
+        });
+        this == other
+    }
+
+    /// Whether its file is as it was then.
+    pub fn is_of(&self, file: &[u8]) -> bool {
+        self.digest == digest(file)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_allocvec(&(FORMAT, self)).expect("every length is known")
+    }
+
+    /// None if they are damaged, or from a later build.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Base> {
+        match bytes.split_first()? {
+            (&FORMAT, base) => postcard::from_bytes(base).ok(),
+            (3, base) => {
+                let Format3 { fleet, peer, text, edition, edit } = postcard::from_bytes(base).ok()?;
+                let sent = edit.map(|(id, version, _, unix_seconds)| Sent { id, version, inserted: 0, unix_seconds });
+                Some(Base { fleet, peer, digest: digest(&text), text, edition, sent, ..Base::default() })
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Deciding whether one file may go into its document, and against which base.
+
+use super::{Destination, Options, warnings};
+use crate::cli::files::base::{Base, digest};
+use crate::cli::files::bases::{BASES, Bases};
+use crate::cli::files::saved::{require_whole, with_line_ends_of, with_mark_of};
+use crate::cli::files::{Outcome, compare, note, warn};
+use crate::cli::losses::give_up_if_hopeless;
+use crate::client::document_path;
+use crate::http::documents::{Compared, Created, Edition};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftline_node::problem::{Code, Problem};
+use std::path::Path;
+
+/// A file with no base names no edits, so only a peer that is confirmed can tell which of its lines are new.
+const UNCONFIRMED: &str = "this peer has not caught up with another since its start, so it may lack text that would \
+                           then stand twice; wait for that, or go on with --force if that text was never imported";
+const CUT_OFF: &str = "no other site is in contact, so what this file adds may be in the document there, and would then \
+                       stand twice; wait for contact, or go on with --force if that text was never imported";
+
+pub struct Importer<'a> {
+    pub options: &'a Options,
+    pub destination: &'a Destination<'a>,
+    pub bases: Option<&'a Bases>,
+    pub file: &'a Path,
+    /// Of the document that its path stands for. If it has a base, that knows better.
+    pub name: &'a str,
+}
+
+/// What a file says, and the digest of the bytes in which it says so.
+pub(super) struct Contents {
+    pub text: String,
+    pub digest: [u8; blake3::OUT_LEN],
+}
+
+impl Importer<'_> {
+    pub async fn import(&self, bytes: &[u8]) -> Result<Outcome> {
+        if self.options.replace {
+            return self.replace(bytes).await;
+        }
+        let unused_id = self.finish_stopped_import(bytes).await?;
+        match self.base()? {
+            Some(base) => self.update(base, bytes, unused_id).await,
+            None => self.add(bytes, unused_id).await,
+        }
+    }
+
+    async fn replace(&self, bytes: &[u8]) -> Result<Outcome> {
+        let (peer, base) = (self.destination.peer, self.base().ok().flatten());
+        let text = self.decode(bytes, self.any_base().as_ref())?;
+        let found = match &base {
+            Some(base) => compare(peer, &self.document(base), Some(base)).await,
+            None => self.read_or_create().await,
+        };
+        let held = match found {
+            Ok(held) if held.fresh => held,
+            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
+                peer.put::<Created>(&document_path(self.name), &()).await?;
+                compare(peer, self.name, base.as_ref()).await?
+            }
+            Err(error) if Problem::code_of(&error) != Some(Code::Damaged) => return Err(error),
+            _ => {
+                give_up_if_hopeless(peer, self.name).await?;
+                compare(peer, self.name, base.as_ref()).await?
+            }
+        };
+        if held.text != text {
+            self.require_edits(&held)?;
+            ensure!(base.is_some() || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
+            if base.is_none() && !self.bases.is_some_and(Bases::is_salvage) {
+                self.require_contact(&held)?;
+            }
+            warnings::erased(self.name, base.as_ref(), &held, &text).inspect(|warning| warn(warning));
+        }
+        self.bring_in(Base::of(&held), &Contents { text, digest: digest(bytes) }, held, None, None).await
+    }
+
+    async fn update(&self, base: Base, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
+        let name = self.name;
+        let held = match compare(self.destination.peer, &self.document(&base), Some(&base)).await {
+            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
+                bail!("this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace")
+            }
+            held => held?,
+        };
+        warnings::left_behind(self.file, &self.destination.fleet, &base, &held).inspect(|warning| warn(warning));
+        if base.is_of(bytes) {
+            return Ok(Outcome::Unchanged);
+        }
+        let contents = self.as_meant(bytes, Some(&base), &base.text)?;
+        if contents.text == base.text {
+            let base = Base { digest: contents.digest, ..base };
+            return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
+        }
+        if !self.options.force {
+            require_whole(&base.text, &contents.text, bytes.len()).map_err(|cause| {
+                anyhow!("{cause}; delete it and export again, or go on with --force if {name} is to lose that text")
+            })?;
+        }
+        self.require_edits(&held)?;
+        self.require_writable()?;
+        // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
+        let missed =
+            Edition { ids: if held.discarded { base.edition.ids.clone() } else { held.lacks.clone() }, ..base.edition };
+        let missed = Some(missed).filter(|it| !it.ids.is_empty() || held.older_text.is_some());
+        self.bring_in(base, &contents, held, missed, id).await
+    }
+
+    /// For a file that has no base.
+    async fn add(&self, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
+        let (name, other_fleets) = (self.name, self.any_base());
+        let found = match compare(self.destination.peer, name, None).await {
+            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => None,
+            held => Some(held?),
+        };
+        let contents = self.as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))?;
+        ensure!(
+            !self.bases.is_some_and(Bases::is_salvage) || found.as_ref().is_none_or(|held| held.text == contents.text),
+            "the document {name} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
+             copy what should stay, or overwrite the document with --replace"
+        );
+        let held = match found {
+            Some(held) => held,
+            None if self.destination.is_confirmed || self.expects_no_edits() => self.read_or_create().await?,
+            None => bail!(UNCONFIRMED),
+        };
+        ensure!(
+            contents.text.starts_with(&held.text),
+            "the document {name} has other text, and the file was not exported from it; to keep both, rename the file \
+             or import it with --into FOLDER, and to change that document, make your changes in an export"
+        );
+        if contents.text != held.text {
+            ensure!(held.confirmed || self.expects_no_edits(), UNCONFIRMED);
+            self.require_contact(&held)?;
+        }
+        self.bring_in(Base::of(&held), &contents, held, None, id).await
+    }
+
+    /// A file that is as `export` wrote it needs no decoding, and an edited one may keep the NULs that its document had.
+    fn decode(&self, bytes: &[u8], base: Option<&Base>) -> Result<String> {
+        match base {
+            Some(base) if base.text.as_bytes() == bytes => Ok(base.text.clone()),
+            _ => self.options.decoding.of_file(bytes, base.map_or(0, |base| base.text.matches('\0').count())),
+        }
+    }
+
+    /// The file without what its editor has done by itself to the text that it was `made_from`.
+    fn as_meant(&self, bytes: &[u8], base: Option<&Base>, made_from: &str) -> Result<Contents> {
+        let text = with_mark_of(made_from, self.decode(bytes, base)?);
+        let converted = with_line_ends_of(made_from, &text).inspect(|_| {
+            note(&format!("{} keeps its own line ends, and not its file's; --replace would change them", self.name))
+        });
+        Ok(Contents { text: converted.unwrap_or(text), digest: digest(bytes) })
+    }
+
+    /// For a file that has no base. What it adds is just what a copy of the document from elsewhere would have.
+    fn require_contact(&self, held: &Compared) -> Result<()> {
+        if self.destination.is_cut_off() && !self.options.force {
+            ensure!(held.text.is_empty(), CUT_OFF);
+            let name = self.name;
+            warn(&format!("no other site is in contact; if {name} was made there too, its text will stand twice"));
+        }
+        Ok(())
+    }
+
+    /// Text that the peer has yet to get would count as deleted, or be typed a second time.
+    /// It may be on its way even if every member is in contact, and no neighbour has more to send.
+    fn require_edits(&self, held: &Compared) -> Result<()> {
+        ensure!(
+            held.lacks.is_empty() || self.expects_no_edits(),
+            "it has saved edits that this peer lacks, and another member may still bring them; \
+             wait for that, or go on with --force if they are lost for good"
+        );
+        Ok(())
+    }
+
+    pub(super) fn require_writable(&self) -> Result<()> {
+        ensure!(self.bases.is_some_and(Bases::is_writable), "cannot write in {BASES}; import a copy of the folder");
+        Ok(())
+    }
+
+    fn expects_no_edits(&self) -> bool {
+        self.options.force || self.destination.is_whole_fleet()
+    }
+
+    /// What the API knows the document of `base` by.
+    pub(super) fn document(&self, base: &Base) -> String {
+        base.identity.clone().unwrap_or_else(|| self.name.into())
+    }
+
+    fn base(&self) -> Result<Option<Base>> {
+        let base = self.bases.map_or(Ok(None), |bases| bases.get(self.file)).context(
+            "its base cannot be read, so its changes cannot be told from others'; \
+             export again, or overwrite the document with --replace",
+        )?;
+        Ok(base.filter(|base| base.fleet == self.destination.fleet.id))
+    }
+
+    /// Also one of another fleet.
+    fn any_base(&self) -> Option<Base> {
+        self.bases?.get(self.file).ok()?
+    }
+
+    async fn read_or_create(&self) -> Result<Compared> {
+        self.destination.peer.put::<Created>(&document_path(self.name), &()).await?;
+        compare(self.destination.peer, self.name, None).await
+    }
+}

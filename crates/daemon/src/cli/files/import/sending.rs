@@ -1,0 +1,162 @@
+//! Sending a file's changes so that each takes effect once. An edit is written down before it is sent, and one that was
+//! never answered is asked after, but never made late: the file or the document may have moved on.
+
+use super::importer::{Contents, Importer};
+use super::warnings;
+use crate::cli::files::base::{Base, Sent, digest};
+use crate::cli::files::bases::{BASES, Bases};
+use crate::cli::files::diff::step;
+use crate::cli::files::lines::MAX_LINE_BYTES;
+use crate::cli::files::merge::{Merged, merge};
+use crate::cli::files::origins::Origins;
+use crate::cli::files::{Outcome, compare};
+use crate::client::document_path;
+use crate::http::MAX_REQUEST_BYTES;
+use crate::http::documents::{Compared, Edition, Saved};
+use crate::http::passage::Passage;
+use crate::http::status::Status;
+use anyhow::{Context, Result, bail, ensure};
+use driftline_node::ids::Patch;
+use driftline_node::problem::{Code, Problem};
+use driftline_node::{hex, random, since_1970};
+use serde_json::json;
+use std::io;
+
+/// An edit inserts 8 MiB at most, and a step may go on to the end of a line.
+const STEP_BYTES: usize = (8 << 20) - 2 * MAX_LINE_BYTES;
+/// A peer recognises a retry for 24 hours.
+const SECONDS_TO_RETRY: u64 = 23 * 3600;
+/// How often in a row a document may move on too far between a read and the edit.
+const MAX_TRIES: usize = 20;
+
+impl Importer<'_> {
+    /// Makes the changes from `base` to `file` in the document, which was last read as `held`. The file has the `missed`
+    /// edits too, which the peer lacks.
+    pub(super) async fn bring_in(
+        &self,
+        mut base: Base,
+        file: &Contents,
+        mut held: Compared,
+        missed: Option<Edition>,
+        mut unused_id: Option<String>,
+    ) -> Result<Outcome> {
+        let (mut budget, mut tries, mut has_changed, mut findings) = (STEP_BYTES, 0, false, Vec::new());
+        loop {
+            let text = step(&base.text, &file.text, budget).into_owned();
+            let Merged { patches, passages, origins, findings: found } =
+                merge((&base.text, &base.origins), (&held.text, &Origins::of(&held.runs)), &text);
+            let (is_last, is_change) = (text == file.text, !patches.is_empty() || !passages.is_empty());
+            let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
+            edition.ids.extend(&held.edition.ids);
+            let mut next = Base {
+                fleet: self.destination.fleet.id.clone(),
+                peer: self.destination.key.clone(),
+                identity: base.identity.clone(),
+                digest: if is_last { file.digest } else { digest(&text) },
+                text,
+                origins,
+                edition,
+                sent: is_change.then(|| Sent {
+                    id: unused_id.take().unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
+                    version: Some(held.version),
+                    inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
+                    unix_seconds: since_1970().as_secs(),
+                }),
+            };
+            match self.save(&mut next, &patches, &passages).await {
+                Ok(()) => {
+                    (base, tries, has_changed) = (next, 0, has_changed | is_change);
+                    findings.extend(found);
+                    if is_last {
+                        break;
+                    }
+                }
+                Err(error) => match Problem::code_of(&error) {
+                    Some(Code::TooLarge) if budget > MAX_LINE_BYTES => budget /= 2,
+                    Some(Code::BaseTooOld) if tries < MAX_TRIES => tries += 1,
+                    Some(Code::BaseTooOld) => bail!("others change {} too fast; try again later", self.name),
+                    _ => return Err(error),
+                },
+            }
+            held = compare(self.destination.peer, &self.document(&base), None).await?;
+        }
+        let plain = if has_changed { Outcome::Changed } else { Outcome::Unchanged };
+        Ok(warnings::of_merge(self.name, findings).map_or(plain, Outcome::Warning))
+    }
+
+    /// Makes one edit. If that is saved, `next` is the file's base.
+    async fn save(&self, next: &mut Base, patches: &[Patch], passages: &[Passage]) -> Result<()> {
+        if next.sent.is_some() {
+            let bytes = serde_json::to_vec(&(patches, passages))?.len();
+            ensure!(bytes + MAX_LINE_BYTES < MAX_REQUEST_BYTES, Code::TooLarge.because("the edit is too large"));
+            self.with_bases(|bases| bases.propose(self.file, next))?;
+        }
+        let sent = self.send(next, patches, passages).await;
+        if sent.as_ref().is_err_and(|error| !Problem::may_pass(error)) {
+            self.with_bases(|bases| bases.withdraw(self.file))?;
+        }
+        sent
+    }
+
+    /// Sends the edit of a proposed base, and then accepts that.
+    async fn send(&self, proposed: &mut Base, patches: &[Patch], passages: &[Passage]) -> Result<()> {
+        if let Some(Sent { id, version, inserted, .. }) = proposed.sent.take() {
+            let path = format!("{}/edits", document_path(&self.document(proposed)));
+            let edit = json!({"id": id, "base": version, "patches": patches, "passages": passages});
+            let Saved { ids, .. } = self.destination.peer.post(&path, &edit).await?;
+            proposed.origins.resolve(ids.0.start.plus(ids.0.len.saturating_sub(inserted)));
+            proposed.edition.ids.push(ids);
+        }
+        self.with_bases(|bases| bases.accept(self.file, proposed))
+    }
+
+    /// Finds out whether an edit that was never answered is saved, or else fails. If it is not, and the file still has the
+    /// same `bytes`, returns its id: the request may yet be on its way, and only one of that id takes effect.
+    pub(super) async fn finish_stopped_import(&self, bytes: &[u8]) -> Result<Option<String>> {
+        let proposed = self.bases.map_or(Ok(None), |bases| bases.proposed(self.file))?;
+        let Some(mut proposed) = proposed.filter(|it| it.fleet == self.destination.fleet.id) else { return Ok(None) };
+        self.require_writable()?;
+        let Some(sent) = proposed.sent.clone() else { return self.send(&mut proposed, &[], &[]).await.map(|()| None) };
+        if proposed.peer == self.destination.key {
+            // The peer knows a saved edit by its id, and otherwise refuses a patch that fits no text.
+            let refusal = match self.send(&mut proposed, &[Patch(u32::MAX as usize, 0, "?".into())], &[]).await {
+                Err(error) if !Problem::may_pass(&error) => error.downcast::<Problem>()?,
+                answer => return answer.map(|()| None),
+            };
+            if !refusal.maybe_saved_before && since_1970().as_secs().abs_diff(sent.unix_seconds) < SECONDS_TO_RETRY {
+                self.with_bases(|bases| bases.withdraw(self.file))?;
+                return Ok(Some(sent.id).filter(|_| proposed.is_of(bytes)));
+            }
+        }
+        self.end_doubt(Base { sent: None, ..proposed }, bytes).await.map(|()| None)
+    }
+
+    /// Texts cannot tell an edit that was never saved from one that a colleague has undone. That does not matter only if
+    /// the document reads just as the file does.
+    async fn end_doubt(&self, proposed: Base, bytes: &[u8]) -> Result<()> {
+        let (peer, is_own) = (self.destination.peer, proposed.peer == self.destination.key);
+        ensure!(
+            !is_own || self.options.force || peer.get::<Status>("/v1/status?members=false").await?.confirmed,
+            "an earlier import of it may have been saved on a disk that is gone, and may yet come back; \
+             wait until this peer has caught up, or go on with --force"
+        );
+        let held = compare(peer, &self.document(&proposed), None).await?;
+        if proposed.is_of(bytes) && held.text == proposed.text {
+            let base = Base { origins: Origins::of(&held.runs), edition: held.edition, ..proposed };
+            return self.with_bases(|bases| bases.accept(self.file, &base));
+        }
+        ensure!(
+            self.options.force,
+            "an earlier import of it was never answered, and this peer cannot tell whether that was saved, so nothing is \
+             brought in; import it on the same peer, or export to another folder and copy your changes there, or go on \
+             with --force if the document never got them"
+        );
+        self.with_bases(|bases| bases.withdraw(self.file))
+    }
+
+    /// A backup can be restored from a disk that cannot be written.
+    pub(super) fn with_bases(&self, change: impl FnOnce(&Bases) -> io::Result<()>) -> Result<()> {
+        let bases = self.bases.filter(|bases| bases.is_writable());
+        bases.map_or(Ok(()), change).with_context(|| format!("cannot write in {BASES}"))
+    }
+}

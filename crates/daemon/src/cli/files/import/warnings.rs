@@ -1,0 +1,82 @@
+//! What `import` tells its user to look at.
+
+use crate::cli::files::base::Base;
+use crate::cli::files::diff::hunks;
+use crate::cli::files::lines::Lines;
+use crate::cli::files::merge::{Finding, written_by_others};
+use crate::cli::files::origins::Origins;
+use crate::cli::words::count;
+use crate::http::documents::Compared;
+use crate::http::fleet::Fleet;
+use std::path::Path;
+
+/// How many lines one warning names or quotes.
+const MAX_NAMED: usize = 20;
+const MAX_QUOTED_CHARS: usize = 200;
+
+pub fn of_merge(name: &str, mut findings: Vec<(Finding, usize)>) -> Option<String> {
+    findings.sort_unstable();
+    let sentences = findings.chunk_by(|a, b| a.0 == b.0).map(|alike| {
+        let what = match alike[0].0 {
+            Finding::Conflict => format!(
+                "someone else had changed the same passage of {name}; no wording was dropped, and it is a conflict \
+                 until somebody settles it"
+            ),
+            Finding::Same => format!("someone else had made the same change to {name}, and it counts once"),
+            Finding::Beside => format!("someone else had written or moved lines of {name} right where you did"),
+        };
+        format!("{what}, so look at line {}", some_of(alike.iter().map(|(_, line)| line.to_string())))
+    });
+    sentences.reduce(|all, next| format!("{all}; {next}"))
+}
+
+/// What `--replace` is about to take from colleagues. Without a base, all of the document is theirs.
+pub fn erased(name: &str, base: Option<&Base>, held: &Compared, file: &str) -> Option<String> {
+    let whose = if base.is_some() { "written since its file was exported" } else { "that its file lacks" };
+    let none = Base::default();
+    let base = base.unwrap_or(&none);
+    let lines = written_by_others((&base.text, &base.origins), (&held.text, &Origins::of(&held.runs)), file);
+    if lines.is_empty() {
+        let has_changed = !base.text.is_empty() && base.text != held.text;
+        return has_changed.then(|| format!("replacing {name} undoes what was changed since its file was exported"));
+    }
+    Some(format!("replacing {name} erases {} {whose}: {}", count(lines.len(), "line"), quoted(&lines)))
+}
+
+pub fn quoted(lines: &[&str]) -> String {
+    some_of(lines.iter().map(|line| match line.char_indices().nth(MAX_QUOTED_CHARS) {
+        Some((end, _)) => format!("\"{}…\"", &line[..end]),
+        None => format!("\"{line}\""),
+    }))
+}
+
+/// What the base has and the document lacks counts as deleted. But it may never have come, if the peer that exported
+/// it is retired, forked or away, and the user may be about to wipe that one.
+pub fn left_behind(file: &Path, fleet: &Fleet, base: &Base, held: &Compared) -> Option<String> {
+    let exporter = fleet.members.iter().find(|member| member.key == base.peer);
+    let is_missed = !held.lacks.is_empty() || held.discarded;
+    // A delete that cleanup has passed leaves no id to miss.
+    if !is_missed && exporter.is_some_and(|it| it.in_contact) {
+        return None;
+    }
+    let [old, new] = Lines::of([&base.text, &held.text]);
+    let hunks = hunks(&old.all, &new.all);
+    let line = 1 + hunks.first()?.old.start;
+    Some(format!(
+        "{} was exported on {}, and the document differs from that in {}, from line {line}; {}. What was exported is not \
+         imported, so copy any of it that should stay",
+        file.display(),
+        exporter.map_or("another peer", |it| &it.name),
+        count(hunks.len(), "place"),
+        if is_missed {
+            "this peer lacks some of its edits"
+        } else {
+            "it was changed since, or those edits never arrived"
+        },
+    ))
+}
+
+fn some_of(all: impl ExactSizeIterator<Item = String>) -> String {
+    let more = if all.len() > MAX_NAMED { " and more" } else { "" };
+    Vec::from_iter(all.take(MAX_NAMED)).join(", ") + more
+}

@@ -1,0 +1,188 @@
+//! From changes by line to an edit by character.
+
+use super::regions::Region;
+use super::{Change, Finding, Merged, Seal, Texts};
+use crate::cli::files::lines::Lines;
+use crate::cli::files::origins::{Origin, Origins};
+use crate::http::passage::Passage;
+use driftline_node::ids::{Ids, Patch};
+use std::ops::Range;
+
+/// Some of the document, and what takes its place.
+struct Splice {
+    bytes: Range<usize>,
+    characters: Range<usize>,
+    inserted: String,
+    /// The lines of the file that it inserts.
+    typed: Range<usize>,
+    /// How many characters it inserts before those, to end an open line.
+    lead: usize,
+}
+
+/// Each region has its change. `origins` are those of the base, and of the document.
+pub(super) fn of(texts: &Texts, origins: (&Origins, &Origins), regions: &[Region], changes: &[Change]) -> Merged {
+    let splices = splices(texts, regions, changes);
+    Merged {
+        patches: patches(&splices),
+        passages: passages(texts, origins.1, changes, &splices),
+        origins: next_origins(texts, origins, regions, changes, &splices),
+        findings: findings(regions, changes),
+    }
+}
+
+fn splices(Texts { base, document, file }: &Texts, regions: &[Region], changes: &[Change]) -> Vec<Splice> {
+    let splice = |deleted: &Range<usize>, typed: &Range<usize>| Splice {
+        bytes: document.byte(deleted.start)..document.byte(deleted.end),
+        characters: document.position(deleted.start)..document.position(deleted.end),
+        inserted: file.all[typed.clone()].iter().flat_map(|line| [line.words, line.end]).collect(),
+        typed: typed.clone(),
+        lead: 0,
+    };
+    let changes = changes.iter().filter(|change| !change.deleted.is_empty() || !change.typed.is_empty());
+    let mut splices = Vec::from_iter(changes.clone().map(|change| splice(&change.deleted, &change.typed)));
+
+    // So far every line has had an end. Whoever has changed the last line decides whether it keeps that.
+    let end = document.count()..document.count();
+    let mut last = changes.clone().next_back().filter(|it| it.deleted.end == end.end).map(|it| it.deleted.clone());
+    let is_end_theirs = regions.last().is_some_and(|it| it.is_theirs && it.base.end == base.count());
+    if last.is_none() && !is_end_theirs && file.is_open() != base.is_open() && file.is_open() != document.is_open() {
+        splices.push(splice(&end, &(file.count()..file.count())));
+        last = Some(end);
+    }
+    if let Some(first) = splices.iter_mut().find(|it| document.is_open() && it.bytes.end == document.text.len())
+        && first.bytes.is_empty()
+    {
+        let end = document.all[document.count() - 1].end;
+        first.inserted.insert_str(0, end);
+        first.lead = end.len();
+    }
+    if let Some((deleted, splice)) = last.filter(|_| file.is_open()).zip(splices.last_mut()) {
+        if !splice.typed.is_empty() && splice.typed.end == file.count() {
+            splice.inserted.truncate(splice.inserted.len() - file.all[file.count() - 1].end.len());
+        } else if splice.typed.is_empty() && regions.iter().rev().take(2).all(|it| !it.is_theirs) {
+            let end = document.all[deleted.start - 1].end;
+            (splice.bytes.start, splice.characters.start) =
+                (splice.bytes.start - end.len(), splice.characters.start - end.len());
+        }
+    }
+    splices
+}
+
+fn patches(splices: &[Splice]) -> Vec<Patch> {
+    let (mut deletes, mut inserts, mut deleted, mut inserted) = (Vec::new(), Vec::new(), 0, 0);
+    for splice in splices {
+        let position = splice.characters.start - deleted;
+        deletes.push(Patch(position, splice.characters.len(), String::new()));
+        inserts.push(Patch(position + inserted, 0, splice.inserted.clone()));
+        (deleted, inserted) = (deleted + splice.characters.len(), inserted + splice.inserted.chars().count());
+    }
+    deletes
+        .into_iter()
+        .chain(inserts)
+        .filter(|Patch(_, deleted, inserted)| *deleted > 0 || !inserted.is_empty())
+        .collect()
+}
+
+/// Seals that touch become one passage, with any change that touches them. So no passage's neighbour is deleted or
+/// parted from it by the edit itself.
+fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Splice]) -> Vec<Passage> {
+    struct Group {
+        lines: Range<usize>,
+        is_sealed: bool,
+        broken: Option<Region>,
+    }
+    let Texts { base, document, file } = texts;
+    let mut groups = Vec::<Group>::new();
+    for Change { deleted, typed, seal, .. } in changes {
+        let (lines, broken) = match seal {
+            Seal::None if typed.is_empty() => continue,
+            Seal::None => (deleted, None),
+            Seal::Intact(lines) => (lines, None),
+            Seal::Broken(region) => (&region.document, Some(region)),
+        };
+        let mut group = groups.pop_if(|last| lines.start <= last.lines.end).unwrap_or(Group {
+            lines: lines.clone(),
+            is_sealed: false,
+            broken: None,
+        });
+        (group.lines.end, group.is_sealed) = (lines.end, group.is_sealed || !matches!(seal, Seal::None));
+        if let Some(region) = broken {
+            let all = group.broken.get_or_insert_with(|| region.clone());
+            (all.base.end, all.document.end, all.file.end) = (region.base.end, region.document.end, region.file.end);
+        }
+        groups.push(group);
+    }
+    let passage = |Group { lines, broken, .. }: Group| {
+        let neighbour = |position: usize| origins.id_at(position).map(|id| Ids(id.into()));
+        let after = document.position(lines.start).checked_sub(1).and_then(neighbour);
+        let before = neighbour(document.position(lines.end)).filter(|_| lines.end < document.count());
+        let found = document.slice(lines.clone()).to_owned();
+        let Some(broken) = broken else {
+            return Passage { after, before, was: found, text: spliced(document, lines, splices), rival: None };
+        };
+        let (head, tail) = (lines.start..broken.document.start.max(lines.start), broken.document.end..lines.end);
+        let (earlier, later) = splices.split_at(splices.partition_point(|it| it.typed.end <= broken.file.start));
+        let later = &later[later.partition_point(|it| it.typed.start < broken.file.end)..];
+        let was = [document.slice(head.clone()), base.slice(broken.base), document.slice(tail.clone())].concat();
+        let text = spliced(document, head, earlier) + file.slice(broken.file) + &spliced(document, tail, later);
+        Passage { after, before, was, text, rival: Some(found) }
+    };
+    groups.into_iter().filter(|group| group.is_sealed).map(passage).collect()
+}
+
+/// How these lines read after the splices that lie within them, or at their ends.
+fn spliced(document: &Lines, lines: Range<usize>, splices: &[Splice]) -> String {
+    let (mut text, mut at, end) = (String::new(), document.byte(lines.start), document.byte(lines.end));
+    let later = &splices[splices.partition_point(|splice| splice.bytes.end < at)..];
+    for splice in later.iter().take_while(|splice| splice.bytes.end <= end) {
+        text.extend([&document.text[at..splice.bytes.start.max(at)], &splice.inserted]);
+        at = splice.bytes.end;
+    }
+    text + &document.text[at..end]
+}
+
+fn next_origins(
+    Texts { base, document, file }: &Texts,
+    (of_base, of_document): (&Origins, &Origins),
+    regions: &[Region],
+    changes: &[Change],
+    splices: &[Splice],
+) -> Origins {
+    let copy = |next: &mut Origins, lines: Range<usize>, (source, origins): (&Lines, &Origins), from: usize| {
+        for (line, twin) in lines.zip(from..) {
+            next.push(file.position(line), origins.at(source.position(twin)));
+            if line < file.closed().len() && file.position(line) + 1 < file.position(line + 1) {
+                next.push(file.position(line + 1) - 1, origins.at(source.position(twin + 1) - 1));
+            }
+        }
+    };
+    let (mut next, mut done, mut inserted) = (Origins::default(), (0, 0), 0);
+    let (mut splices, kept) = (splices.iter().filter(|splice| !splice.typed.is_empty()), (document, of_document));
+    for (region, Change { deleted, typed, .. }) in regions.iter().zip(changes) {
+        if !region.is_ours {
+            copy(&mut next, done.0..region.file.start, kept, done.1);
+            copy(&mut next, region.file.clone(), (base, of_base), region.base.start);
+            done = (region.file.end, region.document.end);
+            continue;
+        }
+        copy(&mut next, done.0..typed.start, kept, done.1);
+        if !typed.is_empty()
+            && let Some(splice) = splices.next()
+        {
+            next.push(file.position(typed.start), Origin::Typed((inserted + splice.lead) as u64));
+            inserted += splice.inserted.chars().count();
+        }
+        done = (typed.end, deleted.end);
+    }
+    copy(&mut next, done.0..file.count(), kept, done.1);
+    next
+}
+
+fn findings(regions: &[Region], changes: &[Change]) -> Vec<(Finding, usize)> {
+    let (mut findings, mut typed, mut deleted) = (Vec::new(), 0, 0);
+    for (region, change) in regions.iter().zip(changes) {
+        findings.extend(change.finding.map(|finding| (finding, 1 + region.document.start + typed - deleted)));
+        (typed, deleted) = (typed + change.typed.len(), deleted + change.deleted.len());
+    }
+    findings
+}

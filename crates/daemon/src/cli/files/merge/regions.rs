@@ -1,0 +1,75 @@
+//! The stretches of a base that either side has changed. Changes that overlap share a region.
+
+use super::Texts;
+use crate::cli::files::common::Stretch;
+use crate::cli::files::lines::Line;
+use std::collections::HashSet;
+use std::ops::Range;
+
+/// Some lines of the base, and those that stand in their place in the document and in the file.
+#[derive(Clone, Debug, Default)]
+pub struct Region {
+    pub base: Range<usize>,
+    pub document: Range<usize>,
+    pub file: Range<usize>,
+    /// Whether the document has changed here.
+    pub is_theirs: bool,
+    /// Whether the file has.
+    pub is_ours: bool,
+}
+
+impl Region {
+    pub fn touches(&self, next: &Region) -> bool {
+        self.base.end == next.base.start
+    }
+}
+
+/// In order. Where both sides have added lines at one place, the document's come first.
+pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<Region> {
+    let mut hunks =
+        Vec::from_iter(theirs.into_iter().map(|it| (it, false)).chain(ours.into_iter().map(|it| (it, true))));
+    hunks.sort_by_key(|(hunk, is_ours)| (hunk.old.start, !hunk.old.is_empty(), *is_ours));
+    let mut regions = Vec::<Region>::new();
+    for (Stretch { old, new }, is_ours) in hunks {
+        let is_in = |last: &mut Region| old.start < last.base.end || old == last.base;
+        let mut region = regions.pop_if(is_in).unwrap_or_else(|| {
+            let last = regions.last().cloned().unwrap_or_default();
+            let starts = [&last.base, &last.document, &last.file].map(|it| it.end + old.start - last.base.end);
+            let [base, document, file] = starts.map(|start| start..start);
+            Region { base, document, file, is_theirs: false, is_ours: false }
+        });
+        let more = old.end.saturating_sub(region.base.end);
+        [&mut region.base, &mut region.document, &mut region.file].into_iter().for_each(|lines| lines.end += more);
+        let (lines, has_changed) = if is_ours {
+            (&mut region.file, &mut region.is_ours)
+        } else {
+            (&mut region.document, &mut region.is_theirs)
+        };
+        (lines.end, *has_changed) = (lines.end + new.len() - old.len(), true);
+        regions.push(region);
+    }
+    regions.dedup_by(|next, last| {
+        let is_one = last.touches(next) && repeat_each_other(texts, last, next);
+        if is_one {
+            (last.base.end, last.document.end, last.file.end) = (next.base.end, next.document.end, next.file.end);
+            (last.is_theirs, last.is_ours) = (true, true);
+        }
+        is_one
+    });
+    regions
+}
+
+/// Whether one side has only added lines, and the other has written some of the same right beside them.
+fn repeat_each_other(Texts { document, file, .. }: &Texts, first: &Region, second: &Region) -> bool {
+    let repeats = |theirs: &Region, ours: &Region| {
+        theirs.is_theirs
+            && ours.is_ours
+            && share_a_line(&document.all[theirs.document.clone()], &file.all[ours.file.clone()])
+    };
+    (first.base.is_empty() || second.base.is_empty()) && (repeats(first, second) || repeats(second, first))
+}
+
+pub fn share_a_line(some: &[Line], others: &[Line]) -> bool {
+    let some = HashSet::<_>::from_iter(some.iter().filter(|line| line.says_something()).map(|line| line.words));
+    others.iter().any(|line| some.contains(line.words))
+}

@@ -297,6 +297,7 @@ export interface Traffic {
 }
 
 export interface Found {
+  best: number | null;
   hits: Hit[];
   matches: number;
   name: string;
@@ -307,6 +308,7 @@ export interface Found {
 export interface Hit {
   after: string;
   before: string;
+  ids: Ids[];
   position: number;
   text: string;
 }

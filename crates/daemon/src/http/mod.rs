@@ -17,7 +17,6 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
-mod unaccented;
 pub mod waits;
 pub mod warnings;
 mod websocket;

@@ -21,7 +21,7 @@ pub async fn write(station: &Station, doc: &str, text: &str) {
     client.post::<Saved>(&format!("{path}/append"), &json!({"id": id, "text": text})).await.unwrap();
 }
 
-async fn everything(station: &Station) -> Vec<(String, String)> {
+pub async fn everything(station: &Station) -> Vec<(String, String)> {
     let mut all = Vec::new();
     for Listed { name, .. } in station.client().get::<Vec<Listed>>("/v1/docs").await.unwrap() {
         all.push((name.clone(), station.read(&name).await.unwrap().text));
@@ -29,7 +29,7 @@ async fn everything(station: &Station) -> Vec<(String, String)> {
     all
 }
 
-fn put_file(station: &Station, file: &str, text: &str) {
+pub fn put_file(station: &Station, file: &str, text: &str) {
     fs::create_dir_all(station.path(file).parent().unwrap()).unwrap();
     fs::write(station.path(file), text).unwrap();
 }
@@ -86,7 +86,7 @@ async fn one_file_keeps_its_folder_and_one_that_was_never_exported_overwrites_no
     ada.says(&format!("import {}", ada.path("work/ice/core").display()));
     ada.says("import work/ice");
     put_file(&ada, "log", "two");
-    ada.refuses("import log", "--replace");
+    ada.refuses("import log", "to keep both");
     let expected = [("ice/core", "8"), ("ice/new", "9"), ("log", "one")].map(|(name, text)| (name.into(), text.into()));
     assert_eq!(everything(&ada).await, expected);
 }
@@ -254,7 +254,7 @@ async fn an_instrument_outlasts_a_full_disk_a_restart_and_a_bad_byte() {
     ada.shows("0\n1\n\u{fffd}\n2\n3\nend").await;
 }
 
-fn warnings(station: &Station, line: &str) -> String {
+pub fn warnings(station: &Station, line: &str) -> String {
     String::from_utf8(station.output(line, "").stderr).unwrap()
 }
 
@@ -328,7 +328,7 @@ async fn an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest
 }
 
 #[tokio::test]
-async fn an_entry_that_another_laptop_wrote_too_stands_twice_and_one_from_a_copy_of_the_file_once() {
+async fn an_entry_that_another_laptop_or_a_copy_of_the_file_has_too_stands_twice() {
     let [ada, bo] = fleet(["ada", "bo"], "Fuel\n").await;
     ada.says("export out");
     put_file(&ada, "out/log", "Fuel\nTook 1 drum.\n");
@@ -343,7 +343,7 @@ async fn an_entry_that_another_laptop_wrote_too_stands_twice_and_one_from_a_copy
     copy(&ada, "out", "stick");
     ada.says("import out");
     assert!(warnings(&ada, "import stick").contains("look at line 4"));
-    assert_eq!(ada.read("log").await.unwrap().text, text);
+    assert_eq!(ada.read("log").await.unwrap().text, format!("{text}Took the last.\n"));
 }
 
 #[tokio::test]
@@ -384,30 +384,10 @@ async fn after_two_equal_files(end: &str) -> String {
 }
 
 #[tokio::test]
-async fn an_entry_from_a_copy_counts_once_though_an_empty_line_follows() {
-    assert_eq!(after_two_equal_files("\n").await, "Fuel\nTook 1 drum.\n\n");
-}
-
-/// Were it one person with two copies, it would be wanted once.
-#[tokio::test]
-#[should_panic(expected = "one of the two drums is missing")]
-async fn known_issue_an_entry_that_is_all_that_two_people_added_on_one_laptop_counts_once() {
-    assert_eq!(after_two_equal_files("").await.matches("drum").count(), 2, "one of the two drums is missing");
-}
-
-#[tokio::test]
-async fn a_late_word_stays_behind_two_that_an_import_corrected_and_their_line_is_named() {
-    let [mut ada, bo] = fleet(["ada", "bo"], "Ice\nDepths: 10 30\n").await;
-    ada.says("export work");
-    ada.stop();
-    ada.start_at_sea(["bo"]).await;
-    bo.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[17, 0, " 40"]]})).await.unwrap();
-    put_file(&ada, "work/log", "Ice\nDepths: 11 31\n");
-    let warning = warnings(&ada, "import work");
-    assert!(warning.contains("with 1 member out of contact, look again later at line 2"), "{warning}");
-    ada.stop();
-    ada.start().await;
-    bo.shows("Ice\nDepths: 11 31 40\n").await;
+async fn an_entry_that_is_all_that_two_people_added_on_one_laptop_stands_twice() {
+    for end in ["", "\n"] {
+        assert_eq!(after_two_equal_files(end).await, format!("Fuel\nTook 1 drum.\nTook 1 drum.\n{end}"));
+    }
 }
 
 #[tokio::test]
@@ -796,7 +776,7 @@ async fn a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work() {
     }
     ada.reaches("it has caught up", |status| status.confirmed).await;
     ada.says("export work");
-    put_file(&ada, "work/log", "");
+    put_file(&ada, "work/log", "Closed\n");
     let filler = format!("/proc/{}/root{}/filler", ada.pid().as_raw_nonzero(), ada.folder.data().display());
     fs::write(&filler, vec![1; 36 << 20]).unwrap();
     ada.refuses("import work", "nearly full");
@@ -812,7 +792,7 @@ async fn a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work() {
 async fn nor_when_the_next_import_is_on_another_peer() {
     let [mut ada, bo] = fleet(["ada", "bo"], FUEL).await;
     ada.says("export work");
-    put_file(&ada, "work/log", "");
+    put_file(&ada, "work/log", "Closed\n");
     prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current: Some(1), maximum: None }).unwrap();
     ada.refuses("import work", "");
     ada.kill();

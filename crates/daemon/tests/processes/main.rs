@@ -17,5 +17,6 @@ mod losses;
 mod mistakes;
 mod paths;
 mod privacy;
+mod saved_files;
 mod search;
 mod station;

@@ -1,8 +1,11 @@
 //! Full-text search, through the API and the command line.
 
+use crate::files::write;
 use crate::station::{Station, code, found, until};
-use driftline::http::documents::{Progress, Saved};
+use driftline::client::document_path;
+use driftline::http::documents::{Compared, Progress, Saved};
 use driftline::http::search::Found;
+use driftline_node::Ids;
 use driftline_node::problem::Code;
 use serde_json::json;
 use std::fs;
@@ -49,4 +52,22 @@ async fn the_command_line_lists_every_document_that_is_found() {
     let [mut ada] = found(["ada"], (0..60).map(|number| (format!("net-{number}"), "krill".into())).collect());
     ada.start().await;
     assert_eq!(ada.says("search krill").matches("net-").count(), 60);
+}
+
+#[tokio::test]
+async fn pages_lead_through_every_result_and_a_hit_names_its_characters() {
+    let [mut ada] = found(["ada"], (0..60).map(|day| (format!("generator/{day}"), "A generator".into())).collect());
+    ada.start().await;
+    write(&ada, "generator.md", "Start the generator.").await;
+    let mut all = Vec::new();
+    for offset in [0, 50, 100] {
+        all.extend(ada.client().get::<Vec<Found>>(&format!("/v1/search?q=generator&offset={offset}")).await.unwrap());
+    }
+    assert_eq!(all[0].name, "generator.md");
+    assert!(all.len() == 61 && all[1..].is_sorted_by(|a, b| a.name < b.name));
+    for Found { name, hits, .. } in &all[..2] {
+        let (client, path) = (ada.client(), document_path(name) + "/compare");
+        let Compared { runs, .. } = client.post(&path, &json!({"runs": true})).await.unwrap();
+        assert_eq!(hits[0].ids, [0, 8].map(|n| Ids(runs[0].0.start.plus(hits[0].position as u64 + n).into())));
+    }
 }

@@ -10,4 +10,4 @@ pub mod read;
 mod rebase;
 mod transcript;
 
-pub use transcript::Transcript;
+pub use transcript::{Reading, Transcript};

@@ -7,39 +7,45 @@ use super::read::look_at;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::codec::JournalReader;
-use crate::documents::{Documents, Visible};
+use crate::documents::{Documents, Renames, Visible};
 use crate::env::Env;
 use crate::store::{Kind, Store};
-use driftline_text::Document;
+use driftline_text::{Document, Id, Span};
 
 /// What a read would have given when this was taken. It can go to any thread.
-pub struct Transcript(Source);
+pub struct Transcript(Source, Renames);
 
 enum Source {
-    Text(String),
+    Text(String, Vec<Span>),
     Stored { base: Option<Vec<u8>>, journal: Vec<u8> },
 }
 
 impl Transcript {
     pub(crate) fn of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Transcript, Rejection> {
-        match as_stored(&mut env.store, documents, doc) {
-            Some(stored) => Ok(Transcript(stored)),
-            None => look_at(env, documents, doc, |document| Transcript(Source::Text(document.text()))),
-        }
+        let source = match as_stored(&mut env.store, documents, doc) {
+            Some(stored) => stored,
+            None => look_at(env, documents, doc, |it| Source::Text(it.text(), it.runs(0..it.len())))?,
+        };
+        Ok(Transcript(source, documents.renames.clone()))
     }
 
     /// What it takes in memory.
     pub fn bytes(&self) -> usize {
         match &self.0 {
-            Source::Text(text) => text.len(),
+            Source::Text(text, runs) => text.len() + size_of_val(&runs[..]),
             Source::Stored { base, journal } => base.as_ref().map_or(0, Vec::len) + journal.len(),
         }
     }
 
     /// Does the work of reading. Fails if the bytes turn out to be damaged.
     pub fn into_text(self) -> Result<String, Rejection> {
+        self.read().map(|reading| reading.text)
+    }
+
+    /// The same, for someone who wants ids too.
+    pub fn read(self) -> Result<Reading, Rejection> {
         let (base, journal) = match self.0 {
-            Source::Text(text) => return Ok(text),
+            Source::Text(text, runs) => return Ok(Reading { text, ids: Ids::Runs(runs), renames: self.1 }),
             Source::Stored { base, journal } => (base, journal),
         };
         let base = base.map(Document::from_own_snapshot).transpose();
@@ -49,7 +55,35 @@ impl Transcript {
             let change = reader.take(&mut rest).ok().flatten().and_then(|record| record.read().ok());
             change.ok_or(Rejection::Damaged)?.apply_to(&mut document);
         }
-        Ok(document.text())
+        Ok(Reading { text: document.text(), ids: Ids::Document(Box::new(document)), renames: self.1 })
+    }
+}
+
+/// A transcript that has been read.
+pub struct Reading {
+    /// All of it.
+    pub text: String,
+    ids: Ids,
+    renames: Renames,
+}
+
+enum Ids {
+    Runs(Vec<Span>),
+    Document(Box<Document>),
+}
+
+impl Reading {
+    /// The id that a character was saved under.
+    pub fn id_at(&self, position: usize) -> Option<Id> {
+        let mut rest = position as u64;
+        let id = match &self.ids {
+            Ids::Document(document) => document.runs(position..position + 1).first()?.start,
+            Ids::Runs(runs) => {
+                let run = runs.iter().find(|run| rest.checked_sub(run.len).map(|beyond| rest = beyond).is_none())?;
+                run.start.plus(rest)
+            }
+        };
+        Some(self.renames.original(id.into()).start)
     }
 }
 

@@ -50,6 +50,7 @@ pub use changes::{Arrival, Patches};
 pub use display::look_at;
 pub use history::Shift;
 pub use progress::Progress;
+pub use renames::Renames;
 pub use samples::Sample;
 pub use state::{Documents, Visible};
 pub use view::VIEW_IDLE_AFTER;

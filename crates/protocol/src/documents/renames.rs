@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use driftline_text::{Renaming, Span, Version};
 
 /// All that the ledger has ever renamed, oldest first. Clients go on knowing an edit by its first ids.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Renames {
     read: Index,
     /// Each with its inverse.

@@ -16,3 +16,5 @@ not home after ten contacts. One long contact then brought it. It takes two at 9
 **Cost.** Such a delete [rests on its author](delete-is-lost-with-its-rival.md), if a write-off takes its rival.
 
 **Independent reading.** The fix was read, and not tried on real peers. Nothing was found.
+
+Claims have [since ceased to list targets](../deletes-issued-unchanged.md), so the limit has gone too.

@@ -1,7 +1,7 @@
 # A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: the fuzzer
 - Cases: none
 - Test: `a_delete_that_was_already_gone_is_not_lost_with_its_rival` and `a_retired_authors_delete_is_not_lost_with_its_rival` in `rigs/lab/tests/simulated/returns.rs`
@@ -31,3 +31,6 @@ that version too, half of the delete was done again, which left a text that nobo
 **Independent reading.** Of the list in the claim. On real peers a retired author's delete held. By reading, no limit refuses a claim short of 16 million ranges. But with 20,000 rivals a return at 8 kbit/s took three times as long, and
 [it can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md). And [the rival's retry deletes other text](retry-of-a-lost-rival-deletes-other-text.md).
 By reading alone, the list also leaves out text that an earlier write-off had put in doubt and kept.
+
+**The cure.** [A delete is now issued again unchanged](../deletes-issued-unchanged.md), so none rests on a rival, and claims list no targets. The two cases that were left are
+`a_retired_authors_delete_outlasts_a_rival_that_its_claim_knew_nothing_of`. Their old tests went further, and destroyed every member's copy of both deletes. They now demand the reported losses.

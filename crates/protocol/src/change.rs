@@ -76,8 +76,8 @@ impl Change {
         self.weigh(|_| 1)
     }
 
-    /// The most that it can come to take. Issued again, a delete names only what is left of its targets, which at worst
-    /// is every other character.
+    /// The most that it can come to take. Issued again, a delete leaves out the targets that never reached the fleet,
+    /// which at worst are every other character.
     pub(crate) fn most_unpacked_bytes(&self) -> u64 {
         self.weigh(|target| target.len.div_ceil(2))
     }

@@ -1,9 +1,8 @@
 //! Edits made here, by position.
 //!
 //! An insert is anchored to the visible character on its left, never to a marker. So an author who has seen a delete
-//! never names what it removed, which is what lets `purge` drop that.
+//! never anchors an insert to what it removed, which is what lets `purge` drop that.
 
-use crate::pieces::Piece;
 use crate::sequence::Place;
 use crate::sequence::run::{self, KEY_LIMIT, LIVE, LOWEST, Run};
 use crate::{Document, Edit, Error, Id, Span, Version, utf8};
@@ -85,17 +84,31 @@ pub fn push_span(spans: &mut SmallVec<[Span; 1]>, span: Span) {
     }
 }
 
-/// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn. It leaves
-/// out any that a `settled` delete has removed, which may be purged. None, with no id taken, if that is all of them.
-///
-/// Costs one pass over the document.
+/// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn or lost.
+/// None, with no id taken, if none of them can be named.
 pub fn delete_again(document: &mut Document, id: Id, ids: &Version, settled: &Version) -> Result<Option<Edit>, Error> {
-    let may_return = |piece: &Piece| {
-        !piece.is_live() && !piece.is_gap() && !piece.deletes.iter().any(|&delete| settled.contains(delete))
-    };
-    let markers = Version::from(Vec::from_iter(document.outline().pieces.drain().filter(may_return).map(|it| it.span)));
-    let targets: SmallVec<_> = ids.intersection(&markers).spans().collect();
+    let mut live = Vec::new();
+    for span in ids.spans() {
+        document.for_each_present(span, |document, _, run| {
+            live.extend(run.is_live().then(|| Span { start: document.sequence.streams.id(run.name), len: run.len }));
+        });
+    }
+    let targets = nameable(document, &Vec::from(ids.without(&live.into())), settled);
     let edit = (!targets.is_empty()).then_some(Edit::Delete { id, targets });
     edit.iter().try_for_each(|edit| document.apply(edit))?;
     Ok(edit)
+}
+
+/// The `targets` that a delete may name: those that the document has, and those that are `settled`. A settled one that it
+/// lacks has been purged, and cannot arrive later. Any other might, and replicas would then differ.
+pub(crate) fn nameable(document: &mut Document, targets: &[Span], settled: &Version) -> SmallVec<[Span; 1]> {
+    let mut kept = SmallVec::new();
+    for &target in targets {
+        let mut parts = Vec::from(Version::from_iter([target]).intersection(settled));
+        document.for_each_present(target, |document, _, run| {
+            parts.push(Span { start: document.sequence.streams.id(run.name), len: run.len });
+        });
+        Version::from(parts).spans().for_each(|part| push_span(&mut kept, part));
+    }
+    kept
 }

@@ -4,13 +4,12 @@
 //! keeps the **old copy** that it was applied to, and from that works out where it belongs now. That peer is its
 //! **carrier**, and need not be its author. No inserted text is lost, and the inserts of one old copy keep their order.
 
-use crate::local::push_span;
+use crate::local::nameable;
 use crate::pieces::{Piece, Pieces};
 use crate::span_map::SpanMap;
 use crate::survivors::Survivors;
 use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -36,8 +35,7 @@ impl Outcome {
 /// What a carrier knows of the edits that it issues again.
 #[derive(Default)]
 pub struct Carrying {
-    /// Deletes that can never be withdrawn. A stranded delete keeps the targets that any other delete has removed,
-    /// since that one may yet be.
+    /// The edits that the new copy holds and that can never be withdrawn.
     pub settled: Version,
     /// The characters of the old copy that another replica may have issued again, perhaps somewhere else.
     pub carried: Version,
@@ -59,7 +57,7 @@ impl Document {
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
     /// left in `old` that is live here, so a passage reads as it did. One that others have seen also passes what they
     /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
-    /// or after text that has gone since. A delete keeps the targets that are here, except those with a settled delete.
+    /// or after text that has gone since. A delete keeps every target that is here or is settled.
     ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
     pub fn reanchor(
@@ -114,7 +112,7 @@ impl Document {
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }
                 Edit::Delete { id, targets } => {
-                    let targets = still_needed(&mut new, targets, &deleted_for_good);
+                    let targets = nameable(&mut new, targets, settled);
                     let remove = if *is_private { Survivors::vacate } else { Survivors::remove };
                     targets.iter().for_each(|&target| remove(&mut survivors, target));
                     let (edit, len) = (Edit::Delete { id: *id, targets }, new.len());
@@ -231,17 +229,4 @@ fn first_deletes(pieces: Pieces, arrival: impl Fn(Id) -> Option<u64>) -> impl Fn
     };
     let deleted: BTreeMap<_, _> = pieces.drain().filter_map(first).collect();
     move |id| deleted.range(..=id).next_back().filter(|(_, (end, _))| id < *end).map(|(_, &(_, at))| at)
-}
-
-/// The targets that the document has, and that a re-issued delete must still name.
-fn still_needed(document: &mut Document, targets: &[Span], deleted_for_good: &Version) -> SmallVec<[Span; 1]> {
-    let mut needed = SmallVec::new();
-    for &target in targets {
-        for wanted in Version::from_iter([target]).without(deleted_for_good).spans() {
-            document.for_each_present(wanted, |document, _, run| {
-                push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
-            });
-        }
-    }
-    needed
 }

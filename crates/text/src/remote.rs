@@ -1,7 +1,7 @@
 //! Edits made elsewhere, by id.
 //!
-//! Concurrent edits may be applied in any order, with the same result. An edit that names a missing character is
-//! refused, and changes nothing.
+//! Concurrent edits may be applied in any order, with the same result. An insert whose anchor is missing is
+//! refused, and changes nothing. A delete skips the targets that are missing: a purge may have taken them.
 
 use crate::document::ExtraDelete;
 use crate::sequence::Place;
@@ -24,14 +24,13 @@ impl Document {
     }
 
     #[inline]
-    pub(crate) fn check_target(&mut self, target: Span) -> Result<(), Error> {
+    pub(crate) fn has_all_of(&mut self, target: Span) -> bool {
         let mut found = 0;
         while found < target.len {
-            let id = target.start.plus(found);
-            let place = self.find(id).ok_or(Error::UnknownTarget(id))?;
+            let Some(place) = self.find(target.start.plus(found)) else { return false };
             found += self.sequence.rest(place).len;
         }
-        Ok(())
+        true
     }
 
     #[inline]
@@ -111,9 +110,6 @@ fn integrate_delete(
     mut splices: Option<&mut Vec<Splice>>,
 ) -> Result<(), Error> {
     let slot = document.check_room(id, 1, 0)?;
-    if !document.is_thin() {
-        targets.iter().try_for_each(|&target| document.check_target(target))?;
-    }
     let delete = run::name(document.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
     let first_splice = splices.as_ref().map_or(0, |splices| splices.len());
     for &target in targets {

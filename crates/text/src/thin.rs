@@ -75,7 +75,7 @@ impl Document {
     pub fn has_names_of(&mut self, edit: &Edit) -> bool {
         match edit {
             Edit::Insert { anchor, .. } => anchor.is_none_or(|anchor| self.position_of(anchor).is_some()),
-            Edit::Delete { targets, .. } => targets.iter().all(|&target| self.check_target(target).is_ok()),
+            Edit::Delete { targets, .. } => targets.iter().all(|&target| self.has_all_of(target)),
         }
     }
 

@@ -137,7 +137,7 @@ impl Model for World {
 
     fn properties(&self) -> Vec<Property<World>> {
         vec![
-            Property::always("no edit names an item that its holder lacks", |_, fleet: &Fleet| {
+            Property::always("no edit names an item yet to come, and no insert a purged one", |_, fleet: &Fleet| {
                 fleet.all_names_resolve()
             }),
             Property::always("a marker goes only after every member has held it", |_, fleet: &Fleet| {

@@ -30,7 +30,7 @@ pub struct Peer {
     pub stranded: Set,
     /// Its claim, until it acts on it.
     pub claim: Option<Index>,
-    /// It was given an edit that names an item which it has discarded.
+    /// It was given an insert that names an item which it has discarded.
     pub confused: bool,
 }
 
@@ -59,7 +59,7 @@ impl Peer {
     }
 
     pub fn apply(&mut self, world: &World, ledger: &Ledger, id: u8, edit: Edit) {
-        self.confused |= edit.names.is_some_and(|item| has(self.purged, item));
+        self.confused |= !edit.deletes && edit.names.is_some_and(|item| has(self.purged, item));
         self.have |= 1 << id;
         self.edits[usize::from(id)] = edit;
         self.learn(world, ledger, self.read);
@@ -111,8 +111,8 @@ impl Peer {
         }
         for id in members_of(ids) {
             let Edit { deletes, names, .. } = intents[usize::from(id)];
-            // A rival delete may yet die, so only one inside the cut makes this one moot.
-            let nameable = if deletes { self.items() & !self.deleted_by(page.cut) } else { self.visible() };
+            // A delete keeps a target that has been purged, so that it never rests on a rival.
+            let nameable = if deletes { self.have } else { self.visible() };
             let edit = Edit { deletes, names: names.filter(|&item| has(nameable, item)), basis: self.basis, claim };
             self.apply(world, ledger, id, edit);
         }

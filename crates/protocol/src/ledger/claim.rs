@@ -4,10 +4,10 @@
 //! those edits that was issued before it, so all peers end up with the last claimant's.
 
 use super::position::Age;
-use crate::change::{Change, Index};
+use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
-use driftline_text::{Edit, Renaming, Version};
+use driftline_text::{Renaming, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -32,44 +32,16 @@ pub struct Claim {
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
     #[serde(with = "super::packed")]
     pub renamed: Version,
-    /// Targets that its deletes name no more, since a cut has deleted them. A write-off can lose that. As many as fit.
-    pub spared: Box<[Spared]>,
+    /// Empty in new claims. See [`Spared`].
+    pub(crate) spared: Box<[Spared]>,
     /// An operator has given up this document, and every earlier edit to it counts for nothing.
     pub given_up: Option<String>,
 }
 
-/// Targets of deletes that may rest on another's, and are to be deleted again if a write-off brings them back.
+/// Nothing reads this. Claims of store format 16 have it, and a claim must keep its bytes, since the ledger's marks are
+/// hashes of its entries: one voter may apply an entry before its upgrade, and another voter afterwards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spared {
-    /// The name of their document.
-    pub doc: String,
-    /// Their ids.
-    #[serde(with = "super::packed")]
-    pub targets: Version,
-    /// What the same edit inserted. If the write-off takes that too, the targets are the only reading left, and stay.
-    #[serde(with = "super::packed")]
-    pub new_text: Version,
-}
-
-impl Spared {
-    /// Those targets of a document's changes that `pick` leaves. The changes that only delete share one entry.
-    pub(crate) fn of(doc: &str, changes: &[Change], pick: impl Fn(Version) -> Version) -> Vec<Spared> {
-        let (mut deleted, mut all) = (Vec::new(), Vec::new());
-        let mut add = |targets: Vec<_>, new_text| {
-            let targets = pick(targets.into());
-            all.extend((!targets.is_empty()).then(|| Spared { doc: doc.into(), targets, new_text }));
-        };
-        for change in changes.iter().filter(|change| change.targets().next().is_some()) {
-            let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
-            match Version::from_iter(inserts.map(Edit::span)) {
-                new_text if new_text.is_empty() => deleted.extend(change.targets()),
-                new_text => add(change.targets().collect(), new_text),
-            }
-        }
-        add(deleted, Version::default());
-        all
-    }
-}
+pub(crate) struct Spared(String, #[serde(with = "super::packed")] Version, #[serde(with = "super::packed")] Version);
 
 impl Claim {
     /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.

@@ -5,21 +5,17 @@
 
 use super::reanchor::{carrying, reanchor};
 use super::reconstruct::after_gaps;
-use crate::change::{Change, DocId, Index};
+use crate::change::{Change, DocId};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::{Claim, Spared};
+use crate::ledger::Claim;
 use crate::reports::add_followers;
-use crate::store;
 use driftline_rules::Rule;
 use driftline_text::{Outcome, Span, Version};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-
-/// A claim must cross in one contact, so its size may not go by what others have deleted. This is four seconds at 8 kbit/s.
-const SPARED_BYTES: usize = 4000;
 
 /// The claims that this peer has made since it started, and what they let it issue.
 #[derive(Default)]
@@ -105,7 +101,7 @@ impl Claims {
         unclaimed: Vec<(DocId, Arc<Version>)>,
     ) -> Option<Claim> {
         let mut claim = Claim::of_nothing(by, env.rng.random(), documents.progress.read());
-        let (mut to_rename, mut spared) = (Version::default(), Vec::new());
+        let mut to_rename = Version::default();
         self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, outstanding) in unclaimed {
             // A trial run, so that authors who return later can read in the claim what became of their edits.
@@ -124,18 +120,7 @@ impl Claims {
                     Outcome::Exact => {}
                 }
             }
-            let named = Version::from(Vec::from_iter(trial.changes.iter().flat_map(|(change, _)| change.targets())));
-            // What a write-off has taken was not deleted, and can be many ranges.
-            let write_offs = documents.progress.write_offs(Index(0), claim.read);
-            spared.extend(Spared::of(documents.name(doc), &changes, |targets| {
-                let unnamed = targets.intersection(&documents.level(doc).cut).without(&named);
-                let unnamed = write_offs.iter().fold(unnamed, |rest, write_off| rest.without(&write_off.ids));
-                unnamed.spans().filter(|&ids| copy.stretches_of(ids).is_empty()).collect()
-            }));
         }
-        let mut room = SPARED_BYTES;
-        spared.retain(|it| room.checked_sub(store::encode(it).len()).inspect(|&left| room = left).is_some());
-        claim.spared = spared.into();
         claim.rename(to_rename);
         self.nonces.push(claim.nonce);
         (!claim.ids.is_empty()).then_some(claim)

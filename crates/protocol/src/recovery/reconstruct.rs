@@ -32,7 +32,8 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
         None => (earlier, None),
     };
     if let Some(copy) = &mut copy {
-        let mut rest = if keeps_keys { apply_those_that_fit(copy, &changes) } else { Vec::from_iter(&changes) };
+        let purged = &documents.purge_level(doc).cut;
+        let mut rest = if keeps_keys { apply_those_that_fit(copy, &changes, purged) } else { Vec::from_iter(&changes) };
         // A user's own text must show, if only at a guess. Another's had better wait for its place.
         let must_show = |span: Span| documents.me().is_none() || documents.is_ours(span);
         if keeps_keys {
@@ -87,8 +88,9 @@ pub fn put_back(
     changes: &[Change],
     guide: &Document,
     basis: Index,
+    purged: &Version,
 ) -> (Vec<(Change, Outcome)>, Vec<Change>) {
-    let mut rest = apply_those_that_fit(copy, changes);
+    let mut rest = apply_those_that_fit(copy, changes, purged);
     let misfits = rest.clone();
     let old = guess_old_copy(copy, &mut rest, guide);
     let edits = Vec::from_iter(rest.iter().flat_map(|change| change.edits.iter().cloned()));
@@ -114,16 +116,17 @@ fn readable_copy(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option
 }
 
 /// Applies each change just as any replica would, unless it names or follows one that is missing. Returns the others.
-fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change]) -> Vec<&'a Change> {
+/// A delete needs no target that may have been `purged`.
+fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change], purged: &Version) -> Vec<&'a Change> {
     let (mut rest, mut held_back) = (Vec::new(), BTreeSet::new());
     for change in changes {
         let span = change.span();
         let is_made_here = |id: Id| id.stream == span.start.stream && id >= span.start;
-        let mut ends = change
-            .edits
-            .iter()
-            .flat_map(Edit::names)
-            .flat_map(|ids| [ids.start, ids.start.plus(ids.len.saturating_sub(1))]);
+        let needs = |edit: &'a Edit| {
+            edit.names().filter(move |&ids| matches!(edit, Edit::Insert { .. }) || !purged.covers(ids))
+        };
+        let mut ends =
+            change.edits.iter().flat_map(needs).flat_map(|ids| [ids.start, ids.start.plus(ids.len.saturating_sub(1))]);
         let fits = ends.all(|id| is_made_here(id) || copy.position_of(id).is_some());
         if held_back.contains(&span.start.stream) || !fits || change.edits.iter().any(|edit| copy.apply(edit).is_err())
         {

@@ -1,6 +1,6 @@
 //! Deletes whose targets a damaged disk has lost.
 //!
-//! A delete that is issued again can only name what the fleet's copy has. If a target is missing and no cut covers it, it
+//! A delete that is issued again names only what the fleet's copy has, or a cut covers. If a target is missing and no cut covers it, it
 //! was not purged: it was lost here, and may yet come from a peer that is away. The rest of the change cannot wait for
 //! that, so this peer remembers the target, and deletes it if it ever arrives. It forgets a target only once a cut has deleted
 //! that, since another peer's delete of it may yet die. The same goes for the targets that a write-off may have brought back.
@@ -11,8 +11,7 @@ use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::ledger::{Ledger, Spared};
-use crate::reports::Reports;
+use crate::reports::{Redo, Reports};
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -33,39 +32,26 @@ pub(super) struct UnfinishedDeletes {
     /// back under another number.
     targets: BTreeMap<String, Version>,
     looks: BTreeMap<DocId, Look>,
-    /// The newest write-off that has been read since the start.
-    written_off: Index,
     /// What a write-off may have brought back, until its document can show which of that is due. Each start finds it anew.
-    in_doubt: BTreeMap<String, Vec<Spared>>,
+    in_doubt: BTreeMap<String, Vec<Redo>>,
 }
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        UnfinishedDeletes { targets, looks: BTreeMap::new(), written_off: Index(0), in_doubt: BTreeMap::new() }
-    }
-
-    /// After a write-off every member looks for what claims have spared, since the author of the delete may be gone.
-    pub(super) fn read_ledger(&mut self, ledger: &Ledger) {
-        let Some(write_off) = ledger.write_offs_after(self.written_off).last() else { return };
-        self.written_off = write_off.index;
-        let claims = ledger.claims_after(Index(0)).take_while(|&(index, _)| index < write_off.index);
-        self.doubt(claims.flat_map(|(_, claim)| claim.spared));
-    }
-
-    fn doubt(&mut self, all: impl IntoIterator<Item = Spared>) {
-        all.into_iter().for_each(|spared| self.in_doubt.entry(spared.doc.clone()).or_default().push(spared));
+        UnfinishedDeletes { targets, looks: BTreeMap::new(), in_doubt: BTreeMap::new() }
     }
 
     /// Takes on the targets of plain deletes, and of replacements whose new text has outlasted the write-off.
     fn settle_doubts(&mut self, env: &mut Env, documents: &mut Documents) {
         self.in_doubt.retain(|name, all| {
             let Some(doc) = documents.catalog.find(name) else { return true };
-            let has_passed = documents.level(doc).index >= self.written_off && documents.is_current(doc);
+            let to_pass = documents.progress.write_offs(documents.level(doc).index, documents.progress.newest().index);
+            let has_passed = to_pass.is_empty() && documents.is_current(doc);
             let is_ready = has_passed && documents.catalog[doc].exists() && !documents.stranded.contains(doc);
             let Some(copy) = is_ready.then(|| documents.fleet_copy(env, doc)).flatten() else { return true };
             let is_there = |ids: Span| copy.position_of(ids.start).is_some() || !copy.stretches_of(ids).is_empty();
-            for Spared { targets, new_text, .. } in all.drain(..) {
+            for Redo { targets, new_text, .. } in all.drain(..) {
                 if new_text.is_empty() || documents.renames.all_current(new_text).spans().any(is_there) {
                     self.targets.entry(name.clone()).or_default().merge(&documents.renames.all_original(targets));
                 }
@@ -96,7 +82,9 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
-        self.doubt(reports.rivalled.take_due(&mut env.store, documents));
+        for redo in reports.rivalled.take_due(&mut env.store, documents) {
+            self.in_doubt.entry(redo.doc.clone()).or_default().push(redo);
+        }
         self.settle_doubts(env, documents);
         for name in Vec::from_iter(self.targets.keys().cloned()) {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {

@@ -93,7 +93,7 @@ pub fn piece_together(
 
     env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });
     let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
-    let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index);
+    let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index, &purged.cut);
     for (change, _) in &moved {
         let (doc, claim) = (documents.name(doc), checkpoint.index);
         env.effects.observe(|| Observation::Reissued { doc: doc.clone(), change: change.clone(), claim });

@@ -32,6 +32,7 @@ pub use judge::add_followers;
 pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::{Ground, Receipt};
+pub use rivalled::Redo;
 pub use state::Reports;
 pub use stranded::Restored;
 pub use stubs::{RequestHash, Stub};

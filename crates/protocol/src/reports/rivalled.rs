@@ -1,26 +1,56 @@
-//! Deletes of this peer's that may rest on another's.
+//! This peer's deletes that were issued again, kept in case a write-off takes them.
 //!
-//! A delete is issued again without the targets that a cut has deleted, since no change may name a marker of its basis. A
-//! write-off can lose that rival and bring them back. So their author keeps the targets, to delete them after all. It keeps
-//! all of them, since the write-off may take the new version too, and half a delete leaves a text that nobody wrote. For an
-//! author that is gone by then, its [claim](crate::ledger::Claim::spared) lists those that were left out, if they are few.
+//! The author is then often the only one who knows the targets, and deletes them after all. It keeps all of a delete's
+//! targets, since half a delete leaves a text that nobody wrote.
 //!
 //! An edit that only deletes is thus whole after any write-off, and is never named as lost. One that also inserts is done
 //! again only if its new text is still there.
 
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
-use crate::ledger::Spared;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Edit, Span, Version};
 use serde::{Deserialize, Serialize};
 
 const SLOT: Slot = Kind::Losses.slot(3);
 
+/// Targets that are to be deleted again if a write-off brings them back.
+#[derive(Serialize, Deserialize)]
+pub struct Redo {
+    /// The name of their document.
+    pub doc: String,
+    /// Their ids.
+    #[serde(with = "crate::ledger::packed")]
+    pub targets: Version,
+    /// What the same edit inserted. If the write-off takes that too, the targets are the only reading left, and stay.
+    #[serde(with = "crate::ledger::packed")]
+    pub new_text: Version,
+}
+
+impl Redo {
+    /// The changes that only delete share one entry.
+    fn of(doc: &str, changes: &[Change]) -> Vec<Redo> {
+        let (mut deleted, mut all) = (Vec::new(), Vec::new());
+        for change in changes.iter().filter(|change| change.targets().next().is_some()) {
+            let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
+            match Version::from_iter(inserts.map(Edit::span)) {
+                new_text if new_text.is_empty() => deleted.extend(change.targets()),
+                new_text => {
+                    all.push(Redo { doc: doc.into(), targets: Vec::from_iter(change.targets()).into(), new_text })
+                }
+            }
+        }
+        if !deleted.is_empty() {
+            all.push(Redo { doc: doc.into(), targets: deleted.into(), new_text: Version::default() });
+        }
+        all
+    }
+}
+
 /// One document's deletes, as they were made.
 #[derive(Serialize, Deserialize)]
 struct Deletes {
-    spared: Vec<Spared>,
+    redos: Vec<Redo>,
     /// Their rivals came after this checkpoint.
     basis: Index,
     /// The first ids of the edits that do nothing else.
@@ -33,7 +63,7 @@ pub struct Rivalled {
     /// The write-off after which all were last taken. A start forgets it.
     taken_at: Index,
     /// Those that were kept since.
-    fresh: Vec<Spared>,
+    fresh: Vec<Redo>,
 }
 
 impl Rivalled {
@@ -48,10 +78,10 @@ impl Rivalled {
         let Some(basis) = deletes.clone().map(|change| change.basis).min() else { return };
         let plain = deletes.filter(|change| change.edits.iter().all(|edit| matches!(edit, Edit::Delete { .. })));
         let plain = documents.renames.all_original(plain.map(Change::span).collect());
-        let deletes = Deletes { spared: Spared::of(documents.name(doc), changes, |all| all), basis, plain };
+        let deletes = Deletes { redos: Redo::of(documents.name(doc), changes), basis, plain };
         store.push(SLOT, &deletes);
         if self.taken_at > basis {
-            self.fresh.extend(deletes.spared);
+            self.fresh.extend(deletes.redos);
         }
     }
 
@@ -66,12 +96,12 @@ impl Rivalled {
     }
 
     /// Those that a write-off may have brought back, once every document has passed it.
-    pub fn take_due(&mut self, store: &mut Store, documents: &Documents) -> Vec<Spared> {
+    pub fn take_due(&mut self, store: &mut Store, documents: &Documents) -> Vec<Redo> {
         let passed = documents.progress.write_offs(self.taken_at, documents.progress.held().index);
         if let Some(write_off) = passed.last() {
             self.taken_at = write_off.index;
             let earlier = store.load_all::<Deletes>(SLOT).into_iter().filter(|it| it.basis < write_off.index);
-            self.fresh = earlier.flat_map(|deletes| deletes.spared).collect();
+            self.fresh = earlier.flat_map(|deletes| deletes.redos).collect();
         }
         std::mem::take(&mut self.fresh)
     }

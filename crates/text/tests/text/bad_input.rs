@@ -35,10 +35,6 @@ fn bad_edits_are_refused() {
     document.insert(id(1, 0), 0, "ice").unwrap();
     let before = document.snapshot();
     let insert = |id, anchor, clock, text: &str| Edit::Insert { id, anchor, clock, text: text.into() };
-    let delete = |lens: [u64; 2]| Edit::Delete {
-        id: id(2, 0),
-        targets: lens.map(|len| Span { start: id(1, 0), len }).into_iter().collect(),
-    };
     for (edit, error) in [
         (insert(id(2, 0), Some(id(1, 3)), 9, "x"), Error::UnknownAnchor(id(1, 3))),
         (insert(id(2, 0), Some(id(7, 0)), 9, "x"), Error::UnknownAnchor(id(7, 0))),
@@ -48,8 +44,6 @@ fn bad_edits_are_refused() {
         (insert(id(2, 0), None, u64::MAX, "x"), Error::TooLarge),
         (insert(id(2, u64::MAX), None, 9, "x"), Error::TooLarge),
         (insert(id(1, 2), None, 9, "xy"), Error::IdInUse(id(1, 2))),
-        (delete([1, 4]), Error::UnknownTarget(id(1, 3))),
-        (delete([1, u64::MAX]), Error::UnknownTarget(id(1, 3))),
     ] {
         assert_eq!(document.apply(&edit), Err(error));
     }
@@ -57,6 +51,18 @@ fn bad_edits_are_refused() {
     assert_eq!(document.insert(id(1, 2), 0, "x"), Err(Error::IdInUse(id(1, 2))));
     assert!(document.delete(id(2, 0), 1, usize::MAX).is_err() && document.slice(2..4).is_err());
     assert_eq!(document.snapshot(), before);
+}
+
+#[test]
+fn a_delete_skips_the_targets_that_are_missing() {
+    for len in [3, u64::MAX - 1] {
+        let mut document = Document::new();
+        document.insert(id(1, 0), 0, "ice").unwrap();
+        let targets = [Span { start: id(7, 0), len }, Span { start: id(1, 1), len }].into_iter().collect();
+        assert_eq!(document.apply(&Edit::Delete { id: id(2, 0), targets }), Ok(()));
+        assert_eq!(document.text(), "i");
+        document.check_invariants();
+    }
 }
 
 #[test]

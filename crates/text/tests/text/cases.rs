@@ -95,10 +95,7 @@ fn duplicates_change_nothing_even_once_their_stream_is_forgotten() {
     assert_eq!(edits.map(|edit| document.apply(edit)), [Ok(()), Ok(())]);
     document.purge(&version(&edits));
     let mut document = Document::from_snapshot(document.snapshot()).unwrap();
-    assert_eq!(
-        edits.map(|edit| document.apply(edit)),
-        [Err(Error::Stale(id(1, 0))), Err(Error::UnknownTarget(id(1, 0)))]
-    );
+    assert_eq!(edits.map(|edit| document.apply(edit)), [Err(Error::Stale(id(1, 0))), Ok(())]);
     assert!(document.is_empty());
 }
 

@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Request, State};
+use driftline_protocol::api::{Lost, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
@@ -161,7 +161,7 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
     fleet.assert_promises_kept();
 }
 
-/// The ship's delete is issued again without what the base had deleted too. Damage then takes the base's delete. The camp
+/// The ship's delete is issued again after the base has deleted the same. Damage then takes the base's delete. The camp
 /// has an older copy, and is still away.
 fn rival_is_damaged(words: &str, author: usize, compacts: bool) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
@@ -265,7 +265,7 @@ fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
     }
 }
 
-/// Only its claim says what it had deleted.
+/// Its new version still names what the rival had deleted.
 #[test]
 fn a_retired_authors_delete_is_not_lost_with_its_rival() {
     let mut fleet = rival_is_damaged("40 ", GATEWAY, false);
@@ -332,28 +332,58 @@ fn come_home_and_be_damaged(fleet: &mut Fleet) {
     damage_both_bases(fleet);
 }
 
-fn assert_the_delete_outlasts_its_author(mut fleet: Fleet) {
+/// The damage takes every member's copy of both deletes, and the ship, which could make its own anew, is retired.
+fn assert_both_authors_are_told(mut fleet: Fleet) {
     come_home_and_be_damaged(&mut fleet);
     fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
     piece_together(&mut fleet);
-    assert!(!fleet.text(CAMP).contains("40"), "the ship's delete is undone");
+    assert_eq!(fleet.text(CAMP), fleet.text(BASE));
+    assert!(fleet.text(CAMP).contains("40"));
+    assert!(fleet.losses(BASE).iter().any(|loss| matches!(loss.what, Lost::Edit { .. })));
+    assert!(fleet.losses(GATEWAY).iter().any(|loss| loss.doc.as_deref() == Some(Fleet::LOG)));
+    fleet.assert_promises_kept();
 }
 
 #[test]
-#[should_panic(expected = "the ship's delete is undone")]
-fn known_issue_a_retired_authors_delete_that_needed_no_claim_is_lost_with_its_rival() {
+fn a_destroyed_delete_that_needed_no_claim_is_reported_lost_with_its_rival() {
     let mut fleet = claimed((14..14, "."), |fleet| fleet.delete(BASE, "40 "));
     fleet.delete(GATEWAY, "40 ");
     assert!(fleet.counts().contains_key("stranded from birth"));
-    assert_the_delete_outlasts_its_author(fleet);
+    assert_both_authors_are_told(fleet);
 }
 
 #[test]
-#[should_panic(expected = "the ship's delete is undone")]
-fn known_issue_a_retired_authors_delete_is_lost_with_a_rival_that_came_after_its_claim() {
+fn a_destroyed_delete_is_reported_lost_with_a_rival_that_came_after_its_claim() {
     let mut fleet = claimed((5..8, ""), |fleet| fleet.delete(BASE, "w"));
     fleet.delete(BASE, "40 ");
-    assert_the_delete_outlasts_its_author(fleet);
+    assert_both_authors_are_told(fleet);
+}
+
+/// Neither delete is in any claim. The damage comes while the ship's is still in the journals.
+#[test]
+fn a_retired_authors_delete_outlasts_a_rival_that_its_claim_knew_nothing_of() {
+    for is_born_stranded in [true, false] {
+        let mut fleet = match is_born_stranded {
+            true => claimed((14..14, "."), |fleet| fleet.delete(BASE, "40 ")),
+            false => claimed((5..8, ""), |fleet| fleet.delete(BASE, "w")),
+        };
+        fleet.delete(if is_born_stranded { GATEWAY } else { BASE }, "40 ");
+        if !is_born_stranded {
+            fleet.agree(BASE, Order::Remove(vec![GATEWAY]));
+        }
+        fleet.settle();
+        fleet.connect(&[BASE, GATEWAY]);
+        fleet.run_to_the_moment(|fleet| {
+            let have = fleet.inspect(GATEWAY, |it| it.have().clone()).unwrap();
+            fleet.counts().contains_key("issued again")
+                && fleet.inspect(BASE, |it| it.ledger().unwrap().newest().cut.includes(&have)).unwrap()
+        });
+        damage_both_bases(&mut fleet);
+        fleet.agree(BASE, Order::Retire(vec![GATEWAY]));
+        piece_together(&mut fleet);
+        assert!(!fleet.text(CAMP).contains("40"), "the ship's delete is undone");
+        fleet.assert_promises_kept();
+    }
 }
 
 #[test]

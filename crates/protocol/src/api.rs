@@ -379,6 +379,31 @@ pub enum Outcome {
     Unchecked,
 }
 
+/// A notice that this peer shows text in another order than it did, whoever wrote that text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reordering {
+    /// Rises from one to the next, and is never zero.
+    pub number: u64,
+    /// When the new order was first shown.
+    pub at: Wall,
+    /// None if it may be any document.
+    pub doc: Option<String>,
+    /// What has changed sides, in its new order. None if damage has left no earlier copy to compare with, so that the order
+    /// is a guess.
+    pub passages: Option<Vec<SwappedPassage>>,
+}
+
+/// One part of a [`Reordering`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SwappedPassage {
+    /// From left to right.
+    pub ids: Vec<Span>,
+    /// Where it began in the earlier text.
+    pub was_at: u64,
+    /// Its text, or the two ends of a long one.
+    pub excerpt: String,
+}
+
 /// Something that damage to a disk has cost this peer, or may have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {

@@ -1,14 +1,12 @@
-//! `ls`, `cat`, `search` and `reports`.
+//! `ls`, `cat` and `search`.
 
 use super::words::{date, harmless, harmless_lines, table};
-use super::{Format, losses, print};
+use super::{Format, print};
 use crate::client::{Client, document_path};
-use crate::http::documents::{Document, Listed, Report};
-use crate::http::losses::Loss;
+use crate::http::documents::{Document, Listed};
 use crate::http::search::Found;
 use crate::http::status::Status;
 use anyhow::{Context, Result};
-use driftline_protocol::api::{Outcome, passages};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use std::io::IsTerminal;
 
@@ -50,49 +48,4 @@ pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
         });
         table(["name", "matches", "first"], rows)
     })
-}
-
-pub async fn reports(peer: &Client, format: Format) -> Result<()> {
-    let losses = losses::in_words(&peer.get::<Vec<Loss>>("/v1/losses").await?);
-    format.print(&peer.get::<Vec<Report>>("/v1/reports").await?, |all| {
-        if all.is_empty() && !losses.is_empty() {
-            return losses;
-        } else if all.is_empty() {
-            return "There is nothing to report: the fleet has lacked none of this peer's edits.".into();
-        }
-        let rows = all.chunk_by(is_same_passage).map(|edits| {
-            let (first, text) = (&edits[0], text_of(edits));
-            let outcome = match first.outcome {
-                Outcome::Exact if edits.iter().any(|edit| edit.provisional) => "kept its place so far",
-                Outcome::Exact => "kept its place",
-                Outcome::Moved => "moved",
-                Outcome::AlreadyGone => "already deleted",
-                Outcome::Refused if first.provisional => "REFUSED, unless a shipmate delivers it",
-                Outcome::Refused => "REFUSED",
-                Outcome::Unchecked => "delivered, place not checked",
-            };
-            let position = first.position.map_or("-".into(), |position| position.to_string());
-            let whose = first.author.as_ref().map_or(String::new(), |author| format!(", by {author} (revoked)"));
-            [first.doc.clone(), format!("{outcome}{whose}"), edits.len().to_string(), position, text]
-        });
-        table(["document", "outcome", "edits", "position", "text"], rows) + &losses
-    })
-}
-
-/// Typing makes one report for each key.
-fn is_same_passage(first: &Report, next: &Report) -> bool {
-    let adjoins = match (first.position, next.position) {
-        (Some(first_at), Some(next_at)) => next_at.abs_diff(first_at + first.text.chars().count()) <= 1,
-        _ => true,
-    };
-    let is_alike = first.doc == next.doc && first.outcome == next.outcome && first.author == next.author;
-    is_alike && (adjoins || first.outcome == Outcome::Refused)
-}
-
-/// Refused text is given as its author last saw it, with a gap where other text lay between.
-fn text_of(edits: &[Report]) -> String {
-    if edits[0].outcome != Outcome::Refused {
-        return edits.iter().map(|edit| edit.text.as_str()).collect();
-    }
-    passages(edits.iter().flat_map(|edit| &edit.remains)).join(" … ")
 }

@@ -8,6 +8,7 @@ mod files;
 mod fleet;
 mod losses;
 mod open;
+mod reports;
 mod run;
 mod setup;
 mod status;
@@ -154,7 +155,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,
-        Command::Reports(format) => documents::reports(&peer.await?, format).await,
+        Command::Reports(format) => reports::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
         Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,

@@ -12,6 +12,7 @@ pub mod operate;
 pub mod page;
 pub mod passage;
 pub(crate) mod proof;
+pub mod reorderings;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -85,6 +86,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::authors))
         .routes(routes!(documents::reach))
         .routes(routes!(documents::reports))
+        .routes(routes!(reorderings::reorderings))
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))

@@ -53,6 +53,8 @@ pub struct Status {
     pub reports: usize,
     /// Changes whenever a report comes or goes, or its outcome is corrected.
     pub reports_digest: String,
+    /// The number of the newest notice of text that changed its order here, or zero.
+    pub reorderings: u64,
     /// Reports of what damage has cost, which nobody has dismissed.
     pub losses: usize,
     /// How many of `reports` are of a revoked peer's edits, which this one held.
@@ -162,6 +164,7 @@ impl Status {
             stranded: health.stranded,
             reports,
             reports_digest,
+            reorderings: node.peer.newest_reordering(),
             losses,
             dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {

@@ -123,11 +123,10 @@ pub fn install_base(
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
     documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
-    documents.replace_base(env, doc, &base, at, purged.index);
-    documents.previews.remove_up_to(&mut env.store, doc, at.index);
-    if documents.previews.get(doc).is_none() {
-        documents.show_base(env, doc, base);
-    }
+    documents.replace_ground(env, doc, base, at.index, |env, documents, base| {
+        documents.replace_base(env, doc, base, at, purged.index);
+        documents.previews.remove_up_to(&mut env.store, doc, at.index);
+    });
     installed
 }
 
@@ -159,9 +158,7 @@ fn add_markers(env: &mut Env, documents: &mut Documents, doc: DocId, theirs: &Do
     };
     env.counts.bump("markers from a shipmate's preview");
     env.effects.raise(DocEvent::Base(doc, at.clone()));
-    documents.previews.save(&mut env.store, doc, &text, at, Index(0));
-    documents.show_base(env, doc, text);
-    documents.previews.tell_if_hiding(&mut env.effects, doc);
+    show_preview(env, documents, doc, text, Index(0), at);
     Installed::Newer
 }
 
@@ -184,11 +181,16 @@ fn install_preview(
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
     documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
     documents.catalog.create(&mut env.store, doc);
-    documents.previews.save(&mut env.store, doc, &text, at, since);
     env.counts.bump("preview");
-    documents.show_base(env, doc, text);
-    documents.previews.tell_if_hiding(&mut env.effects, doc);
+    show_preview(env, documents, doc, text, since, at);
     Ok(())
+}
+
+fn show_preview(env: &mut Env, documents: &mut Documents, doc: DocId, text: Document, since: Index, at: &Checkpoint) {
+    documents.replace_ground(env, doc, text, at.index, |env, documents, text| {
+        documents.previews.save(&mut env.store, doc, text, at, since);
+    });
+    documents.previews.tell_if_hiding(&mut env.effects, doc);
 }
 
 /// Takes a document to be at this checkpoint, and as damaged here as it is on the neighbour that could not send it.

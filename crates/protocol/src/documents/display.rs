@@ -16,11 +16,7 @@ pub fn look_at<T>(
     doc: DocId,
     look: impl FnOnce(&Document) -> T,
 ) -> Result<T, Rejection> {
-    match documents.views.get(doc) {
-        Some(view) if view.state == ViewState::Frozen => Err(Rejection::Damaged),
-        Some(view) => Ok(look(&view.document)),
-        None => documents.visible_copy(env, doc).as_ref().map(look).ok_or(Rejection::Damaged),
-    }
+    documents.with_visible(env, doc, |_, copy| look(copy)).ok_or(Rejection::Damaged)
 }
 
 impl Documents {
@@ -128,21 +124,12 @@ impl Documents {
         Ok(self.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
     }
 
-    /// Puts a base or a preview that has just been saved before the user.
-    pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Document) {
-        if !self.shows_old_copy(doc) {
-            self.replace_view(env, doc, Some(base));
-        }
-        self.stranded.disturb(doc);
-        self.observe_growth(env, doc);
-    }
-
-    /// Must follow any other change to the visible copy, such as a withdrawal.
+    /// For a change to the visible copy that cannot reorder it. Any other takes [`Documents::replace_visible`].
     pub fn rebuild_view(&mut self, env: &mut Env, doc: DocId) {
         self.replace_view(env, doc, None);
     }
 
-    fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
+    pub(super) fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
         // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.
         // Any other replacement may have withdrawn, moved or hidden some.
         let was_frozen = self.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);

@@ -18,10 +18,12 @@
 //! | `view`, `history` | The cache of open documents, and how each one's text has moved lately |
 //! | `preview`, `stranded` | What is shown in place of base and journal |
 //! | `streams`, `renames` | The ids of this peer's next changes, and those that a claim has changed |
+//! | `reorderings` | Notices that text which was shown has changed its order |
 //! | `demand` | Which documents to fetch and send first |
 //!
 //! [`Documents`] is those together. What needs several of them is in `state` (questions), `copies` (loading),
-//! `display` (views), `changes` (journalling), `base` (compacting) and `checkpoints`, each using only those before it.
+//! `display` (views), `replace` (another visible copy), `changes` (journalling), `base` (compacting) and `checkpoints`,
+//! each using only those before it.
 
 mod base;
 mod catalog;
@@ -38,6 +40,8 @@ pub mod journal;
 pub mod preview;
 mod progress;
 mod renames;
+mod reorderings;
+mod replace;
 mod samples;
 mod stability;
 mod state;
@@ -51,6 +55,7 @@ pub use display::look_at;
 pub use history::Shift;
 pub use progress::Progress;
 pub use renames::Renames;
+pub use reorderings::Reorderings;
 pub use samples::Sample;
 pub use state::{Documents, Visible};
 pub use view::VIEW_IDLE_AFTER;

@@ -6,6 +6,7 @@ use super::inventory::Inventory;
 use super::preview::Previews;
 use super::progress::Progress;
 use super::renames::Renames;
+use super::reorderings::Reorderings;
 use super::stability::Stability;
 use super::stranded::{Fidelity, Stranded};
 use super::streams::Streams;
@@ -52,6 +53,8 @@ pub struct Documents {
     pub streams: Streams,
     /// The ids that claims have changed.
     pub renames: Renames,
+    /// Notices of text that has changed its order.
+    pub reorderings: Reorderings,
     /// The documents to fetch and send first.
     pub demand: Demand,
     /// Spares two allocations for each change journalled.
@@ -74,6 +77,7 @@ impl Documents {
             stranded: Stranded::default(),
             streams: Streams::default(),
             renames: Renames::default(),
+            reorderings: Reorderings::load(store),
             demand: Demand::default(),
             buffers: Default::default(),
         }

@@ -1,7 +1,7 @@
 //! Looking at a peer between polls.
 
 use super::{Peer, access};
-use crate::api::{Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
+use crate::api::{Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Reordering, Report, Revision, State};
 use crate::change::{DocId, Index};
 use crate::clients::{Transcript, read};
 use crate::council::Council;
@@ -338,6 +338,23 @@ impl Inspector<'_> {
         let network = &self.0.network;
         elsewhere.peek().is_some()
             && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
+    }
+
+    /// For a checker: the first ids of the text, from left to right, without keeping a view.
+    pub fn peek_ids(&mut self, identity: &str) -> Result<Vec<Span>, Rejection> {
+        let doc = read::existing(&self.0.replica.documents, identity)?;
+        let runs = read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |it| it.runs(0..it.len()))?;
+        Ok(self.0.replica.documents.renames.original_runs(runs))
+    }
+
+    /// Its notices of text that it has shown in two orders, oldest first.
+    pub fn reorderings(&mut self) -> Vec<Reordering> {
+        self.0.replica.documents.reorderings.all(&mut self.0.env.store)
+    }
+
+    /// The number of the last of [`Inspector::reorderings`], or zero.
+    pub fn newest_reordering(&self) -> u64 {
+        self.0.replica.documents.reorderings.newest()
     }
 
     /// What became of each of its edits that was stranded.

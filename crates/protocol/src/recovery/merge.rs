@@ -47,7 +47,7 @@ pub(super) fn select(
     }
 }
 
-/// Makes what [`select`] has left of `theirs` this peer's own stranded changes, and shows them.
+/// Makes what [`select`] has left of `theirs` this peer's own stranded changes. The caller shows them.
 pub(super) fn merge(
     env: &mut Env,
     documents: &mut Documents,
@@ -83,6 +83,4 @@ pub(super) fn merge(
         ours.extend(shared);
         strand(env, documents, reports, claims, doc, copy, Dead { provenance, placed: ours, ..Dead::default() });
     }
-    documents.rebuild_view(env, doc);
-    documents.observe_growth(env, doc);
 }

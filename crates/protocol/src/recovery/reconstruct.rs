@@ -55,9 +55,9 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
 pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: DocId) {
     if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
         let changes = stranded::changes(&mut env.store, doc);
-        strand_loose(env, documents, doc, changes, &Version::default());
-        documents.rebuild_view(env, doc);
-        documents.observe_growth(env, doc);
+        documents.replace_visible(env, doc, |env, documents| {
+            strand_loose(env, documents, doc, changes, &Version::default());
+        });
     }
 }
 

@@ -74,9 +74,9 @@ impl Refresher {
 pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, claims: &Claims, doc: DocId) {
     let Some(copy) = documents.fleet_copy(env, doc) else { return };
     env.counts.bump("old copy refreshed");
-    strand(env, documents, reports, claims, doc, copy, Dead::default());
-    documents.rebuild_view(env, doc);
-    documents.observe_growth(env, doc);
+    documents.replace_visible(env, doc, |env, documents| {
+        strand(env, documents, reports, claims, doc, copy, Dead::default());
+    });
 }
 
 fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {

@@ -28,11 +28,12 @@ pub(super) fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: Doc
     env.counts.bump("stranded changes renamed");
     changes.iter_mut().flat_map(|change| &mut change.edits).for_each(|edit| renaming.edit(edit));
     let (changes, copy) = (in_causal_order(changes), renaming.document(&stranded::old_copy(&mut env.store, doc)));
-    let mut provenance = documents.stranded.take_provenance(doc);
-    provenance.rename(renaming);
-    if copy.is_err() {
-        provenance.fidelity = Fidelity::Missing;
-    }
-    documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
-    documents.rebuild_view(env, doc);
+    documents.replace_visible(env, doc, |env, documents| {
+        let mut provenance = documents.stranded.take_provenance(doc);
+        provenance.rename(renaming);
+        if copy.is_err() {
+            provenance.fidelity = Fidelity::Missing;
+        }
+        documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
+    });
 }

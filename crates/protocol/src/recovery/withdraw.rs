@@ -84,20 +84,26 @@ pub(super) fn withdraw(
         reports.outcomes.forget_moves(&ids);
         env.counts.add("changes withdrawn", changes.len() as u64);
 
-        if let Some(mut copy) = copy {
-            place_hidden(documents, doc, &mut copy, &mut changes);
-            let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
-            let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-            let provenance =
-                Provenance { seen, moved: moved.intersection(&ids), must_show, will_be_back, ..Provenance::default() };
-            strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance, ..Dead::default() });
-        } else {
-            changes.extend(stranded::changes(&mut env.store, doc));
-            strand_loose(env, documents, doc, changes, &Version::default());
-        }
-        documents.strike(&mut env.store, doc, &ids);
-        documents.streams.abandon(&ids);
-        documents.rebuild_view(env, doc);
+        documents.replace_visible(env, doc, |env, documents| {
+            if let Some(mut copy) = copy {
+                place_hidden(documents, doc, &mut copy, &mut changes);
+                let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
+                let seen = changes.iter().map(Change::span).filter(was_seen).collect();
+                let provenance = Provenance {
+                    seen,
+                    moved: moved.intersection(&ids),
+                    must_show,
+                    will_be_back,
+                    ..Provenance::default()
+                };
+                strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance, ..Dead::default() });
+            } else {
+                changes.extend(stranded::changes(&mut env.store, doc));
+                strand_loose(env, documents, doc, changes, &Version::default());
+            }
+            documents.strike(&mut env.store, doc, &ids);
+            documents.streams.abandon(&ids);
+        });
         env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     }
     // All at once, since one document at a time would riddle the inventory with holes.

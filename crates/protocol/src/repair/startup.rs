@@ -11,6 +11,7 @@ use crate::api::Lost;
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
 use crate::env::Env;
+use crate::naming::is_hidden;
 use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, ReportEntry, Reports};
 use crate::store::{Kind, StoreLoss};
@@ -54,6 +55,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     if is_all_in_doubt || env.store.loss().is_some() {
         env.counts.bump(if is_all_in_doubt { "damage: all in doubt" } else { "damage: lost commit" });
         reports.losses.report(env, None, Lost::Unknown);
+        documents.reorderings.note_guess(env, None);
     }
     let mut to_strand = Vec::new();
     for doc in listed {
@@ -64,6 +66,9 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     // Only now, because an old copy notes all that the peer has.
     for (doc, (changes, journalled)) in to_strand {
         strand_loose(env, documents, doc, changes, &journalled);
+        if env.store.loss().is_none() && !is_all_in_doubt && !is_hidden(documents.name(doc)) {
+            documents.reorderings.note_guess(env, Some(&documents.catalog[doc].name));
+        }
     }
     // Applying its journal shows which changes a preview hides.
     for doc in Vec::from_iter(documents.previews.iter().map(|(doc, _)| doc)) {
@@ -137,7 +142,9 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
             env.store.push(Kind::Receipts.slot(number), &receipt);
         }
     }
-    orphans.values::<ReportEntry>(Kind::Reports).iter().for_each(|(_, entry)| env.store.push(REPORTS_SLOT, entry));
+    for (_, entry) in orphans.values::<ReportEntry>(Kind::Reports).iter().filter(|it| it.0 == REPORTS_SLOT.number) {
+        env.store.push(REPORTS_SLOT, entry);
+    }
     reports.receipts.load(&mut env.store);
     if holed.contains(&REPORTS_SLOT) {
         reports.note_lost_reports(&mut env.store);

@@ -157,8 +157,9 @@ impl Fleet {
         });
         // The last poll before a crash may have saved an old copy, and had no time to tell of it.
         let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().stranded) > Some(0);
-        for doc in changed.chain(self.changes.keys().filter(|_| is_untold)) {
-            let text = host.inspect(|inspector| inspector.peek(doc).ok());
+        for doc in &BTreeSet::from_iter(changed.chain(self.changes.keys().filter(|_| is_untold)).cloned()) {
+            self.check_order(peer, doc);
+            let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
             self.texts.entry(doc.clone()).or_default().extend(text.flatten());
         }
     }

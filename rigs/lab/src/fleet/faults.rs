@@ -189,6 +189,7 @@ impl Fleet {
         self.crash(peer, Crash::Kill);
         self.say(format_args!("{peer} gets an old or empty disk"));
         self.machines[peer].host.restore(backup);
+        self.machines[peer].orders = Default::default();
         self.harm_receipts(peer);
     }
 

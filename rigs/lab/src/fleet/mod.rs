@@ -10,6 +10,7 @@ mod faults;
 mod give_ups;
 mod issues;
 mod modems;
+mod orders;
 mod settings;
 mod trace;
 mod verdict;
@@ -110,6 +111,7 @@ struct Machine {
     frozen: Option<Vec<Packet>>,
     /// Its disk has been damaged on purpose.
     is_damaged: bool,
+    orders: orders::Orders,
     /// What the trace last said of it.
     traced: trace::Traced,
 }
@@ -187,6 +189,7 @@ impl Fleet {
                 client: Client::default(),
                 frozen: None,
                 is_damaged: false,
+                orders: orders::Orders::default(),
                 traced: trace::Traced::default(),
             }
         };

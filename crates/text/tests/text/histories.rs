@@ -94,8 +94,8 @@ fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edi
         assert_eq!(anchor, left.into_iter().rfind(|&id| live.contains(id)));
         assert_eq!(outcome, if live.includes(&originally) { Outcome::Exact } else { Outcome::Moved });
     } else {
-        let needed = new.0.iter().filter(|item| !item.is_deleted_in(settled));
-        assert_eq!(named, needed.map(|item| Span::from(item.id)).collect::<Version>().intersection(&originally));
+        let kept = Version::from_iter(new.0.iter().map(|item| Span::from(item.id)).chain(settled.spans()));
+        assert_eq!(named, kept.intersection(&originally));
         assert_eq!(outcome, if live.overlaps(&originally) { Outcome::Exact } else { Outcome::AlreadyGone });
     }
     new.apply(&edit);

@@ -12,6 +12,7 @@ use std::sync::Arc;
 pub(super) struct Orders(BTreeMap<Arc<str>, (Order, u64)>);
 
 /// Runs of ids, by their first: the length and the position of each.
+#[derive(Clone)]
 struct Order(BTreeMap<Id, (u64, u64)>);
 
 impl Order {
@@ -75,7 +76,8 @@ impl Fleet {
         let machine = &mut self.machines[peer];
         let heeded = machine.orders.0.get(doc).map(|&(_, number)| number);
         let seen = machine.host.inspect(|it| {
-            let (order, newest) = (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.newest_reordering());
+            let (order, newest) =
+                (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.newest_reordering());
             Some((order, newest, if heeded == Some(newest) { Vec::new() } else { it.reorderings() }))
         });
         let Some(Some((order, newest, mut notices))) = seen else { return };

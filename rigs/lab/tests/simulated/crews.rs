@@ -1164,8 +1164,8 @@ fn known_issue_an_edit_that_follows_an_unclaimed_move_is_exact() {
 
 /// Two laptops type at one place. Only the camp sees both before the council is back.
 #[test]
-#[should_panic(expected = "changed sides at the camp")]
-fn known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer() {
+fn a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides() {
+    let mut swaps = 0;
     for (first, second) in [(3, 4), (4, 3)] {
         let (mut fleet, [_, ship, mate, camp]) = a_moved_passage_waits();
         [mate, camp].into_iter().for_each(|peer| meet(&mut fleet, [ship, peer]));
@@ -1184,10 +1184,16 @@ fn known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_pe
         }
         fleet.heal();
         fleet.settle();
-        let told = [ship, mate].map(|peer| outcomes(&mut fleet, peer)).concat();
-        let is_told = told.iter().any(|(text, outcome)| text.contains('<') && *outcome == Outcome::Moved);
-        assert!(is_told || fleet.text(camp) == seen, "they changed sides at the camp");
+        if fleet.text(camp) != seen {
+            swaps += 1;
+            let mut passages = fleet.swaps(camp).pop().expect("the camp has a notice");
+            assert!(fleet.text(camp).contains(&passages.concat()));
+            passages.sort();
+            assert_eq!(passages, ["<mate>", "<ship>"]);
+        }
+        fleet.assert_promises_kept();
     }
+    assert!(swaps > 0);
 }
 
 /// The mate has the ice stranded too. The ship has issued it again, and lost contact before it could send that.

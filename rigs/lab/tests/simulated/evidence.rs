@@ -401,8 +401,7 @@ fn a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go() {
 
 /// The mate has both the ship's first version and the shore's text, in the order of their keys. The new version has a new key.
 #[test]
-#[should_panic(expected = "changed sides on the mate")]
-fn known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer() {
+fn a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship, mate]);
     fleet.append(ship, " Ice.");
@@ -419,8 +418,12 @@ fn known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer
     fleet.settle();
     fleet.heal();
     fleet.settle();
-    let is_told = told(&mut fleet, ship) == [(Moved, false)];
-    assert!(is_told || fleet.text(mate).ends_with(" Sun. Ice."), "they have changed sides on the mate");
+    assert!(fleet.text(mate).ends_with(" Ice. Sun."));
+    assert_eq!(told(&mut fleet, ship), [(Exact, false)]);
+    restart(&mut fleet, mate);
+    assert_eq!(fleet.swaps(mate), [[" Ice.", " Sun."]]);
+    assert!(fleet.swaps(base).is_empty() && fleet.swaps(ship).is_empty());
+    fleet.assert_promises_kept();
 }
 
 /// All that the ship still saw of its targets has gone ashore. The rest went in its mate's delete, a moment before its own.

@@ -33,9 +33,3 @@ fn replay(seed: u64) {
 fn known_issue_an_edit_that_no_client_was_told_of_stands() {
     replay(3_861_106_117);
 }
-
-#[test]
-#[should_panic(expected = "of an edit that kept its place")]
-fn known_issue_an_edit_that_kept_its_place_is_moved() {
-    replay(3_861_097_469);
-}

@@ -884,8 +884,7 @@ fn an_exact_is_final_once_its_author_holds_a_cut_that_has_it_though_it_is_remove
 
 /// Both were typed at one place, and the ice reached the ship last. Only the old copy had their order.
 #[test]
-#[should_panic(expected = "they have changed sides")]
-fn known_issue_stranded_passages_change_sides_while_a_damaged_old_copy_is_guessed_at() {
+fn a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back() {
     let shown = [false, true].map(|is_damaged| {
         let (mut fleet, [_, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
         fleet.isolate(&[ship]);
@@ -910,9 +909,10 @@ fn known_issue_stranded_passages_change_sides_while_a_damaged_old_copy_is_guesse
         fleet.heal();
         fleet.settle();
         assert!(fleet.text(ship).ends_with("Day 1. Fog. Ice."));
-        assert_eq!(outcomes(&mut fleet, ship)[1], (" Fog.".into(), Exact));
+        let swaps = fleet.swaps(ship);
+        assert_eq!(swaps, if is_damaged { vec![vec![], vec![" Fog.", " Ice."]] } else { vec![] });
+        fleet.assert_promises_kept();
         shown
     });
-    assert!(shown[0].ends_with(" Fog. Ice."));
-    assert!(shown[1].ends_with(" Fog. Ice."), "they have changed sides: {}", shown[1]);
+    assert!(shown[0].ends_with(" Fog. Ice.") && shown[1].ends_with(" Ice. Fog."));
 }

@@ -87,6 +87,8 @@ export type FromPeer =
 
 export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "undeleted";
 
+export type ReorderingKind = "swapped" | "guessed";
+
 export type Topic = "problem" | "losses" | "damaged" | "last-copy" | "reads-wait" | "reports";
 
 export interface Acknowledgement {
@@ -372,6 +374,16 @@ export interface Removal {
   reason: string;
 }
 
+export interface Reordering {
+  after: string[];
+  at: number;
+  before: string[];
+  doc: string | null;
+  kind: ReorderingKind;
+  number: number;
+  position: number | null;
+}
+
 export interface Report {
   after: Ids | null;
   author: string | null;
@@ -437,6 +449,7 @@ export interface Status {
   reads_wait: boolean;
   refused: boolean;
   removal: Removal | null;
+  reorderings: number;
   reports: number;
   reports_digest: string;
   site: string;

@@ -1,10 +1,10 @@
 # Two concurrent inserts change sides on a third laptop, and neither is `moved`
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the story `comings_and_a_lost_disk`, seeds 163757432 and 584361716
 - Cases: none
-- Test: `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` in `rigs/lab/tests/simulated/evidence.rs`
+- Test: `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` in `rigs/lab/tests/simulated/evidence.rs`
 
 **How it showed.** A camp and the shore typed at the same place while apart. A removed ship got both edits, by way of other removed peers, and showed the shore's first. The camp returned, and issued its edit again,
 ahead of the shore's. So the two changed sides on the ship, against T3. Each stands between the neighbours that its author saw, and no text was lost.
@@ -15,3 +15,5 @@ ahead of the shore's. So the two changed sides on the ship, against T3. Each sta
 splits each word in which a ship lost its link, which is far commoner and worse. It would also fail whenever the carrier lacks the other edit. Left to try: to pass only where the edit does not go on from its author's own text. Both runs were of that kind.
 
 Voyage 1409531224, with signing on 9daea3ac, fails as `ORDER` for this. A crew's insert at the start of the log had key 19, and a third peer showed it after the shore's text. It was issued again with key 81, and came first.
+
+**The cure.** No program can prevent the swap, and the fault was its silence. The peer that shows it now [gives a notice](../notices-of-a-new-order.md).

@@ -1,10 +1,10 @@
 # Members' edits beside stranded text change sides on a third laptop, unreported
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: the check from outside, seed 53 at 88f13e35
 - Cases: none
-- Test: `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** As `one-order`. With the council away, two pairs of members typed at the start of a document, beside a ship's stranded text. The ship's three laptops showed one pair first, and later the other, as all the authors did.
 Each edit stands between the neighbours that its author saw, and no text was lost.
@@ -15,3 +15,5 @@ It is the stranded kin of [this bug](concurrent-edits-change-sides.md).
 **Tried.** Nothing in code. Every merge and every carrier would have to put concurrent passages in one order, by their ids say, also against those that are live again already and have new keys. That changes where each reissued edit goes.
 
 Seed 597548301 [at d922c34d](../runs-of-the-stories.md#at-d922c34d-after-the-last-fixes) looks the same, except that one of the two authors showed the first order itself, while unconfirmed. It reported nothing.
+
+**The cure.** No program can prevent the swap, and the fault was its silence. The peer that shows it now [gives a notice](../notices-of-a-new-order.md).

@@ -85,15 +85,16 @@ pub fn push_span(spans: &mut SmallVec<[Span; 1]>, span: Span) {
 }
 
 /// Deletes characters that others have deleted already, so that they stay away if those deletes are withdrawn or lost.
-/// None, with no id taken, if none of them can be named.
-pub fn delete_again(document: &mut Document, id: Id, ids: &Version, settled: &Version) -> Result<Option<Edit>, Error> {
-    let mut live = Vec::new();
+/// None, with no id taken, if the document has no marker of any.
+pub fn delete_again(document: &mut Document, id: Id, ids: &Version) -> Result<Option<Edit>, Error> {
+    let mut targets = SmallVec::new();
     for span in ids.spans() {
         document.for_each_present(span, |document, _, run| {
-            live.extend(run.is_live().then(|| Span { start: document.sequence.streams.id(run.name), len: run.len }));
+            if !run.is_live() && !document.is_gap(&run) {
+                push_span(&mut targets, Span { start: document.sequence.streams.id(run.name), len: run.len });
+            }
         });
     }
-    let targets = nameable(document, &Vec::from(ids.without(&live.into())), settled);
     let edit = (!targets.is_empty()).then_some(Edit::Delete { id, targets });
     edit.iter().try_for_each(|edit| document.apply(edit))?;
     Ok(edit)

@@ -2,7 +2,7 @@
 
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Fetch, preview};
+use crate::documents::{Documents, Fetch, preview, replace_ground};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -123,7 +123,7 @@ pub fn install_base(
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
     documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
-    documents.replace_ground(env, doc, base, at.index, |env, documents, base| {
+    replace_ground(env, documents, doc, base, at.index, |env, documents, base| {
         documents.replace_base(env, doc, base, at, purged.index);
         documents.previews.remove_up_to(&mut env.store, doc, at.index);
     });
@@ -187,7 +187,7 @@ fn install_preview(
 }
 
 fn show_preview(env: &mut Env, documents: &mut Documents, doc: DocId, text: Document, since: Index, at: &Checkpoint) {
-    documents.replace_ground(env, doc, text, at.index, |env, documents, text| {
+    replace_ground(env, documents, doc, text, at.index, |env, documents, text| {
         documents.previews.save(&mut env.store, doc, text, at, since);
     });
     documents.previews.tell_if_hiding(&mut env.effects, doc);

@@ -9,7 +9,6 @@ use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, highest_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
-use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
 use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again, stretches_around};
@@ -130,7 +129,7 @@ impl Documents {
         splices: &[Splice],
         gone: &Version,
     ) -> Result<Change, Rejection> {
-        let Checkpoint { index: basis, cut } = self.shown(doc).clone();
+        let basis = self.shown(doc).index;
         let (most_bytes, most_clock) =
             (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
         let document = &mut self.view(env, doc)?.document;
@@ -138,7 +137,7 @@ impl Documents {
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
             return Err(Rejection::TooLarge);
         }
-        let change = edits_of(document, first, splices, gone, &cut).ok().map(|edits| Change { basis, edits });
+        let change = edits_of(document, first, splices, gone).ok().map(|edits| Change { basis, edits });
         // It must fit both as it is, and in whatever form it may be issued again.
         if let Some(change) = change.filter(|it| it.most_unpacked_bytes() <= most_bytes && it.clock() <= most_clock) {
             return Ok(change);
@@ -223,17 +222,16 @@ fn misses_all(splices: &[Splice], mut stretches: Vec<Range<usize>>) -> bool {
     })
 }
 
-/// Deletes what is `gone`, unless that is `settled`, and applies `splices`. No splice at all makes the empty delete by which a document is created.
+/// Deletes what is `gone`, and applies `splices`. No splice at all makes the empty delete by which a document is created.
 fn edits_of(
     document: &mut Document,
     mut id: Id,
     splices: &[Splice],
     gone: &Version,
-    settled: &Version,
 ) -> Result<SmallVec<[Edit; 1]>, Error> {
     let mut edits = SmallVec::new();
     if !gone.is_empty() {
-        edits.extend(delete_again(document, id, gone, settled)?);
+        edits.extend(delete_again(document, id, gone)?);
         id = id.plus(edits.len() as u64);
     }
     for splice in splices {

@@ -16,7 +16,20 @@ pub fn look_at<T>(
     doc: DocId,
     look: impl FnOnce(&Document) -> T,
 ) -> Result<T, Rejection> {
-    documents.with_visible(env, doc, |_, copy| look(copy)).ok_or(Rejection::Damaged)
+    with_visible(env, documents, doc, |_, copy| look(copy)).ok_or(Rejection::Damaged)
+}
+
+/// [`look_at`], for a `look` that needs the documents too. None if the copy is damaged.
+pub fn with_visible<T>(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    look: impl FnOnce(&Documents, &Document) -> T,
+) -> Option<T> {
+    match documents.views.get(doc) {
+        Some(view) => (view.state == ViewState::Live).then(|| look(documents, &view.document)),
+        None => documents.visible_copy(env, doc).map(|copy| look(documents, &copy)),
+    }
 }
 
 impl Documents {
@@ -124,7 +137,7 @@ impl Documents {
         Ok(self.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
     }
 
-    /// For a change to the visible copy that cannot reorder it. Any other takes [`Documents::replace_visible`].
+    /// For a change to the visible copy that cannot reorder it. Any other takes [`replace_visible`](super::replace_visible).
     pub fn rebuild_view(&mut self, env: &mut Env, doc: DocId) {
         self.replace_view(env, doc, None);
     }

@@ -55,7 +55,7 @@ pub use display::look_at;
 pub use history::Shift;
 pub use progress::Progress;
 pub use renames::Renames;
-pub use reorderings::Reorderings;
+pub use replace::{replace_ground, replace_visible};
 pub use samples::Sample;
 pub use state::{Documents, Visible};
 pub use view::VIEW_IDLE_AFTER;

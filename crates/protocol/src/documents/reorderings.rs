@@ -1,12 +1,14 @@
 //! Notices that this peer has changed the order of text that it was showing.
 //!
 //! An ordinary edit never does that. It takes a new copy in place of the visible one, and
-//! [`Documents::replace_visible`](super::Documents::replace_visible) compares the two.
+//! [`replace_visible`](super::replace_visible) compares the two.
 
 use crate::api::{Reordering, SwappedPassage};
+use crate::change::DocId;
 use crate::env::Env;
 use crate::store::{self, Entries, Kind, Slot, Store};
-use driftline_text::Version;
+use driftline_text::{Span, Version};
+use std::collections::BTreeMap;
 
 const NOTICES: Slot = Kind::Reports.slot(1);
 /// A list of versions. It is kept twice, and for good, since reports rest on it.
@@ -17,12 +19,17 @@ const MOST_BYTES: usize = 256 << 10;
 /// The notices are on disk.
 pub struct Reorderings {
     newest: u64,
+    /// The text of each document that this poll has replaced, as it was before that.
+    pub(super) at_start_of_poll: BTreeMap<DocId, Vec<Span>>,
 }
 
 impl Reorderings {
     pub(super) fn load(store: &mut Store) -> Reorderings {
         let _costs_at_most_a_reason_to_say_moved = store.close_holes(OWN_IDS);
-        Reorderings { newest: readable(store).last().map_or(0, |notice| notice.number) }
+        Reorderings {
+            newest: readable(store).last().map_or(0, |notice| notice.number),
+            at_start_of_poll: BTreeMap::new(),
+        }
     }
 
     /// Oldest first.

@@ -9,7 +9,7 @@ use super::order::in_causal_order;
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};
-use crate::documents::{Condition, Documents, journal};
+use crate::documents::{Condition, Documents, journal, replace_visible};
 use crate::env::Env;
 use crate::store::Kind;
 use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version};
@@ -55,7 +55,7 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
 pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: DocId) {
     if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
         let changes = stranded::changes(&mut env.store, doc);
-        documents.replace_visible(env, doc, |env, documents| {
+        replace_visible(env, documents, doc, |env, documents| {
             strand_loose(env, documents, doc, changes, &Version::default());
         });
     }

@@ -7,7 +7,7 @@ use super::claims::Claims;
 use super::reissue::STEP_CHANGES;
 use super::strand::{Dead, strand};
 use crate::change::{DocId, Index};
-use crate::documents::Documents;
+use crate::documents::{Documents, replace_visible};
 use crate::env::Env;
 use crate::reports::Reports;
 use crate::time::Time;
@@ -74,7 +74,7 @@ impl Refresher {
 pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, claims: &Claims, doc: DocId) {
     let Some(copy) = documents.fleet_copy(env, doc) else { return };
     env.counts.bump("old copy refreshed");
-    documents.replace_visible(env, doc, |env, documents| {
+    replace_visible(env, documents, doc, |env, documents| {
         strand(env, documents, reports, claims, doc, copy, Dead::default());
     });
 }

@@ -3,8 +3,8 @@
 use super::order::in_causal_order;
 use crate::api::Observation;
 use crate::change::DocId;
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity};
+use crate::documents::{Documents, replace_visible};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use driftline_text::Renaming;
@@ -28,7 +28,7 @@ pub(super) fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: Doc
     env.counts.bump("stranded changes renamed");
     changes.iter_mut().flat_map(|change| &mut change.edits).for_each(|edit| renaming.edit(edit));
     let (changes, copy) = (in_causal_order(changes), renaming.document(&stranded::old_copy(&mut env.store, doc)));
-    documents.replace_visible(env, doc, |env, documents| {
+    replace_visible(env, documents, doc, |env, documents| {
         let mut provenance = documents.stranded.take_provenance(doc);
         provenance.rename(renaming);
         if copy.is_err() {

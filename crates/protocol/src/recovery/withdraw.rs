@@ -9,7 +9,7 @@ use super::strand::{Dead, strand};
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Provenance};
-use crate::documents::{Documents, journal};
+use crate::documents::{Documents, journal, replace_visible};
 use crate::env::{DocEvent, Env};
 use crate::ledger::{Ledger, Standing};
 use crate::reports::Reports;
@@ -84,7 +84,7 @@ pub(super) fn withdraw(
         reports.outcomes.forget_moves(&ids);
         env.counts.add("changes withdrawn", changes.len() as u64);
 
-        documents.replace_visible(env, doc, |env, documents| {
+        replace_visible(env, documents, doc, |env, documents| {
             if let Some(mut copy) = copy {
                 place_hidden(documents, doc, &mut copy, &mut changes);
                 let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);

@@ -46,6 +46,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         env.counts.bump("damage: nameless document");
         let text = readable_text(&mut env.store, doc, orphans.changes(doc));
         reports.losses.report(env, None, Lost::Text(text));
+        documents.reorderings.note_guess(env, None);
         erase(&mut env.store, reports, doc);
     }
 

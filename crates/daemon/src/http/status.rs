@@ -123,9 +123,9 @@ pub(super) async fn status(extract::State(app): extract::State<App>, Query(detai
 
 impl Status {
     pub(super) fn of(node: &mut NodeView, with_members: bool) -> Status {
-        let (reports, losses) = (node.peer.report_count(), node.peer.losses().count());
-        let dropped = node.peer.dropped_count();
-        let reports_digest = format!("{:016x}", node.peer.reports_digest());
+        let (count, losses) = (node.peer.report_count(), node.peer.losses().count());
+        let (reports, dropped) = (count.all, count.dropped);
+        let reports_digest = format!("{:016x}", count.digest);
         let (health, nothing) = (node.peer.health(), Ledger::default());
         let ledger = node.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&node.profile.key);
@@ -164,7 +164,7 @@ impl Status {
             stranded: health.stranded,
             reports,
             reports_digest,
-            reorderings: node.peer.newest_reordering(),
+            reorderings: count.newest_reordering,
             losses,
             dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {

@@ -10,6 +10,7 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
 use crate::naming::is_hidden;
 use crate::network::Network;
+use crate::reports::ReportCount;
 use crate::store::DiskError;
 use driftline_text::{Document, Id, Span, Version};
 use std::collections::BTreeSet;
@@ -352,11 +353,6 @@ impl Inspector<'_> {
         self.0.replica.documents.reorderings.all(&mut self.0.env.store)
     }
 
-    /// The number of the last of [`Inspector::reorderings`], or zero.
-    pub fn newest_reordering(&self) -> u64 {
-        self.0.replica.documents.reorderings.newest()
-    }
-
     /// What became of each of its edits that was stranded.
     pub fn reports(&mut self) -> Vec<Report> {
         let mut reports = self.all_reports();
@@ -382,19 +378,9 @@ impl Inspector<'_> {
         self.0.replica.reports.losses.iter(&self.0.replica.documents).filter(is_told)
     }
 
-    /// How many of the reports are of a revoked peer's edits, which this one held.
-    pub fn dropped_count(&mut self) -> usize {
-        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).dropped
-    }
-
-    /// Changes whenever a report comes or goes, or its outcome is corrected.
-    pub fn reports_digest(&mut self) -> u64 {
-        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).digest
-    }
-
-    /// How many [`Inspector::reports`] there are.
-    pub fn report_count(&mut self) -> usize {
-        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).all
+    /// How many [`Inspector::reports`] there are, and what shows that they or its notices have changed. It is cheap.
+    pub fn report_count(&mut self) -> ReportCount {
+        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents)
     }
 
     /// Each view's document, heap and live bytes.

@@ -44,6 +44,8 @@ pub struct ReportCount {
     pub dropped: usize,
     /// Of their ids and outcomes.
     pub digest: u64,
+    /// The number of the newest notice of a new order, or zero.
+    pub newest_reordering: u64,
 }
 
 #[derive(Default)]
@@ -112,7 +114,7 @@ impl ReportLog {
         let quiet = self.quiet(store);
         let told = ordinary.filter(|report| !quiet.covers(report.ids));
         let digest = told.clone().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
-        self.count = Some(ReportCount { all: told.count(), dropped, digest });
+        self.count = Some(ReportCount { all: told.count(), dropped, digest, newest_reordering: 0 });
         reports
     }
 
@@ -120,7 +122,7 @@ impl ReportLog {
         if self.count.is_none() {
             self.read(store, documents, outcomes);
         }
-        self.count.expect("reading counts them")
+        ReportCount { newest_reordering: documents.reorderings.newest(), ..self.count.expect("reading counts them") }
     }
 
     /// Whether the edit has had its last look. The reports must have been read since the start.

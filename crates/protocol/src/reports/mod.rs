@@ -29,7 +29,7 @@ mod unreported;
 mod written_off;
 
 pub use judge::add_followers;
-pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};
+pub use log::{Entry as ReportEntry, ReportCount, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::{Ground, Receipt};
 pub use rivalled::Redo;

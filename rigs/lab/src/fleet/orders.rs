@@ -77,7 +77,7 @@ impl Fleet {
         let heeded = machine.orders.0.get(doc).map(|&(_, number)| number);
         let seen = machine.host.inspect(|it| {
             let (order, newest) =
-                (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.newest_reordering());
+                (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.report_count().newest_reordering);
             Some((order, newest, if heeded == Some(newest) { Vec::new() } else { it.reorderings() }))
         });
         let Some(Some((order, newest, mut notices))) = seen else { return };

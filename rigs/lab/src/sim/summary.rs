@@ -130,7 +130,7 @@ fn returns(world: &World, sites: &mut [Site], report: &mut Report) {
             let worst = report.figures.return_to_reported.get_or_insert(0.0);
             *worst = worst.max(to_reported);
             let host = machines.iter_mut().map(|machine| &mut machine.host).find(|host| host.number == peer);
-            let reports = host.and_then(|host| host.inspect(|inspector| inspector.report_count()));
+            let reports = host.and_then(|host| host.inspect(|inspector| inspector.report_count().all));
             let (name, at) = (&world.timeline.layout.peers[peer].name, seconds(START, Some(contact)));
             returns.push(json!({ "peer": name, "at": at, "reports": reports, "to_reported": to_reported }));
         }

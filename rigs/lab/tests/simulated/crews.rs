@@ -502,7 +502,7 @@ fn a_member_that_types_beside_stranded_text_is_not_reported() {
     fleet.settle();
     assert_eq!(fleet.text(base), "Log. Day 1. Fog. I. Noted. Cold.");
     assert_eq!(outcomes(&mut fleet, camp), [], "it was never removed");
-    assert_eq!(fleet.inspect(camp, |it| it.report_count()), Some(0));
+    assert_eq!(fleet.inspect(camp, |it| it.report_count().all), Some(0));
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
 }
@@ -528,7 +528,7 @@ fn a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchec
     fleet.heal();
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, camp), [(" Noted.".into(), Outcome::Unchecked)]);
-    assert_eq!(fleet.inspect(camp, |it| it.report_count()), Some(1));
+    assert_eq!(fleet.inspect(camp, |it| it.report_count().all), Some(1));
     fleet.assert_promises_kept();
 }
 

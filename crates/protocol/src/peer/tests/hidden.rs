@@ -44,7 +44,7 @@ fn lines_replaced_across_a_removal_make_the_exact_set_and_no_client_sees_them() 
         assert_eq!(set_of(peer), first);
         let mut peer = peer.inspect().unwrap();
         assert_eq!(peer.names().unwrap(), ["log".into()]);
-        assert_eq!((peer.health().documents, peer.report_count(), peer.reports().len()), (1, 0, 0));
+        assert_eq!((peer.health().documents, peer.report_count().all, peer.reports().len()), (1, 0, 0));
         assert_eq!(peer.peek(&companion()), Err(Rejection::BadName));
     }
 }

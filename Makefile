@@ -111,6 +111,27 @@ stories: toolchain
 	cargo build --release --locked -p driftline
 	DRIFTLINE=$(TARGET)/release/driftline python3 -B rigs/stories/check.py --jobs 8 --keep $(TARGET)/stories
 
+# Upgrades real fleets of the first release under load and kills, and interrupts the conversion of more kept folders than
+# `make test` does: see docs/upgrading.md. OLD names a ready program of that release.
+FIRST_RELEASE := d614c6e3
+OLD ?= $(TARGET)/$(FIRST_RELEASE)/target/release/driftline
+.PHONY: upgrade upgrade-fleets kept-folders
+upgrade: upgrade-fleets
+	cargo test --workspace --locked --test upgrade -- --ignored
+
+upgrade-fleets: programs $(OLD)
+	DRIFTLINE=$(TARGET)/debug/driftline RELEASED=$(OLD) python3 -B rigs/stories/check.py --story upgrade --runs $(or $(RUNS),8) \
+		--keep $(TARGET)/stories
+
+$(TARGET)/$(FIRST_RELEASE)/target/release/driftline: | toolchain
+	mkdir -p $(TARGET)/$(FIRST_RELEASE) && git archive $(FIRST_RELEASE) | tar -x -C $(TARGET)/$(FIRST_RELEASE)
+	cd $(TARGET)/$(FIRST_RELEASE) && CARGO_TARGET_DIR=target cargo build --release --locked -p driftline
+
+# Has the present commit make the folders of its format, which every later build must open.
+kept-folders: programs chromium
+	@rigs/install-if-missing strace strace -V
+	DRIFTLINE=$(TARGET)/debug/driftline python3 -B rigs/upgrade/keep.py $$(git rev-parse --short=8 HEAD)
+
 # One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
 damage: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises

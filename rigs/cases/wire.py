@@ -162,7 +162,7 @@ class Stranger:
         key, share = ed25519.Ed25519PrivateKey.generate(), x25519.X25519PrivateKey.generate()
         sized, extract = self.sized, lambda salt, secret: hmac.digest(salt, secret, "sha256")
         message, digest = lambda kind, body: bytes([kind]) + sized(3, body), lambda data: hashlib.sha256(data).digest()
-        wire_format = re.search(r'WIRE_FORMAT: &str = "(.*)"', Path("crates/node/src/transport/tls.rs").read_text())[1]
+        wire_format = "driftline/" + re.search(r" WIRE_FORMAT: u8 = (.*);", Path("crates/node/src/transport/versions.rs").read_text())[1]
         extensions = {43: b"\2\3\4", 10: b"\0\2\0\x1d", 13: b"\0\2\x08\7", 19: b"\1\2", 20: b"\1\2",
                       51: sized(2, b"\0\x1d" + sized(2, share.public_key().public_bytes_raw())),
                       16: sized(2, sized(1, wire_format.encode())), 57: b"\x0f\4" + self.ours + b"\x20\2\x48\0"}

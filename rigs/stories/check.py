@@ -11,6 +11,7 @@ and every story reached the state that it is about.
 import argparse
 import copy
 import json
+import os
 import random
 import re
 import shutil
@@ -25,6 +26,9 @@ from pathlib import Path
 import judge
 from fleet import PROGRAM, Fleet, SetUp
 from stories import STORIES
+
+if "RELEASED" in os.environ:
+    import upgrade  # One more story, which needs an earlier build.
 
 PROMISES = re.findall(r"^- \*\*(\w+)\*\*", (Path(__file__).parent / "PROMISES.md").read_text(), re.M)
 

@@ -44,6 +44,7 @@ pub use live::FromPeer;
 pub use node::{Node, Text, Watch};
 pub use problem::{Code, Problem};
 pub use ticket::Ticket;
+pub use transport::WIRE_FORMAT;
 
 use std::time::{Duration, SystemTime};
 

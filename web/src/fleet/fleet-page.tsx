@@ -14,6 +14,7 @@ import { InviteDialog, LeaveDialog, type Leaving } from "./dialogs";
 import { Plot } from "./plot";
 import { History, Links } from "./records";
 import { Sites } from "./sites";
+import { Versions } from "./versions";
 import "./fleet.css";
 
 export function FleetPage() {
@@ -43,6 +44,7 @@ export function FleetPage() {
         {mayOperate.value && <button onClick={() => setInviting(true)}>Invite</button>}
       </div>
       <Cleanup fleet={fleet} onRemove={onRemove} />
+      <Versions fleet={fleet} />
       <Waits />
       <Attempts />
       <dl class="tiles">

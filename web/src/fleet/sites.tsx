@@ -77,7 +77,8 @@ export function Sites({ fleet, onLeave }: Props) {
                 <span class={`dot ${condition(member)}`} />
                 <span>
                   <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
-                  {member.voter && <span class="tag">voter</span>}
+                  {member.voter && <span class="tag">voter</span>}{" "}
+                  {member.wire_format && <span class="tag">version {member.wire_format}</span>}
                   <small>{describeMember(member, fleet)}</small>
                 </span>
                 <span class="ways-out">

@@ -35,7 +35,15 @@ pub async fn members(peer: &Client, format: Format) -> Result<()> {
         let members = fleet.members.iter().map(|member| {
             let contact = if member.in_contact { "now".into() } else { member.last_contact.map_or("-".into(), ago) };
             let (name, site) = (member.name.clone(), member.site.clone());
-            [name, site, role(member), contact, member.acked.to_string(), hindrance(fleet, member)]
+            [
+                name,
+                site,
+                role(member),
+                contact,
+                version(fleet, member),
+                member.acked.to_string(),
+                hindrance(fleet, member),
+            ]
         });
         let history = fleet.history.iter().map(|epoch| {
             let (event, by) = (format!("{:?}", epoch.event).to_lowercase(), epoch.by.clone().unwrap_or("-".into()));
@@ -43,7 +51,7 @@ pub async fn members(peer: &Client, format: Format) -> Result<()> {
         });
         format!(
             "{}\n{}\nThe newest checkpoint is {}, and everyone holds {}. {}",
-            table(["name", "site", "standing", "contact", "acked", "holds up cleanup"], members),
+            table(["name", "site", "standing", "contact", "version", "acked", "holds up cleanup"], members),
             table(["epoch", "when", "event", "who", "by", "reason"], history),
             fleet.checkpoint,
             fleet.stable,
@@ -60,6 +68,15 @@ fn role(member: &Member) -> String {
         Standing::Removed => "removed".into(),
         Standing::Retired => "retired".into(),
         Standing::Revoked => "revoked".into(),
+    }
+}
+
+fn version(fleet: &Fleet, member: &Member) -> String {
+    let of = |member: &Member| member.wire_format.filter(|_| !member.standing.is_final());
+    match of(member) {
+        Some(own) if fleet.members.iter().any(|other| of(other) > Some(own)) => format!("{own}, must upgrade"),
+        Some(own) => own.to_string(),
+        None => "-".into(),
     }
 }
 

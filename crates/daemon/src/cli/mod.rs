@@ -32,7 +32,7 @@ const TIME_TO_START: Duration = Duration::from_secs(2);
 
 /// Shared documents for stations and ships, over links that keep dropping.
 #[derive(Parser)]
-#[command(name = "driftline", version)]
+#[command(name = "driftline", version = &*format!("{} (wire format {})", env!("CARGO_PKG_VERSION"), driftline_node::WIRE_FORMAT).leak())]
 struct Line {
     /// The peer's folder [default: driftline, in the user's data folder]
     #[arg(long, global = true, env = "DRIFTLINE_DIR")]

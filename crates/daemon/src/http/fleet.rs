@@ -22,6 +22,8 @@ pub struct Fleet {
     pub epoch: u64,
     pub checkpoint: u64,
     pub stable: u64,
+    /// What this peer speaks. It syncs only with members that speak the same.
+    pub wire_format: u8,
     /// The removed, retired and revoked too.
     pub members: Vec<Member>,
     pub sites: Vec<Site>,
@@ -55,6 +57,8 @@ pub struct Member {
     pub acked: u64,
     pub in_contact: bool,
     pub last_contact: Option<u64>,
+    /// What this peer last saw it speak, if it has ever met it. A higher one is a later version.
+    pub wire_format: Option<u8>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -193,6 +197,7 @@ impl Fleet {
             epoch: ledger.epoch(),
             checkpoint: ledger.newest().index.0,
             stable: ledger.stable().index.0,
+            wire_format: driftline_node::WIRE_FORMAT,
             sites: sites(&members, &blockers),
             links: links(node),
             traffic: Traffic::of(node),
@@ -231,6 +236,7 @@ fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
             voter: ledger.voters().contains(&member.id),
             acked: ledger.row(member.id).0,
             in_contact,
+            wire_format: node.wire_format_of(&profile.key),
             last_contact: if in_contact { Some(node.clock.wall()) } else { last_seen }.map(|wall| wall.unix_seconds),
         }
     });

@@ -6,3 +6,4 @@ mod opening;
 #[allow(dead_code, reason = "the other process tests use the rest")]
 #[path = "../processes/station.rs"]
 mod station;
+mod versions;

@@ -18,6 +18,8 @@ pub struct Clients {
     pub subscribers: Subscribers,
     waiting: FxHashMap<RequestId, Waiter>,
     motions: FxHashMap<RequestId, Answer<()>>,
+    /// Those that would restore the council.
+    restorations: Vec<RequestId>,
     requests: u64,
     /// Whether the peer has been asked something since it was last polled.
     pub have_asked: bool,
@@ -57,10 +59,23 @@ impl Clients {
         let id = self.next_id();
         match supervisor.ready_for(&motion) {
             Ok(peer) => {
+                self.restorations.extend(matches!(motion, Motion::Restore { .. }).then_some(id));
                 peer.submit(now, id, motion);
                 self.motions.insert(id, answer);
             }
             Err(problem) => drop(answer.send(Err(problem))),
+        }
+    }
+
+    pub fn is_restoring(&mut self) -> bool {
+        self.restorations.retain(|id| self.motions.contains_key(id));
+        !self.restorations.is_empty()
+    }
+
+    pub fn refuse_restoring(&mut self, supervisor: &mut Supervisor, problem: &Problem) {
+        for (id, answer) in self.motions.extract_if(|id, _| self.restorations.contains(id)) {
+            supervisor.working().into_iter().for_each(|peer| peer.retract(id));
+            let _ = answer.send(Err(problem.clone()));
         }
     }
 

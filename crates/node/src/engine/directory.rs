@@ -1,6 +1,6 @@
 //! Who is where. It comes from the contacts at first and from the roster later, and keeps the contacts up to date.
 
-use crate::folder::{Contact, Contacts, Folder};
+use crate::folder::{Contact, Contacts, Folder, HexKey};
 use crate::transport::Listing;
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
@@ -99,6 +99,15 @@ impl Directory {
             let address = Some(address.to_string());
             self.is_unsaved |= self.contacts.note_reached(Contact { address, local_address: None, ..known.clone() });
         }
+    }
+
+    /// What it was last seen to run.
+    pub fn wire_format(&self, key: &Key) -> Option<u8> {
+        self.contacts.wire_formats.get(&HexKey(*key)).copied()
+    }
+
+    pub fn note_wire_format(&mut self, key: Key, wire_format: u8) {
+        self.is_unsaved |= self.contacts.wire_formats.insert(HexKey(key), wire_format) != Some(wire_format);
     }
 
     /// A save that fails is tried again, since a peer that loses its data has only this file to find its fleet by.

@@ -13,6 +13,7 @@ mod inviting;
 mod rationing;
 mod subscribers;
 mod supervisor;
+mod versions;
 mod wire;
 
 pub use clock::system_wall;
@@ -26,7 +27,7 @@ use crate::live::FromPeer;
 use crate::observation_log::{ObservationRecord, Writer};
 use crate::problem::{Code, Problem};
 use crate::transport::{Attempt, Event, Traffic, Transport, WIRE_FORMAT};
-use crate::{heap, random};
+use crate::{heap, random, upgrade};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
@@ -46,11 +47,11 @@ use std::time::{Duration, Instant};
 use supervisor::Supervisor;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use versions::OtherVersions;
 use wire::Wire;
 
 /// Also the most that one turn takes.
 const MAX_WAITING_COMMANDS: usize = 1024;
-const MISMATCH_MEMORY: Duration = Duration::from_secs(120);
 
 /// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
@@ -69,8 +70,7 @@ pub struct Engine {
     logged: Option<(State, u64)>,
     /// The stable checkpoint that the observation file last named.
     observed_stable: Option<Index>,
-    /// Who was last found to have another wire format, and when.
-    mismatch: Option<(String, Instant)>,
+    other_versions: OtherVersions,
     observation: Option<Writer>,
     job: Option<JoinHandle<()>>,
     /// When the next turn is due at the latest.
@@ -131,6 +131,11 @@ impl NodeView<'_> {
         self.transport.traffic_with(key)
     }
 
+    /// What a peer was last seen to run, if this one has ever met it.
+    pub fn wire_format_of(&self, key: &Key) -> Option<u8> {
+        if *key == self.profile.key { Some(WIRE_FORMAT) } else { self.directory.wire_format(key) }
+    }
+
     /// See [`NodeView::name_of`].
     pub fn names_of(&self, ids: &[PeerId]) -> Vec<String> {
         ids.iter().map(|id| self.name_of(*id)).collect()
@@ -158,7 +163,7 @@ impl Engine {
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
         let mut wire = Wire::open(&secret, settings, clock_scale)?;
         // The roster will say it all again.
-        let contacts = folder.contacts().inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
+        let contacts = upgrade::contacts(folder).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
         let directory = Directory::new(contacts, settings.addresses.clone());
         wire.transport.set_addresses(directory.addresses());
         let (mut profile, guesses_address) =
@@ -193,7 +198,7 @@ impl Engine {
             inspections: Vec::new(),
             logged: None,
             observed_stable: None,
-            mismatch: None,
+            other_versions: OtherVersions::default(),
             observation,
             job: None,
             wake_by: Instant::now(),
@@ -274,6 +279,7 @@ impl Engine {
         let stirred = self.take_packets(now) || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
         commands.drain(..).for_each(|command| self.take_command(command));
         self.clients.sweep(&mut self.supervisor, self.clock.now());
+        self.guard_restoration(now);
         if let Err(error) = self.commit().and_then(|()| self.look(stirred)) {
             let (was_working, problem) = (self.supervisor.working().is_ok(), Problem::from(&error));
             self.supervisor.fail(error, &self.clock)?;
@@ -299,11 +305,8 @@ impl Engine {
                     peer.take_newcomer().into_iter().for_each(|key| self.wire.transport.note_invited(key));
                 }
                 (Event::Reset { from }, Ok(peer)) => peer.handle_reset(time, from),
-                (Event::Mismatch { address }, _) => {
-                    if self.mismatch.as_ref().is_none_or(|(_, at)| now - *at > MISMATCH_MEMORY / 2) {
-                        tracing::warn!(%address, ours = WIRE_FORMAT, "a peer runs another version of Driftline");
-                        self.mismatch = Some((address, now));
-                    }
+                (Event::Mismatch { from, wire_format }, _) => {
+                    self.other_versions.hear(&mut self.directory, time, from, wire_format)
                 }
                 (_, Err(_)) => {}
             }
@@ -407,7 +410,7 @@ impl Engine {
             self.directory.save(&self.folder, Instant::now());
         }
         let guesses_address = self.supervisor.config.guesses_address;
-        let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };
+        let trouble = if self.inspections.is_empty() { None } else { self.trouble() };
         let (disk_failures, disk_has_failed) = (self.supervisor.failures, self.supervisor.working().is_err());
         let Some(peer) = self.supervisor.inspect()? else {
             let problem = self.supervisor.working().err().expect("a working peer can be inspected");
@@ -416,6 +419,10 @@ impl Engine {
         };
         self.clients.subscribers.review(now, &peer, stirred);
         if period_ended || *peer.network().contact() != self.history.contact {
+            let arrivals = peer.network().contact().iter().filter(|&member| !self.history.contact.contains(member));
+            for member in arrivals.filter_map(|member| peer.ledger()?.roster().get(member)) {
+                self.directory.note_wire_format(member.profile.key, WIRE_FORMAT);
+            }
             self.history.note_contact(&self.clock, &peer);
         }
         if period_ended {
@@ -467,11 +474,25 @@ impl Engine {
         Ok(())
     }
 
-    fn trouble(&mut self, now: Instant) -> Option<String> {
-        self.supervisor.trouble().or_else(|| {
-            let (address, _) = self.mismatch.as_ref().filter(|(_, at)| now - *at < MISMATCH_MEMORY)?;
-            Some(format!("the peer at {address} runs another version of Driftline, so the two cannot talk"))
-        })
+    fn trouble(&mut self) -> Option<String> {
+        self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()))
+    }
+
+    /// A council that runs another version seems lost from here, and to restore it would fork the fleet.
+    fn guard_restoration(&mut self, now: Instant) {
+        if !self.clients.is_restoring() {
+            return;
+        }
+        if let Some(heard) = self.other_versions.sentence(&self.directory, self.clock.now()) {
+            let why = format!("the council may be alive among peers that this one cannot talk to: {heard}");
+            return self.clients.refuse_restoring(&mut self.supervisor, &Code::Denied.because(why));
+        }
+        // A peer that has a neighbour dials nobody else, and so might never hear what the voters run.
+        let Ok(Some(peer)) = self.supervisor.inspect() else { return };
+        let Some(ledger) = peer.ledger() else { return };
+        let absent = ledger.voters().iter().filter(|&&voter| !peer.network().contact().contains(voter));
+        let keys = absent.filter_map(|&voter| Some(ledger.roster().get(voter)?.profile.key));
+        keys.filter(|&key| key != self.profile.key).for_each(|key| self.wire.transport.knock(now, key));
     }
 
     fn abandon(&mut self, problem: &Problem) {

@@ -3,6 +3,7 @@
 use driftline_protocol::identity::{Invitation, Key, Profile};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 const ADDRESSES_KEPT_PER_PEER: usize = 3;
 
@@ -24,7 +25,15 @@ pub struct Contacts {
     /// Those that `[addresses]` names, as they were when they last had that name.
     #[serde(default)]
     pub overridden: Vec<Contact>,
+    /// What each was last seen to run.
+    #[serde(default)]
+    pub wire_formats: BTreeMap<HexKey, u8>,
 }
+
+/// A key as that file spells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct HexKey(#[serde(with = "key_in_hex")] pub Key);
 
 /// Another peer, and where to find it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

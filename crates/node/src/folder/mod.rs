@@ -11,7 +11,7 @@ mod storage_id;
 mod unfinished;
 
 pub(crate) use address::{guess_address, is_local};
-pub use contacts::{Contact, Contacts};
+pub use contacts::{Contact, Contacts, HexKey};
 pub use founding::{found_fleet, found_in};
 pub(crate) use proxy_url::ProxyUrl;
 pub use settings::Settings;

@@ -205,6 +205,12 @@ impl Dialler {
         self.dials.iter().find(|(_, dial)| dial.udp.iter().any(|it| it.address == address)).map(|(key, _)| *key)
     }
 
+    /// Whether that key has lately answered an echo there.
+    pub fn has_echoed(&self, key: &Key, address: SocketAddr) -> bool {
+        let mut targets = self.dials.get(key).into_iter().flat_map(|dial| &dial.udp);
+        targets.any(|it| it.address == address && matches!(it.outcome, Outcome::Answers | Outcome::AnotherVersion))
+    }
+
     pub fn allows_dormant_packet(&mut self, now: Instant) -> bool {
         self.dormant_packets.take(now)
     }

@@ -14,6 +14,7 @@ mod meter;
 mod tls;
 mod tuning;
 mod tunnel;
+mod versions;
 
 pub use address_book::Listing;
 pub(crate) use address_book::{KeyPrefix, key_prefix};
@@ -22,8 +23,8 @@ pub(crate) use dialler::{HTTPS_PORT, is_loopback};
 pub use driftline_protocol::identity::Secret;
 pub use meter::Traffic;
 pub(crate) use tls::Tls;
-pub use tls::WIRE_FORMAT;
 pub use tunnel::{TunnelId, TunnelOrder};
+pub use versions::{FIRST_WIRE_FORMAT, WIRE_FORMAT};
 
 use anyhow::Result;
 use connection::Connection;
@@ -69,9 +70,10 @@ pub enum Event {
     Reset {
         from: Key,
     },
-    /// The peer there has another wire format.
+    /// A peer has another wire format. A caller of the first release shows no key.
     Mismatch {
-        address: String,
+        from: Option<Key>,
+        wire_format: u8,
     },
 }
 
@@ -116,7 +118,7 @@ impl From<SocketAddr> for Ends {
 }
 
 impl Transport {
-    pub fn new(secret: &Secret, wire_format: &'static str, clock_scale: f64) -> Result<Transport> {
+    pub fn new(secret: &Secret, wire_format: u8, clock_scale: f64) -> Result<Transport> {
         let (tls, patience) = (Tls::new(secret, wire_format)?, Patience::new(clock_scale));
         let config = tuning::connection(patience);
         let mut server = ServerConfig::with_crypto(tls.server()?);
@@ -185,6 +187,12 @@ impl Transport {
         let need = connection.is_doubtful(now, &self.patience).then_some(Need::Spare);
         self.drive(now, handle);
         need.or(is_our_tunnel.then_some(Need::Udp)).into_iter().for_each(|need| self.dial(now, to, need));
+    }
+
+    /// Dials a key that there is nothing to send to, to find out what it runs.
+    pub fn knock(&mut self, now: Instant, key: Key) {
+        let need = if self.routes.contains_key(&key) { Need::Spare } else { Need::Connection };
+        self.dial(now, key, need);
     }
 
     pub fn handle_datagram(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
@@ -397,6 +405,9 @@ impl Transport {
             }
             Err(refusal) => {
                 tracing::debug!(%address, error = %refusal.cause, "refused a connection");
+                if self.tls.greeter.take_first_release() {
+                    self.events.push_back(Event::Mismatch { from: None, wire_format: FIRST_WIRE_FORMAT });
+                }
                 refusal.response.into_iter().for_each(|transmit| self.answer_stranger(transmit));
                 None
             }
@@ -449,6 +460,13 @@ impl Transport {
 
     fn establish(&mut self, now: Instant, handle: ConnectionHandle, connection: &mut Connection) {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
+        if let Some(wire_format) = versions::callers_if_apart(&connection.quic) {
+            if connection.quic.side().is_server() {
+                self.events.push_back(Event::Mismatch { from: Some(key), wire_format });
+                connection.quic.close(now, self.tls.wire_format.into(), bytes::Bytes::new());
+            }
+            return;
+        }
         tracing::debug!(?key, address = %connection.quic.remote_address(), "connected");
         (connection.key, connection.established) = (Some(key), true);
         match connection.tunnel().map(|id| self.tunnels.dialled(id)) {
@@ -501,12 +519,17 @@ impl Transport {
                 self.keep_at_most(0, |other| other.key == Some(from) && other.established);
                 self.events.push_back(Event::Reset { from });
             }
+            (ConnectionError::ApplicationClosed(close), Some(key)) if !connection.established => {
+                if let Ok(wire_format @ FIRST_WIRE_FORMAT..) = u8::try_from(close.error_code.into_inner()) {
+                    self.note_mismatch(key, address, wire_format);
+                }
+            }
+            // Any QUIC server would refuse like that, so it counts only where the key has been shown.
             (ConnectionError::ConnectionClosed(close), Some(key))
-                if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
+                if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)
+                    && (connection.tunnel().is_some() || self.dialler.has_echoed(&key, address)) =>
             {
-                let dialled = TunnelId::at(address).and_then(|id| self.tunnels.dialled(id).cloned());
-                self.events.push_back(Event::Mismatch { address: dialled.map_or(address.to_string(), |it| it.1) });
-                self.note_refusal(key, address, Outcome::AnotherVersion);
+                self.note_mismatch(key, address, FIRST_WIRE_FORMAT);
             }
             (ConnectionError::TransportError(error), Some(key))
                 if error.code == TransportErrorCode::crypto(ACCESS_DENIED) =>
@@ -515,6 +538,11 @@ impl Transport {
             }
             _ => {}
         }
+    }
+
+    fn note_mismatch(&mut self, key: Key, address: SocketAddr, wire_format: u8) {
+        self.events.push_back(Event::Mismatch { from: Some(key), wire_format });
+        self.note_refusal(key, address, Outcome::AnotherVersion);
     }
 
     fn note_refusal(&mut self, key: Key, address: SocketAddr, outcome: Outcome) {

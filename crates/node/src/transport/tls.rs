@@ -1,5 +1,6 @@
 //! Mutual authentication by raw Ed25519 keys (RFC 7250). There are no certificates: the roster says who a key is.
 
+use super::versions::{self, Greeter};
 use anyhow::{Context, Result};
 use driftline_protocol::identity::{Key, Secret};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
@@ -7,14 +8,10 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring as provider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use std::sync::Arc;
-
-/// The version of everything on the wire. Peers that differ fail their handshake, and say so.
-pub const WIRE_FORMAT: &str = "driftline/15";
 
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -25,30 +22,31 @@ const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70
 pub struct Tls {
     provider: Arc<CryptoProvider>,
     own: Arc<CertifiedKey>,
-    wire_format: &'static str,
+    pub(super) greeter: Arc<Greeter>,
+    pub(super) wire_format: u8,
 }
 
 impl Tls {
-    pub fn new(secret: &Secret, wire_format: &'static str) -> Result<Tls> {
+    pub fn new(secret: &Secret, wire_format: u8) -> Result<Tls> {
         let private = PrivatePkcs8KeyDer::from([PRIVATE_PREFIX, &secret.0].concat());
         let signer = provider::sign::any_eddsa_type(&private).context("cannot use this peer's key")?;
         let own = Arc::new(CertifiedKey::new(vec![[PUBLIC_PREFIX, &secret.key().0].concat().into()], signer));
         #[allow(deprecated, reason = "a post-quantum key exchange would add 2 kB to every dial")]
         let provider = Arc::new(provider::default_provider());
-        Ok(Tls { provider, own, wire_format })
+        Ok(Tls { provider, greeter: Arc::new(Greeter::new(own.clone())), own, wire_format })
     }
 
     /// Lets in the holder of any key.
     pub fn server(&self) -> Result<Arc<QuicServerConfig>> {
         let mut config = self.tunnel_server()?;
-        config.alpn_protocols = vec![self.wire_format.into()];
+        config.alpn_protocols = versions::accepted(self.wire_format);
         Ok(Arc::new(config.try_into()?))
     }
 
     /// Talks only to the holder of `key`.
     pub fn client(&self, key: Key) -> Result<Arc<QuicClientConfig>> {
         let mut config = self.tunnel_client(key)?;
-        config.alpn_protocols = vec![self.wire_format.into()];
+        config.alpn_protocols = versions::offered(self.wire_format);
         config.enable_sni = false;
         Ok(Arc::new(config.try_into()?))
     }
@@ -69,7 +67,7 @@ impl Tls {
         let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(self.verifier(None))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own.clone())));
+            .with_cert_resolver(self.greeter.clone());
         config.send_tls13_tickets = 0;
         Ok(config)
     }

@@ -8,7 +8,8 @@
 mod from_7;
 
 use crate::disk::{self, BadPages};
-use crate::folder::Folder;
+use crate::folder::{Contacts, Folder, HexKey};
+use crate::transport::FIRST_WIRE_FORMAT;
 use driftline_protocol::store::DiskError;
 use std::path::Path;
 use std::time::Instant;
@@ -49,4 +50,16 @@ pub fn around<T>(
     };
     CONVERSIONS.iter().flat_map(|conversion| conversion.tidy).try_for_each(|step| step(&data))?;
     Ok(opened)
+}
+
+/// The folder's contacts. The first release did not note what they run, since it could talk only to its like.
+pub fn contacts(folder: &Folder) -> anyhow::Result<Contacts> {
+    let mut contacts = folder.contacts()?;
+    if contacts.wire_formats.is_empty()
+        && disk::format_of(&folder.data(), &BadPages::default()) == Ok(from_7::CONVERSION.from)
+    {
+        contacts.wire_formats.extend(contacts.peers.iter().map(|peer| (HexKey(peer.key), FIRST_WIRE_FORMAT)));
+        let _or_the_next_save_has_them = folder.save_contacts(&contacts);
+    }
+    Ok(contacts)
 }

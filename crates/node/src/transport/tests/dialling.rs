@@ -53,7 +53,7 @@ fn a_sighting_adds_an_address_and_a_false_one_takes_none_away() {
 #[test]
 fn each_address_has_its_own_story() {
     let mut sky = Sky::new(3);
-    sky.ends[1] = start(1, "driftline/0");
+    sky.ends[1] = start(1, FIRST_WIRE_FORMAT);
     sky.ends[0]
         .set_addresses([(key(1), at(&["198.51.100.2:1002", "198.51.100.1:1001", "203.0.113.1:1", "203.0.113.2:1"]))]);
     keep_sending(&mut sky, 30);
@@ -70,9 +70,17 @@ fn each_address_has_its_own_story() {
 #[test]
 fn a_peer_that_answers_echoes_and_no_handshake_is_cheap_to_dial_too() {
     let mut sky = Sky::new(2);
-    sky.ends[1] = start(1, "driftline/0");
+    sky.ends[1] = start(1, FIRST_WIRE_FORMAT);
     keep_sending(&mut sky, 3600);
     assert!(sky.sent.iter().filter(|len| **len >= 1200).count() < 40);
+}
+
+#[test]
+fn a_later_version_is_dialled_ever_more_seldom() {
+    let mut sky = Sky::new(2);
+    sky.ends[1] = start(1, WIRE_FORMAT + 1);
+    keep_sending(&mut sky, 3600);
+    assert!((3..20).contains(&sky.events[1].len()), "{} handshakes", sky.events[1].len());
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn listing(end: usize) -> Listing {
 }
 
 /// Ends 0 and 1 know each other. The rest are strangers to them.
-fn start(end: usize, wire_format: &'static str) -> Transport {
+fn start(end: usize, wire_format: u8) -> Transport {
     let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, 1.0).unwrap();
     transport.set_addresses([0, 1].map(|end| (key(end), listing(end))));
     transport
@@ -249,12 +249,27 @@ fn an_impostor_at_the_right_address_gets_nothing() {
 }
 
 #[test]
-fn another_wire_format_is_named() {
+fn both_ends_learn_each_others_wire_format_and_nothing_else() {
     let mut sky = Sky::new(2);
-    sky.ends[1] = start(1, "driftline/0");
+    sky.ends[1] = start(1, WIRE_FORMAT + 1);
     sky.send(0, 1, 20);
     sky.run(5.0);
-    assert_eq!(sky.events, [vec![Event::Mismatch { address: address(1).to_string() }], vec![]]);
+    sky.events.iter_mut().for_each(Vec::dedup);
+    let of = |end, wire_format| vec![Event::Mismatch { from: Some(key(end)), wire_format }];
+    assert_eq!(sky.events, [of(1, WIRE_FORMAT + 1), of(0, WIRE_FORMAT)]);
+    assert!(sky.ends.iter().all(|end| end.connections.is_empty()));
+}
+
+#[test]
+fn the_first_release_is_known_whichever_end_calls() {
+    for (caller, from) in [(0, Some(key(1))), (1, None)] {
+        let mut sky = Sky::new(2);
+        sky.ends[1] = start(1, FIRST_WIRE_FORMAT);
+        sky.send(caller, 1 - caller, 20);
+        sky.run(5.0);
+        sky.events[0].dedup();
+        assert_eq!(sky.events[0], [Event::Mismatch { from, wire_format: FIRST_WIRE_FORMAT }]);
+    }
 }
 
 #[test]

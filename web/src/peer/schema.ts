@@ -246,6 +246,7 @@ export interface Fleet {
   sites: Site[];
   stable: number;
   traffic: Traffic;
+  wire_format: number;
 }
 
 export interface Link {
@@ -275,6 +276,7 @@ export interface Member {
   standing: "member" | "removed" | "retired" | "revoked";
   up_kbit: number;
   voter: boolean;
+  wire_format: number | null;
 }
 
 export interface Policy {

@@ -31,7 +31,7 @@ export async function stop(child: ChildProcess | undefined, signal: NodeJS.Signa
 }
 
 /** Below the range that the system hands out, so that it is still free after a restart. */
-export export async function freePort(): Promise<number> {
+export async function freePort(): Promise<number> {
   const server = createServer();
   const port = randomInt(12_000, 32_000);
   try {

@@ -205,10 +205,15 @@ impl Dialler {
         self.dials.iter().find(|(_, dial)| dial.udp.iter().any(|it| it.address == address)).map(|(key, _)| *key)
     }
 
-    /// Whether that key has lately answered an echo there.
-    pub fn has_echoed(&self, key: &Key, address: SocketAddr) -> bool {
-        let mut targets = self.dials.get(key).into_iter().flat_map(|dial| &dial.udp);
-        targets.any(|it| it.address == address && matches!(it.outcome, Outcome::Answers | Outcome::AnotherVersion))
+    /// An echo to ask who is at that address, unless this key has lately answered one there.
+    pub fn echo_if_unsure(&self, key: &Key, address: SocketAddr) -> Option<Step> {
+        let target = self.dials.get(key)?.udp.iter().find(|target| target.address == address)?;
+        let is_sure = matches!(target.outcome, Outcome::Answers | Outcome::AnotherVersion);
+        (!is_sure).then_some(Step::Echo(address, Echo::Request(target.token)))
+    }
+
+    pub fn is_seeking(&self, key: &Key) -> bool {
+        self.dials.contains_key(key)
     }
 
     pub fn allows_dormant_packet(&mut self, now: Instant) -> bool {

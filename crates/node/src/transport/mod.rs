@@ -447,7 +447,7 @@ impl Transport {
             self.meter.count(&self.dialler.book, connection.key, std::mem::take(&mut connection.uncounted));
         }
         if let Some(reason) = &lost {
-            self.report(handle, &connection, reason);
+            self.report(now, handle, &connection, reason);
         }
         let is_over =
             connection.quic.is_closed() || connection.is_hopeless(now, &self.patience, |key| self.is_known(key));
@@ -508,7 +508,7 @@ impl Transport {
         handles.into_iter().skip(limit).for_each(|handle| self.forget(handle));
     }
 
-    fn report(&mut self, handle: ConnectionHandle, connection: &Connection, reason: &ConnectionError) {
+    fn report(&mut self, now: Instant, handle: ConnectionHandle, connection: &Connection, reason: &ConnectionError) {
         let address = connection.quic.remote_address();
         tracing::debug!(key = ?connection.key, %address, %reason, "lost a connection");
         match (reason, connection.key) {
@@ -527,9 +527,12 @@ impl Transport {
             // Any QUIC server would refuse like that, so it counts only where the key has been shown.
             (ConnectionError::ConnectionClosed(close), Some(key))
                 if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)
-                    && (connection.tunnel().is_some() || self.dialler.has_echoed(&key, address)) =>
+                    && self.dialler.is_seeking(&key) =>
             {
-                self.note_mismatch(key, address, FIRST_WIRE_FORMAT);
+                match self.dialler.echo_if_unsure(&key, address) {
+                    Some(echo) => self.take_step(now, echo),
+                    None => self.note_mismatch(key, address, FIRST_WIRE_FORMAT),
+                }
             }
             (ConnectionError::TransportError(error), Some(key))
                 if error.code == TransportErrorCode::crypto(ACCESS_DENIED) =>

@@ -117,7 +117,7 @@ FIRST_RELEASE := d614c6e3
 OLD ?= $(TARGET)/$(FIRST_RELEASE)/target/release/driftline
 .PHONY: upgrade upgrade-fleets kept-folders
 upgrade: upgrade-fleets
-	cargo test --workspace --locked --test upgrade -- --ignored
+	RELEASED=$(abspath $(OLD)) cargo test --workspace --locked --test upgrade -- --ignored
 
 upgrade-fleets: programs $(OLD)
 	DRIFTLINE=$(TARGET)/debug/driftline RELEASED=$(OLD) python3 -B rigs/stories/check.py --story upgrade --runs $(or $(RUNS),8) \

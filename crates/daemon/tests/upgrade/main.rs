@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod kept;
+mod mishaps;
 mod opening;
 #[allow(dead_code, reason = "the other process tests use the rest")]
 #[path = "../processes/station.rs"]

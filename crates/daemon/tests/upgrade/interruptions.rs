@@ -58,7 +58,7 @@ async fn at_each_write(fleet: &str, name: &str, interrupt: impl AsyncFn(&mut Sta
     }
 }
 
-async fn crash(station: &mut Station, watch: &Watch, write: u32) -> bool {
+pub async fn crash(station: &mut Station, watch: &Watch, write: u32) -> bool {
     station.launch_with(|command| watch.prepare_to_fail(command, Fault::Crash, write));
     let has_started = || station.log().contains("running;");
     until("it crashes or starts", async || (watch.has_struck() || has_started()).then_some(())).await;

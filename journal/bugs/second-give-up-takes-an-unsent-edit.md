@@ -13,3 +13,6 @@ The loss is reported, with the text.
 
 **Tried.** Without the second give-up the edit is delivered, but the ship differs from the fleet for good and nothing says so, which is worse.
 To refuse the mate's base was not built: the ship would stay `joining`, and take no edit to any document, until it met a newer ledger.
+
+**Seen again.** Fuzz seed 701946 at d614c6e3 is this history. A peer wrote to the new text, lost its ledger, and took an older one and the old text from a neighbour.
+On reading the give-up again it reported its edit as `refused`, which only a retired or revoked author's may be.

@@ -153,7 +153,7 @@ impl Documents {
         self.catalog.create(&mut env.store, doc);
         let [mut edits, mut entry] = std::mem::take(&mut self.buffers);
         let (record, slot) = (EncodedChange::of(change, &mut edits), Kind::Journal.slot(doc.0));
-        match journal::encode(&mut self.catalog[doc].journal.writer, &mut entry, &record, self.me) {
+        match journal::encode(self.catalog[doc].journal.writer_for(&env.store), &mut entry, &record, self.me) {
             Block::Own => env.store.append(slot, &entry),
             Block::Shared => env.store.append_packed(slot, &entry),
         }

@@ -24,6 +24,8 @@ pub struct Journal {
     pub tips: Vec<Id>,
     /// It starts afresh whenever the journal is written anew, since a crash may undo that and keep what follows.
     pub(super) writer: JournalWriter,
+    /// How many flushes the store had made when the writer was last used.
+    flushes: u32,
 }
 
 impl Journal {
@@ -35,6 +37,16 @@ impl Journal {
     /// Whether it has a change that is not `known`.
     pub fn goes_beyond(&self, known: impl Fn(Id) -> bool) -> bool {
         !self.tips.iter().all(|&tip| known(tip))
+    }
+
+    /// The writer, made to forget all that came before the store's last flush. Damage can take a whole flush and leave no
+    /// hole, and an entry that referred back into it would be unreadable, or be read under the ids of an older one.
+    pub(super) fn writer_for(&mut self, store: &Store) -> &mut JournalWriter {
+        let (flushes, _) = store.newest_commit();
+        if std::mem::replace(&mut self.flushes, flushes) != flushes {
+            self.writer = JournalWriter::default();
+        }
+        &mut self.writer
     }
 
     pub(super) fn note(&mut self, change: &Change, record: &EncodedChange) {

@@ -334,6 +334,11 @@ impl Record {
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
     }
 
+    /// Whether damage has ever taken this change from its disk.
+    pub fn was_spoilt(&self, ids: Span) -> bool {
+        self.ever_spoilt.covers(ids)
+    }
+
     /// Follows [`Record::damaged`] if the peer has not stopped.
     pub fn runs_on_damaged(&mut self, in_old_logs: &Version, lacks_a_name: bool, has_loss: bool) {
         let new = || Aftermath { had: self.entrusted.clone(), ..Aftermath::default() };

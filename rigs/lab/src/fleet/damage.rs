@@ -178,6 +178,10 @@ impl Fleet {
         // Only entries of a journal lean on earlier ones. A stranded change is at risk only for its own bytes.
         let mut spoilt = at_risk.intersection(&journalled);
         spoilt.merge(&emptied.intersection(&stranded));
+        if survey.has_loss {
+            // A lost commit is a hole in the log, and shows in no journal.
+            spoilt.merge(&at_risk.intersection(&self.changes_after_spoilt_ones(peer)));
+        }
         // What it has since written to a document that has lost its name must be handed back like the rest.
         // A name that only the logs had is in no count. And a kill spares the writes that were never synced.
         let fork = self.machines[peer].host.disk.fork_as_it_is();
@@ -190,6 +194,19 @@ impl Fleet {
         if lacks_a_name || !nameless.is_empty() {
             self.harm_receipts(peer);
         }
+    }
+
+    /// Those that follow a change of their own stream, to the same document, which damage has taken from this peer.
+    fn changes_after_spoilt_ones(&self, peer: usize) -> Version {
+        let (record, mut followers) = (&self.machines[peer].host.record, Version::default());
+        for changes in self.changes.values() {
+            let mut broken = BTreeSet::new();
+            for &ids in changes {
+                followers.extend(broken.contains(&ids.start.stream).then_some(ids));
+                broken.extend(record.was_spoilt(ids).then_some(ids.start.stream));
+            }
+        }
+        followers
     }
 
     fn changes_to(&self, docs: &[String]) -> Version {

@@ -5,6 +5,7 @@ use driftline_lab::check::edit_id;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, Rejection, Request, State};
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
 use std::time::Duration;
@@ -416,6 +417,60 @@ fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_una
         fleet.assert_promises_kept();
     }
     assert!(deletes > 0);
+}
+
+/// With the store's head go its layers, and that leaves no hole in a journal. The ship runs on, and takes another edit from
+/// the same stream. Which flush leaves the first edit in a layer depends on how much has been written since.
+#[test]
+fn an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author() {
+    let mut first_edits_lost = 0;
+    for pastes in 0..8 {
+        let thresholds = Thresholds { flush_bytes: 2000, ..Thresholds::USUAL };
+        let mut fleet = Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1.") });
+        fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+        fleet.create(SHIP, "cargo");
+        fleet.settle();
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.splice(MATE, 0..0, "Fog. ");
+        fleet.run_for(MOMENT);
+        for _ in 0..pastes {
+            let cargo = fleet.read(SHIP, "cargo").unwrap();
+            assert!(fleet.append_to(SHIP, &cargo, &"flour ".repeat(700)));
+            fleet.run_for(MOMENT);
+        }
+        assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Head.slot(0))]));
+        fleet.append(MATE, " Ice.");
+        fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("Ice."));
+        fleet.stop(MATE);
+        fleet.crash(SHIP, Crash::Kill);
+        come_home(&mut fleet, SHIP);
+        let ashore = fleet.text(SHORE[0]);
+        assert!(ashore.ends_with("Day 1. Ice."), "after {pastes} pastes the shore has {ashore:?}");
+        first_edits_lost += usize::from(!ashore.contains("Fog."));
+        end(fleet, "Fog. Day 1. Ice.");
+    }
+    assert!(first_edits_lost > 0);
+}
+
+/// The ship's entry for the second edit refers back to the first, so the lost commit takes both. Their author still has them.
+#[test]
+fn an_edit_whose_entry_refers_into_a_lost_commit_is_reported_and_comes_with_its_author() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.splice(MATE, 0..0, "Fog. ");
+    fleet.run_for(MOMENT);
+    fleet.insert_after(SHIP, "Day", " no.");
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Text(b"Fog. ")]));
+    fleet.append(MATE, " Ice.");
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("Ice."));
+    fleet.stop(MATE);
+    fleet.keep_away(Some(MATE));
+    fleet.crash(SHIP, Crash::Kill);
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHORE[0]), "Day no. 1.");
+    assert!(fleet.losses(SHIP).iter().any(|loss| loss.what == Lost::Unknown));
+    assert_eq!(fleet.judge_so_far().failures, Vec::<String>::new());
+    fleet.keep_away(None);
+    end(fleet, "Fog. Day no. 1. Ice.");
 }
 
 /// The head is gone, so only the log has the name of the new document, until a second blow takes that.

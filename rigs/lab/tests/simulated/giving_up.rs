@@ -156,6 +156,18 @@ fn known_issue_an_unsent_edit_to_the_new_text_is_given_up_with_the_old_text_that
     assert_eq!(fleet.text(SHIP), "Anew.", "it is only in a report");
 }
 
+/// Damage leaves the ship's edit loose. The ledger that it then gets from its mate ends before the give-up.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn known_issue_an_edit_to_the_new_text_is_refused_when_a_give_up_is_read_again() {
+    let mut fleet = join_again_from_before_a_give_up(|fleet| {
+        fleet.isolate(&[SHIP, MATE]);
+        fleet.append(SHIP, "Anew.");
+    });
+    assert!(fleet.reports(SHIP).iter().all(|report| report.outcome != Outcome::Refused), "it is refused");
+    fleet.assert_promises_kept();
+}
+
 /// The ship has been removed, and one of its edits is in no cut. Whatever the step of its return at which it reads of the give-up,
 /// it gets one report, which is final and true.
 #[test]

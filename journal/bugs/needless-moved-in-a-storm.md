@@ -3,7 +3,7 @@
 - Class: wrong
 - State: open
 - Found by: the fuzzer, in seed 3861097469 at d922c34d
-- Test: `known_issue_an_edit_that_kept_its_place_is_moved` in `rigs/lab/tests/simulated/fuzzer.rs`, which replays the seed
+- Test: none. Its seed has had another history since [keystrokes leave stubs](../a-known-id-never-runs-again.md)
 
 **How it showed.** A report said `moved` of one character that stood where it was typed. No text was lost.
 

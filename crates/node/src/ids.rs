@@ -1,6 +1,6 @@
 //! How versions, ids and patches are written in JSON. Numbers of 64 bits are strings there, which JavaScript keeps whole.
 
-use driftline_protocol::api::Revision;
+use driftline_protocol::api::{Revision, RunId};
 use driftline_text::{Id, Span, Splice, StreamId};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::schema::{ArrayBuilder, ArrayItems};
@@ -26,6 +26,26 @@ impl TryFrom<String> for RevisionTag {
         u64::from_str_radix(&text, 16)
             .map(|number| RevisionTag(Revision(number)))
             .or(Err("not a version that a peer gave"))
+    }
+}
+
+/// Names one run of one peer, which ends when that stops or sleeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(as = Run, value_type = String, pattern = "^[0-9a-f]{16}$")]
+pub struct RunTag(pub RunId);
+
+impl From<RunTag> for String {
+    fn from(RunTag(run): RunTag) -> String {
+        format!("{:016x}", run.0)
+    }
+}
+
+impl TryFrom<String> for RunTag {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<RunTag, Self::Error> {
+        u64::from_str_radix(&text, 16).map(|number| RunTag(RunId(number))).or(Err("not a run that a peer named"))
     }
 }
 

@@ -39,7 +39,7 @@ mod upgrade;
 
 pub use driftline_protocol::ledger::Policy;
 pub use folder::{Folder, Settings, found_fleet};
-pub use ids::{Ids, Patch, RevisionTag};
+pub use ids::{Ids, Patch, RevisionTag, RunTag};
 pub use live::FromPeer;
 pub use node::{Node, Text, Watch};
 pub use problem::{Code, Problem};

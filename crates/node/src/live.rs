@@ -1,6 +1,6 @@
 //! The messages of a live WebSocket. `docs/api.md` says what each means.
 
-use crate::ids::{Ids, Patch, RevisionTag};
+use crate::ids::{Ids, Patch, RevisionTag, RunTag};
 use crate::problem::{Code, Problem};
 use crate::schema;
 use driftline_protocol::api::Reach;
@@ -42,6 +42,8 @@ pub enum LiveRequest {
         id: String,
         /// The version that positions refer to. The current one, if none.
         base: Option<RevisionTag>,
+        /// The only run in which it may take effect.
+        run: Option<RunTag>,
         /// In order.
         patches: Vec<Patch>,
     },
@@ -49,6 +51,8 @@ pub enum LiveRequest {
     Append {
         /// A retry with the same id takes effect once.
         id: String,
+        /// The only run in which it may take effect.
+        run: Option<RunTag>,
         /// What to add.
         text: String,
     },
@@ -56,6 +60,8 @@ pub enum LiveRequest {
     Recall {
         /// As the edit had it.
         id: String,
+        /// The first run to which it may have been sent, if that is known.
+        run: Option<RunTag>,
     },
     /// Asks to be told when an edit, from any peer, shows here.
     Await {
@@ -76,6 +82,7 @@ struct Fields {
     expects: Option<Vec<Ids>>,
     id: Option<String>,
     base: Option<RevisionTag>,
+    run: Option<RunTag>,
     patches: Option<Vec<Patch>>,
     text: Option<String>,
     ids: Option<Ids>,
@@ -89,14 +96,14 @@ impl TryFrom<Fields> for FromClient {
         fn given<T>(name: &str, field: Option<T>) -> Result<T, String> {
             field.ok_or_else(|| format!("missing field `{name}`"))
         }
-        let Fields { r#type, doc, open, runs, expects, id, base, patches, text, ids, tag } = fields;
+        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, text, ids, tag } = fields;
         let request = match &*r#type {
             "watch" => LiveRequest::Watch { open, runs, expects },
             "unwatch" => LiveRequest::Unwatch,
             "ping" => LiveRequest::Ping,
-            "edit" => LiveRequest::Edit { id: given("id", id)?, base, patches: given("patches", patches)? },
-            "append" => LiveRequest::Append { id: given("id", id)?, text: given("text", text)? },
-            "recall" => LiveRequest::Recall { id: given("id", id)? },
+            "edit" => LiveRequest::Edit { id: given("id", id)?, base, run, patches: given("patches", patches)? },
+            "append" => LiveRequest::Append { id: given("id", id)?, run, text: given("text", text)? },
+            "recall" => LiveRequest::Recall { id: given("id", id)?, run },
             "await" => LiveRequest::Await { ids: given("ids", ids)?, tag: given("tag", tag)? },
             _ => return Err("unknown `type`".into()),
         };
@@ -120,6 +127,8 @@ pub enum FromPeer {
         confirmed: bool,
         /// How many deleted characters it still keeps.
         markers: u64,
+        /// The peer's present run.
+        run: RunTag,
         /// The ids of the text, from left to right, if the watch asked for them.
         #[serde(skip_serializing_if = "Option::is_none")]
         #[schema(nullable = false)]

@@ -38,6 +38,10 @@ pub enum Code {
     MethodNotAllowed,
     /// The version that the patches refer to is forgotten. Read the document again.
     BaseTooOld,
+    /// The run that the edit names is over. Unless it was `maybe_saved_before`, send it again in the present one.
+    RunEnded,
+    /// An earlier try was saved, and has been lost with a disk. To put its text back takes a new id.
+    EditLost,
     /// The council has refused.
     Denied,
     /// The request or the edit is over a limit.
@@ -69,7 +73,7 @@ impl Code {
             BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
             NoSuchDocument | NoSuchEdit | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BaseTooOld | Denied => StatusCode::CONFLICT,
+            BaseTooOld | RunEnded | EditLost | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
@@ -108,7 +112,7 @@ pub struct Problem {
     pub status: u16,
     /// For people.
     pub detail: String,
-    /// With `base-too-old`: if this was a retry, an earlier try may have been saved on a disk that is gone.
+    /// If this was a retry, an earlier try may have been saved, so sending the edit anew could double it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub maybe_saved_before: bool,
 }
@@ -135,11 +139,15 @@ impl From<Rejection> for Problem {
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,
-            Rejection::BaseTooOld | Rejection::MaybeSavedBefore | Rejection::MaybeWrittenOff => Code::BaseTooOld,
+            Rejection::BaseTooOld | Rejection::MaybeWrittenOff => Code::BaseTooOld,
+            Rejection::RunEnded => Code::RunEnded,
+            Rejection::EditLost => Code::EditLost,
+            Rejection::InDoubt(ref otherwise) => Problem::from(Rejection::clone(otherwise)).code,
             Rejection::Revoked => Code::Revoked,
             Rejection::Damaged => Code::Damaged,
         };
-        let maybe_saved_before = matches!(rejection, Rejection::MaybeSavedBefore | Rejection::MaybeWrittenOff);
+        let maybe_saved_before =
+            matches!(rejection, Rejection::InDoubt(_) | Rejection::EditLost | Rejection::MaybeWrittenOff);
         Problem { maybe_saved_before, ..code.because(&rejection) }
     }
 }

@@ -19,6 +19,10 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Revision(pub u64);
 
+/// Names a stretch of a peer's life in which it cannot have forgotten a receipt: from a start, or any sign of a revert, to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunId(pub u64);
+
 /// What a client asks of one peer about its documents. Each gets one [`Output::Reply`].
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -81,6 +85,14 @@ pub enum Request {
         /// The client's own name for the edit.
         id: String,
     },
+    /// An edit that takes effect only in this run, as one with a `base` does. A later run says what became of it. For a
+    /// `Recall`, the first run in which the id may have been used.
+    InRun {
+        /// As the peer last named it to the client.
+        run: RunId,
+        /// What is asked.
+        request: Box<Request>,
+    },
     /// Answers `Text`; each later change is an [`Output::Changed`]. An `open` document catches up first.
     Watch {
         /// The document's name.
@@ -117,6 +129,21 @@ pub struct Passage {
     pub rival: Option<String>,
 }
 
+impl Request {
+    /// Ties it to `run`, if there is one.
+    pub fn in_run(self, run: Option<RunId>) -> Request {
+        match run {
+            Some(run) => Request::InRun { run, request: Box::new(self) },
+            None => self,
+        }
+    }
+
+    /// What it asks, in whichever run.
+    pub fn without_run(&self) -> &Request {
+        if let Request::InRun { request, .. } = self { request.without_run() } else { self }
+    }
+}
+
 /// The answer to a request that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -132,6 +159,8 @@ pub enum Reply {
         markers: u64,
         /// False from a start until this peer has caught up with another member.
         confirmed: bool,
+        /// For an edit to name, if it has no `base`.
+        run: RunId,
         /// The ids of the text, from left to right. Only a `Watch` is told.
         runs: Vec<Span>,
     },
@@ -173,9 +202,15 @@ pub enum Rejection {
     /// The peer no longer remembers what has happened since the edit's `base`.
     #[error("the base version is too old; read the document again")]
     BaseTooOld,
-    /// The same, but the peer may have lost the receipt of an earlier try.
-    #[error("the base version is too old, and this peer may have forgotten an earlier try; read the document again")]
-    MaybeSavedBefore,
+    /// The run that the edit names is over, and did not save it. It can be sent again, under the same id, in the present run.
+    #[error("the peer has restarted or slept, and had not saved this edit; send it again with the present run")]
+    RunEnded,
+    /// The request is from an earlier run, and the peer may have lost that run's receipts. Otherwise this would be the answer.
+    #[error("this peer's disk was lost, put back or damaged, so it cannot say whether an earlier try was saved")]
+    InDoubt(Box<Rejection>),
+    /// A retry of an edit that was saved, and is named as lost. To put its text back takes a new id.
+    #[error("an earlier try was saved and then lost with a disk; unless another peer brings it back, enter it anew")]
+    EditLost,
     /// A retry of an edit that was saved, and of which nothing shows that it has outlasted a write-off.
     #[error("an earlier try was saved, but a write-off may have taken it since; read the document again")]
     MaybeWrittenOff,
@@ -422,7 +457,7 @@ pub struct Loss {
 pub enum Lost {
     /// Edits that cannot be named. Those that any other peer has come back.
     Unknown,
-    /// An edit that this peer called saved, with the client's id for it. A retry takes effect.
+    /// An edit that this peer called saved, with the client's id for it. A retry is refused.
     Edit {
         /// The client's own name for the edit.
         id: String,
@@ -439,6 +474,9 @@ pub enum Lost {
     Doubled([Span; 2]),
     /// Deletes that this peer had were written off, and this text is back.
     Undeleted(String),
+    /// This edit was sent again when the peer had said that it was not saved. Edits that the peer had forgotten have come
+    /// back since, and the first try may be one of them.
+    MaybeDoubled(Span),
 }
 
 /// What a machine's clocks show if it has been reverted to a snapshot with its memory.

@@ -1,5 +1,7 @@
 // Generated from the peer's OpenAPI document by `make api-types`. Do not edit.
 
+export type Run = string;
+
 export type Carrier = "udp" | "tcp";
 
 export type Version = string;
@@ -19,6 +21,8 @@ export type Code =
   | "not-found"
   | "method-not-allowed"
   | "base-too-old"
+  | "run-ended"
+  | "edit-lost"
   | "denied"
   | "too-large"
   | "out-of-range"
@@ -40,6 +44,7 @@ export type FromPeer =
       doc: string;
       lacks?: Ids[];
       markers: number;
+      run: Run;
       runs?: Ids[];
       text: string;
       type: "text";
@@ -85,7 +90,7 @@ export type FromPeer =
       type: "error";
     };
 
-export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "undeleted";
+export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "maybe-doubled" | "undeleted";
 
 export type ReorderingKind = "swapped" | "guessed";
 
@@ -102,6 +107,7 @@ export interface Agreed {}
 export interface Append {
   id: string;
   own_line?: boolean;
+  run?: Run;
   text: string;
 }
 
@@ -172,6 +178,7 @@ export interface Council {
 
 export interface Created {
   name: string;
+  run: Run;
 }
 
 export interface Dismissal {
@@ -197,6 +204,7 @@ export interface Edit {
   id: string;
   passages?: Passage[];
   patches: Patch[];
+  run?: Run;
 }
 
 export interface Passage {
@@ -454,6 +462,7 @@ export interface Status {
   reorderings: number;
   reports: number;
   reports_digest: string;
+  run: Run;
   site: string;
   sites_in_contact: number;
   stable: number;

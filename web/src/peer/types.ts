@@ -13,7 +13,7 @@ export type Edit = Api.Edit & { base: string };
 /** The page watches with `runs`, and so is always told the ids of the characters. */
 type Message<Type> = Omit<Extract<Api.FromPeer, { type: Type }>, "type" | "doc"> & { runs: string[] };
 
-export type Watched = Pick<Message<"text">, "text" | "version" | "runs" | "lacks"> & { confirmed?: boolean };
+export type Watched = Pick<Message<"text">, "text" | "version" | "runs" | "lacks"> & { run?: string };
 export type Change = Message<"change">;
 
 export type LiveMessage =

@@ -70,7 +70,7 @@ function LossCard({ group }: { group: Loss[] }) {
       <div class="passage refused">
         <div class="about">
           <span class="tag">
-            {kind === "edit" ? count(group.length, "edit") : kind === "doubled" ? "Twice" : "Damage"}
+            {kind === "edit" ? count(group.length, "edit") : kind.endsWith("doubled") ? "Twice" : "Damage"}
           </span>
           <span class="faint">
             Found on {utc(at)}. {detail}

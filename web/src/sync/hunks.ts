@@ -74,12 +74,6 @@ export function newestNamed(hunks: Hunk[]): Span[] {
   return [...ends].map(([stream, end]) => ({ stream, counter: end - 1, length: 1 }));
 }
 
-/**
- * Typing that the peer may have saved, and forgotten, can go in only where nothing has come between its neighbours.
- * Even that proves nothing on a disk that may be old.
- */
-export type Certainty = "not-saved" | "perhaps-saved" | "perhaps-elsewhere";
-
 export interface Placing {
   changes: ChangeSet;
   /** Those of `standIns("typed")` that the inserted characters had before, from left to right. */
@@ -89,13 +83,16 @@ export interface Placing {
 }
 
 /**
+ * If the typing `mayBeSaved` already, none of its text is placed: a colleague may have deleted it, and that looks the
+ * same as if it had never come. To delete the same characters again does no harm.
+ *
  * In the streams that are `incomplete`, as on an old disk, text that is missing has not been deleted and may come back.
  * Typing that went on where an `earlier` hunk had been goes behind what another tab has saved of that.
  */
 export function place(
   copy: Copy,
   hunks: Hunk[],
-  certainty: Certainty,
+  mayBeSaved: boolean,
   incomplete: Set<string>,
   earlier: Hunk[] = [],
 ): Placing {
@@ -112,7 +109,7 @@ export function place(
     }
     const targets = hunk.deletes.flatMap((span) => copy.runs.find(span));
     if (hunk.text !== "") {
-      const position = behindEarlier(hunk, earlier, copy) ?? positionOf(hunk, targets, copy, certainty);
+      const position = mayBeSaved ? undefined : (behindEarlier(hunk, earlier, copy) ?? positionOf(hunk, targets, copy));
       if (position === undefined) {
         unplaced.push(hunk);
         continue;
@@ -124,6 +121,16 @@ export function place(
   parts.sort((a, b) => a.from - b.from || a.to - b.to);
   const specs = parts.map((part) => ({ ...copy.offsets(part), insert: part.insert }));
   return { changes: ChangeSet.of(specs, copy.text.length, "\n"), ids: parts.flatMap(({ ids }) => ids ?? []), unplaced };
+}
+
+/** Whether nothing has come between any hunk's neighbours, as its own text would have if it had been saved. */
+export function areUntouched(copy: Copy, hunks: Hunk[]): boolean {
+  const { runs } = copy;
+  return hunks.every((hunk) => {
+    const left = hunk.left ? runs.find(hunk.left)[0]?.to : 0;
+    const right = hunk.right ? runs.find(hunk.right)[0]?.from : runs.length;
+    return hunk.text === "" || right - left === lengthOf(hunk.deletes.flatMap((span) => runs.find(span)));
+  });
 }
 
 /** If an earlier hunk was typed at the same place, and all of it or its start now stands there: the end of that. */
@@ -141,14 +148,12 @@ function behindEarlier(hunk: Hunk, earlier: Hunk[], copy: Copy): number | undefi
 }
 
 /** `targets` are what is left of the text that the hunk replaces. */
-function positionOf(hunk: Hunk, targets: Range[], copy: Copy, certainty: Certainty): number | undefined {
+function positionOf(hunk: Hunk, targets: Range[], copy: Copy): number | undefined {
   const { runs, text } = copy;
   const left: number | undefined = hunk.left ? runs.find(hunk.left)[0]?.to : 0;
   const right: number | undefined = hunk.right ? runs.find(hunk.right)[0]?.from : runs.length;
   // A return after a removal can put the two the other way round.
   if (left > right) return undefined;
-  const isUntouched = right - left === lengthOf(targets);
-  if (certainty === "perhaps-elsewhere" || (certainty === "perhaps-saved" && !isUntouched)) return undefined;
   if (targets.length > 0) return targets[0].from;
 
   // Typing belongs with the neighbours on its own line. A line end that outlived them now ends some other line.

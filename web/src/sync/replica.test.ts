@@ -103,11 +103,11 @@ test.each(GAPS)("an edit arrives once after a %s, whether or not it had landed",
   }
 });
 
-test.each(GAPS)("after a %s, an edit whose id may be forgotten goes in only if nothing stands in its place", (gap) => {
+test.each(GAPS)("after a %s, an edit whose id may be forgotten is set aside, whether or not it had landed", (gap) => {
   const [lost, landed] = [midWord(), midWord()];
   landed.desk.peer.take(landed.sent);
   for (const { desk } of [lost, landed]) desk[gap]("forgotten");
-  expect([lost.desk.shown, lost.desk.setAside]).toEqual(["wind 40 kn", []]);
+  expect([lost.desk.shown, lost.desk.setAside]).toEqual(["wind 40", [" kn"]]);
   expect([landed.desk.shown, landed.desk.setAside]).toEqual(["wind 40 k", [" kn"]]);
 });
 

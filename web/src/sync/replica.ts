@@ -35,7 +35,7 @@ export interface Sent {
   at: number;
 }
 
-/** What the peer said of the sent edit, where no change showed it. "forgotten" is a no that came too late to trust. */
+/** What the peer said of the sent edit, where no change showed it. If it is "forgotten", it may have been saved. */
 export type Answer = { savedAs: string } | "rejected" | "forgotten";
 
 /** The pending typing, in a form that outlives its tab. */
@@ -50,6 +50,8 @@ export interface Draft {
   takeBacks?: number;
   /** No tab has used `nextId` before this moment, in milliseconds on the browser's clock. */
   at: number;
+  /** Nor before this run of the peer. A draft of the first release has none. */
+  run?: string;
 }
 
 export interface Effect {
@@ -62,6 +64,7 @@ export interface Effect {
 export class Replica {
   private saved = Copy.empty;
   private version = "";
+  private run?: string;
   private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
   private nextId: string;
@@ -97,6 +100,11 @@ export class Replica {
   /** From when on another tab may have sent the pending typing. */
   get sharedSince(): number | undefined {
     return this.sharedAt;
+  }
+
+  /** The first id that the tab whose draft this was may have used after it stored that. */
+  get idAfterDraft(): { id: string; run?: string } | undefined {
+    return this.inherited && { id: this.inherited.nextId, run: this.inherited.run };
   }
 
   /** Whether the tab whose draft this was may have used its ids already. */
@@ -196,10 +204,10 @@ export class Replica {
   reset(text: Watched, answer: Answer = "rejected", earlier: Hunk[] = []): Effect {
     const copy = Copy.of(text);
     const incomplete = new Set(text.lacks?.map((ids) => parseSpan(ids).stream));
-    const effect = this.rebase(copy, answer, incomplete, text.confirmed, earlier);
+    const effect = this.rebase(copy, answer, incomplete, earlier);
     this.trail = [];
     this.sharedAt = undefined;
-    [this.saved, this.version] = [copy, text.version];
+    [this.saved, this.version, this.run] = [copy, text.version, text.run];
     this.show(effect.changes);
     return effect;
   }
@@ -228,6 +236,7 @@ export class Replica {
       nextId: this.nextId,
       takeBacks: this.takeBacks,
       at: this.sharedAt ?? now,
+      run: this.run,
     };
   }
 
@@ -298,13 +307,7 @@ export class Replica {
   }
 
   /** Places what is still to be saved in `copy`, by id. */
-  private rebase(
-    copy: Copy,
-    answer: Answer,
-    incomplete = new Set<string>(),
-    isConfirmed = true,
-    earlier: Hunk[] = [],
-  ): Effect {
+  private rebase(copy: Copy, answer: Answer, incomplete = new Set<string>(), earlier: Hunk[] = []): Effect {
     const draft = this.draft();
     let [base, typing, hunks] = [this.saved, this.pending, draft.hunks];
     if (draft.sent && typeof answer === "object") {
@@ -313,8 +316,7 @@ export class Replica {
     }
     // An id that was skipped has no receipt, so whoever goes on with an older draft would save it a second time.
     if (draft.sent && answer === "rejected") this.nextId = draft.sent.request.id;
-    const certainty = answer !== "forgotten" ? "not-saved" : isConfirmed ? "perhaps-saved" : "perhaps-elsewhere";
-    const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete, earlier);
+    const { changes, ids, unplaced } = place(copy, hunks, answer === "forgotten", incomplete, earlier);
     if (answer === "forgotten") unplaced.push(...this.deletesOfSent());
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;

@@ -44,7 +44,7 @@ test("a first try that is turned down is sent again, whatever the peer has lost"
   expect(turnDown(false)).toEqual({ again: 1, reasons: [] });
 });
 
-test.each([1, 2])("a draft whose next %i ids a write-off has taken is saved under a later one", (taken) => {
+test("a draft whose next id a write-off may have taken is listed, and not saved under a later one", () => {
   vi.useFakeTimers();
   const [peer, closed, ids] = [new ModelPeer("Day 1.\n"), new Replica(), [] as string[]];
   closed.reset(peer.read());
@@ -52,14 +52,14 @@ test.each([1, 2])("a draft whose next %i ids a write-off has taken is saved unde
   const send = (text: string) => JSON.parse(text).type === "edit" && ids.push(JSON.parse(text).id);
   const socket = { send, close() {} } as unknown as WebSocket;
   const hear = (message: object) => socket.onmessage!({ data: JSON.stringify(message) } as MessageEvent);
-  const heir = new Session("log", new Replica(closed.draft()), ownerOf(socket));
+  const setAside = vi.fn();
+  const heir = new Session("log", new Replica(closed.draft()), ownerOf(socket, setAside));
   socket.onopen!(new Event("open"));
   hear({ ...peer.read(), type: "text" });
-  for (let refused = 0; refused < taken; refused++) {
-    hear({ type: "error", code: "base-too-old", status: 409, maybe_saved_before: true });
-    hear({ ...peer.read(), type: "text" });
-  }
-  expect([new Set(ids).size, heir.replica.shown.toString()]).toEqual([taken + 1, "Day 1.\nFuel.\n"]);
+  hear({ type: "error", code: "base-too-old", status: 409, maybe_saved_before: true });
+  hear({ ...peer.read(), type: "text" });
+  expect([ids.length, heir.replica.shown.toString()]).toEqual([1, "Day 1.\n"]);
+  expect(setAside.mock.calls).toMatchObject([[[{ text: "Fuel.\n" }], "unknown"]]);
 });
 
 test.each([
@@ -112,11 +112,11 @@ test("a delete of an edit that the peer has forgotten is listed, though nothing 
   expect(replica.reset(peer.read(), "forgotten").unplaced.map(({ deleted }) => deleted)).toEqual(["Safe."]);
 });
 
-test.each([true, false])("typing that may have been saved goes in again only on a confirmed disk: %s", (confirmed) => {
+test("typing that may have been saved does not go in again, though nothing stands in its place", () => {
   const [peer, replica] = [new ModelPeer("Day 1.\n"), new Replica()];
   replica.reset(peer.read());
   replica.type(ChangeSet.of({ from: 7, insert: "Fuel.\n" }, 7));
   replica.next(0);
-  const { unplaced } = replica.reset({ ...peer.read(), confirmed }, "forgotten");
-  expect([replica.shown.toString(), unplaced.length]).toEqual(confirmed ? ["Day 1.\nFuel.\n", 0] : ["Day 1.\n", 1]);
+  const { unplaced } = replica.reset(peer.read(), "forgotten");
+  expect([replica.shown.toString(), unplaced.length]).toEqual(["Day 1.\n", 1]);
 });

@@ -6,7 +6,8 @@
 import type { ChangeSet } from "@codemirror/state";
 import { computed, signal } from "@preact/signals";
 import type { LiveMessage, Watched } from "../peer/types";
-import type { Hunk, Typing } from "./hunks";
+import { Copy } from "./copy";
+import { areUntouched, type Hunk, type Typing } from "./hunks";
 import type { Answer, Effect, Replica } from "./replica";
 import type { Reason } from "./unsaved";
 
@@ -184,6 +185,8 @@ export class Session {
 
   private watch(): void {
     this.isLive = false;
+    // A crash of the browser can bring back a draft that was saved since. The answer comes before the text.
+    if (this.replica.idAfterDraft) this.send({ type: "recall", ...this.replica.idAfterDraft });
     this.send({ type: "watch", open: true, runs: true, expects: this.replica.expected() });
   }
 
@@ -224,6 +227,10 @@ export class Session {
         this.isCalledFresh.value = message.fresh && message.confirmed;
         break;
       case "error":
+        if (replica.idAfterDraft && message.id === replica.idAfterDraft.id) {
+          if (message.maybe_saved_before) this.answer = "forgotten";
+          if (message.maybe_saved_before || message.code === "no-such-edit") break;
+        }
         if (message.maybe_saved_before && (this.isRetry || replica.hasInheritedIds))
           return this.takeAnswer("forgotten");
         if (message.code === "base-too-old") return this.takeAnswer("rejected");
@@ -248,8 +255,9 @@ export class Session {
       // A tab that had only some of this typing may have used the id first.
       if (replica.isAnothers(text, answer.savedAs)) this.show(replica.giveUp(true), null, "unknown");
     } else if (sharedSince !== undefined && !this.isRemembered(sharedSince)) {
-      // If another tab did send it, the peer would no longer notice the id.
-      answer = "forgotten";
+      // If another tab did send it, the peer would no longer notice the id. A draft that says that it was never sent
+      // is believed, unless the text speaks against it.
+      if (replica.unanswered || !areUntouched(Copy.of(text), replica.hunks())) answer = "forgotten";
     }
     this.show(replica.reset(text, answer, this.listed), null, answer === "forgotten" ? "unknown" : "no-place");
     [this.isLive, this.answer, this.listed] = [true, undefined, []];

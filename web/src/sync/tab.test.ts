@@ -26,6 +26,21 @@ class Socket {
   }
 }
 
+function draftKey(store: Profile) {
+  return Array.from({ length: store.length }, (_, index) => store.key(index)).find((key) => key.includes("draft"))!;
+}
+
+/** From now on the storage has not one unit to spare. */
+function fill(store: Profile) {
+  const size = (key: string, value = store.getItem(key)) => (value === null ? 0 : key.length + value.length);
+  const used = () => Array.from({ length: store.length }, (_, at) => size(store.key(at))).reduce((a, b) => a + b, 0);
+  const [quota, setItem] = [used(), store.setItem.bind(store)];
+  store.setItem = (key, value) => {
+    if (used() - size(key) + size(key, value) > quota) throw new Error("the storage is full");
+    setItem(key, value);
+  };
+}
+
 /** It takes every other tab for dead. */
 function openTab(store: Profile) {
   const sockets: Socket[] = [];
@@ -63,7 +78,7 @@ async function shared({ isUnseen = false, typed = "Day 2." } = {}) {
   socket.tell("Log: ", "a:0:5");
   socket.onclose!();
   type(typed);
-  heirs.setItem(store.key(0), store.getItem(store.key(0))!);
+  for (let at = 0; at < store.length; at++) heirs.setItem(store.key(at), store.getItem(store.key(at))!);
   await heir.tab.adoptDrafts();
   /** The other's writes get to the first, but for those that its own have replaced. */
   const catchUp = () => {
@@ -256,7 +271,7 @@ test("typing that a woken tab has saved itself is not listed as taken back, desp
   session.type(ChangeSet.of({ from: 5, insert: "D" }, 5));
   session.type(ChangeSet.of({ from: 6, insert: "ay 3" }, 6));
   session.type(ChangeSet.of({ from: 9, to: 10, insert: "2." }, 10));
-  heirs.setItem(store.key(0), store.getItem(store.key(0))!);
+  heirs.setItem(draftKey(store), store.getItem(draftKey(store))!);
   await heir.tab.adoptDrafts();
   const { id, patches } = socket.edits[0];
   const heirSocket = heir.connect();
@@ -272,7 +287,7 @@ test("typing that a woken tab has saved itself is not listed as taken back, desp
 test("a mark that comes after the typing was listed lists nothing more", async () => {
   const { store, owner, heir, type, catchUp } = await shared({ isUnseen: true });
   saveDay2(heir.connect());
-  store.removeItem(store.key(0));
+  store.removeItem(draftKey(store));
   owner.tab.refresh();
   type("Crevasse.");
   catchUp();
@@ -291,18 +306,35 @@ test.each([5, 60_000])(
   },
 );
 
-test.fails("known issue: and though the storage has no room for the other's mark", async () => {
-  const { owner, heir, heirs, session, catchUp } = await shared({ isUnseen: true });
-  const setItem = heirs.setItem.bind(heirs);
-  heirs.setItem = (key, value) => {
-    if (key.includes("taken")) throw new Error("the storage is full");
-    setItem(key, value);
-  };
-  saveDay2(heir.connect());
-  session.type(ChangeSet.of({ from: 5, to: 11 }, 11));
+test.each([1, 5000])("and though the storage has filled up since %i words were typed", async (words) => {
+  const { owner, heir, heirs, session, catchUp } = await shared({ isUnseen: true, typed: "Day 2.".repeat(words) });
+  fill(heirs);
+  const socket = heir.connect();
+  socket.tell("Log: ", "a:0:5");
+  expect(socket.edits).toHaveLength(1);
+  session.type(ChangeSet.of({ from: 5, to: 5 + 6 * words }, 5 + 6 * words));
   catchUp();
-  expect(owner.listed()).toHaveLength(1);
+  expect(owner.listed().map(([reason]) => reason)).toEqual([words === 1 ? "taken-back" : "taken-back-in-part"]);
 });
+
+test.each([false, true])(
+  "a draft of the first release is saved, or listed if the peer is in doubt: %s",
+  async (doubt) => {
+    const store = new Profile();
+    store.setItem(
+      "driftline.draft.gone.0",
+      `{"hunks":[{"text":"Day 2.","before":"Log: ","deleted":"","after":"","left":{"stream":"a","counter":4,"length":1},"deletes":[]}],"nextId":"old-3","takeBacks":0,"at":${Date.now()},"doc":"log","peerKey":"ship"}`,
+    );
+    const heir = openTab(store);
+    await heir.tab.adoptDrafts();
+    const socket = heir.connect();
+    expect(socket.sent[0]).toMatchObject({ type: "recall", id: "old-3" });
+    socket.say({ type: "error", id: "old-3", code: "no-such-edit", status: 404, maybe_saved_before: doubt });
+    socket.tell("Log: ", "a:0:5");
+    expect(socket.edits.map(({ id, patches }) => [id, patches])).toEqual(doubt ? [] : [["old-3", [[5, 0, "Day 2."]]]]);
+    expect(heir.listed()).toEqual(doubt ? [["unknown", "Day 2."]] : []);
+  },
+);
 
 test.each([
   ["all of it", "Log: Day 2.", "Log: Day 2.!"],
@@ -387,7 +419,7 @@ test("a delete that is undone while another tab sends it is not dropped as no ch
 
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {
   const { store, heir } = await shared();
-  const [key, draft] = [store.key(0), store.getItem(store.key(0))!];
+  const [key, draft] = [draftKey(store), store.getItem(draftKey(store))!];
   saveDay2(heir.connect());
   store.setItem(key, draft);
   vi.setSystemTime(Date.now() + 2 * DAY_MS);

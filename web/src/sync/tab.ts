@@ -5,7 +5,8 @@
 // session that has no editor. Where locks are only asked about, a tab that was merely paused can be taken for dead. So no
 // tab writes a draft without looking whether another has written it since, and one that finds so sends none of that
 // typing any more. A tab that wakes to waiting keys can write before the other's write has got to it, and so wipe that
-// out. So the other also leaves a mark, under a key that the first does not write.
+// out. So the other also leaves a mark, under a key that the first does not write. The first keeps room for that in
+// the storage, which may be full by then.
 
 import { computed, signal } from "@preact/signals";
 import { freshId } from "../peer/api";
@@ -21,6 +22,9 @@ const MOST_STORED = { places: 20_000, units: 5_000_000 };
 
 /** Most marks are for tabs that are really gone, so they must take little room, and not for long. */
 const MARK = { mostUnits: 50_000, endUnits: 1000, keptMs: 3600 * 1000 };
+
+/** Enough for a mark that has only the end of the typing, though JSON may take six units for each. */
+const ROOM_FOR_A_MARK = " ".repeat(8 * MARK.endUnits);
 
 export interface Browser {
   store: Store;
@@ -58,6 +62,7 @@ export class Tab {
   private readonly name = freshId();
   private readonly drafts: Shelf<StoredDraft>;
   private readonly marks: Shelf<Mark>;
+  private readonly rooms: Shelf<string>;
   /** Each session's draft, as this tab last read or wrote it. */
   private readonly known = new Map<string, string | null>();
   private readonly overflowing = new Set<string>();
@@ -67,6 +72,7 @@ export class Tab {
     this.unsaved = new UnsavedList(browser.store);
     this.drafts = new Shelf(browser.store, "driftline.draft.");
     this.marks = new Shelf(browser.store, "driftline.taken.");
+    this.rooms = new Shelf(browser.store, "driftline.room.");
     browser.locks.hold(this.name);
     this.refresh();
   }
@@ -92,6 +98,8 @@ export class Tab {
     const peerKey = this.browser.peerKey();
     const isOld = (key: string) => this.browser.now() - (this.marks.get(key)?.at ?? 0) > MARK.keptMs;
     for (const key of this.marks.keys().filter(isOld)) this.marks.remove(key);
+    const isUnused = (key: string) => this.drafts.json(key) === null && !this.sessions.peek().has(key);
+    for (const key of this.rooms.keys().filter(isUnused)) this.rooms.remove(key);
     for (const name of new Set(peerKey === undefined ? [] : this.keysElsewhere().map(tabOf))) {
       if (!(await this.browser.locks.tryHold(name))) continue;
       for (const key of this.keysElsewhere().filter((key) => tabOf(key) === name)) {
@@ -125,12 +133,10 @@ export class Tab {
       heed: () => this.heed(key, doc, replica),
       keep: () => {
         this.keep(key, { doc, peerKey }, replica);
-        if (!needsMark || this.known.get(key) === found) return;
+        // Once it has placed the draft it goes on with it, even if there was no room to write that anew.
+        if (!needsMark || (this.known.get(key) === found && replica.idAfterDraft)) return;
         needsMark = false;
-        const { nextId, takeBacks, hunks }: Draft = JSON.parse(found!);
-        const isCut = found!.length > MARK.mostUnits;
-        const typing = isCut ? hunks.slice(-1).map(endOf) : hunks;
-        this.marks.put(key, { at: browser.now(), nextId, takeBacks, typing, isCut });
+        this.leaveMark(key, found!);
       },
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
@@ -146,6 +152,20 @@ export class Tab {
     });
     this.sessions.value = new Map(this.sessions.peek()).set(key, session);
     return session;
+  }
+
+  private leaveMark(key: string, draft: string): void {
+    const { nextId, takeBacks, hunks }: Draft = JSON.parse(draft);
+    const put = (typing: Typing[], isCut: boolean) =>
+      this.marks.put(key, { at: this.browser.now(), nextId, takeBacks, typing, isCut });
+    this.rooms.remove(key);
+    if (draft.length > MARK.mostUnits || !put(hunks, false)) put(hunks.slice(-1).map(endOf), true);
+  }
+
+  /** False if another tab could take this one for dead, and would find no room to say so. */
+  private keepRoomForAMark(key: string): boolean {
+    if (this.browser.locks.areSure || tabOf(key) !== this.name) return true;
+    return this.rooms.json(key) !== null || this.rooms.put(key, ROOM_FOR_A_MARK);
   }
 
   private isOverwritten(key: string): boolean {
@@ -182,7 +202,10 @@ export class Tab {
     if (replica.isSaved) this.drafts.remove(key);
     // Otherwise an older draft stays. If the tab has saved more since, whoever goes on with it finds its next id used.
     const isStored =
-      replica.isSaved || (mayFit && this.drafts.put(key, { ...replica.draft(this.browser.now()), ...whose }));
+      replica.isSaved ||
+      (mayFit &&
+        this.keepRoomForAMark(key) &&
+        this.drafts.put(key, { ...replica.draft(this.browser.now()), ...whose }));
     this.known.set(key, this.drafts.json(key));
     this.noteStored(key, isStored);
   }

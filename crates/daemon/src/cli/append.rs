@@ -1,5 +1,6 @@
 //! `append`. An instrument may be piped in for weeks, so nothing that can pass ends it: not a full disk, a restart of
-//! the peer or a bad byte. If it must end with input that is not saved, it prints that.
+//! the peer or a bad byte. If it must end with input that is not saved, it prints that. So it does with lines that the peer
+//! may have saved on a disk that is gone, and goes on with the next.
 
 use super::decoding::Decoding;
 use super::run::stop_signal;
@@ -74,7 +75,7 @@ impl Input {
         let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
         patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
         let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);
-        let mut own_line = true;
+        let (mut own_line, mut is_all_saved) = (true, true);
         loop {
             let first = tokio::select! {
                 biased;
@@ -101,23 +102,51 @@ impl Input {
             }
             let ready = if ending.is_some() && !is_cut_short { self.unsaved.len() } else { ready_bytes(&self.unsaved) };
             if ready > 0 {
-                let append = Append { id: hex(&random::<12>()), text: without_marks(&self.unsaved[..ready]), own_line };
+                let text = without_marks(&self.unsaved[..ready]);
+                let mut append = Append { id: hex(&random::<12>()), run: None, text, own_line };
                 own_line = append.text.ends_with(LINE_ENDS);
                 let missed = OnceCell::new();
-                let save = async |peer: &Client| {
-                    // The peer may have come back with an older disk, which lacks the document.
-                    create(peer).await?;
-                    require_the_end(peer, &path, last, &missed).await?;
-                    peer.post::<Saved>(&format!("{path}/append"), &append).await
-                };
-                last =
-                    Some(patiently(folder, peer, save).await.with_context(|| format!("cannot append to {doc}"))?.ids);
+                let save = async |peer: &Client| save_once(peer, &path, &mut append, last, &missed).await;
+                match patiently(folder, peer, save).await {
+                    Ok(saved) => last = Some(saved.ids),
+                    Err(error) if error.downcast_ref::<Problem>().is_some_and(|it| it.maybe_saved_before) => {
+                        let _ = writeln!(io::stderr(), "note: {error}");
+                        hand_back(&append.text);
+                        is_all_saved = false;
+                    }
+                    Err(error) => return Err(error.context(format!("cannot append to {doc}"))),
+                }
                 self.unsaved.drain(..ready);
             }
             if let Some(ending) = ending {
                 ensure!(!is_cut_short, "it was stopped in the middle of a line");
+                ensure!(is_all_saved, "the input that is printed above may not be in {doc}");
                 return ending.context("cannot read the input");
             }
+        }
+    }
+}
+
+/// Sends `append` to the peer's present run. If that gives no answer, `append` goes on naming it, so that a later run can
+/// only say what became of it.
+async fn save_once(
+    peer: &Client,
+    path: &str,
+    append: &mut Append,
+    last: Option<Ids>,
+    missed: &OnceCell<Instant>,
+) -> Result<Saved> {
+    loop {
+        // The peer may have come back with an older disk, which lacks the document.
+        let Created { run, .. } = peer.put(path, &()).await?;
+        require_the_end(peer, path, last, missed).await?;
+        let is_retry = append.run.is_some();
+        append.run.get_or_insert(run);
+        let is_unsaved =
+            |problem: &Problem| problem.code == Code::RunEnded && !(is_retry && problem.maybe_saved_before);
+        match peer.post(&format!("{path}/append"), append).await {
+            Err(error) if error.downcast_ref().is_some_and(is_unsaved) => append.run = None,
+            answer => return answer,
         }
     }
 }
@@ -193,7 +222,7 @@ fn without_marks(lines: &str) -> String {
 }
 
 /// Asks again for as long as the fault may pass.
-async fn patiently<T>(folder: &Folder, peer: &mut Client, ask: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
+async fn patiently<T>(folder: &Folder, peer: &mut Client, mut ask: impl AsyncFnMut(&Client) -> Result<T>) -> Result<T> {
     let mut last_fault = String::new();
     loop {
         let fault = match ask(peer).await {

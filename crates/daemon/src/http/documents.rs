@@ -4,7 +4,7 @@ use super::passage::Passage;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use driftline_node::ids::{Ids, Patch, RevisionTag};
+use driftline_node::ids::{Ids, Patch, RevisionTag, RunTag};
 use driftline_node::problem::Code;
 use driftline_node::schema;
 use driftline_protocol::api::{self, Comparison, Outcome, Reach, Reply, Request};
@@ -49,13 +49,16 @@ pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Created {
     pub name: String,
+    /// The peer's present run, for an edit to name.
+    pub run: RunTag,
 }
 
 /// Create a document, if it is missing
 #[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
 pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
     app.engine.request(Request::Create { doc: name.clone() }).await?;
-    Ok(Json(Created { name: name.to_string() }))
+    let run = app.engine.inspect(|node| Ok(RunTag(node.peer.run()))).await?;
+    Ok(Json(Created { name: name.to_string(), run }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -165,6 +168,9 @@ pub struct Edit {
     pub id: String,
     /// The version that positions refer to. The current one, if none.
     pub base: Option<RevisionTag>,
+    /// The only run of the peer in which it may take effect.
+    #[schema(nullable = false)]
+    pub run: Option<RunTag>,
     pub patches: Vec<Patch>,
     /// For an edit that was made to an older text, and then placed by ids: how its author wants the text to read.
     /// It needs a `base`.
@@ -176,6 +182,9 @@ pub struct Edit {
 pub struct Append {
     /// A retry with the same id within 24 hours takes effect once.
     pub id: String,
+    /// The only run of the peer in which it may take effect.
+    #[schema(nullable = false)]
+    pub run: Option<RunTag>,
     pub text: String,
     /// Whether to end the document's last line first, if that is open.
     #[serde(default)]
@@ -197,11 +206,11 @@ pub struct Saved {
 )]
 pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(edit): Body<Edit>) -> Answer<Saved> {
     let (base, patches) = (edit.base.map(|base| base.0), edit.patches.into_iter().map(Into::into).collect());
-    let (doc, id) = (named.name, edit.id);
-    let Some(passages) = edit.passages else { return save(app, Request::Edit { doc, id, base, patches }).await };
+    let (doc, id, run) = (named.name, edit.id, edit.run);
+    let Some(passages) = edit.passages else { return save(app, run, Request::Edit { doc, id, base, patches }).await };
     let base = base.ok_or_else(|| Code::Malformed.because("an edit with passages needs a base"))?;
     let passages = passages.into_iter().map(Into::into).collect();
-    save(app, Request::LateEdit { doc, id, base, patches, passages }).await
+    save(app, run, Request::LateEdit { doc, id, base, patches, passages }).await
 }
 
 /// Add text at the end. Answers once it is on disk
@@ -209,12 +218,33 @@ pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(
     post, path = "/v1/docs/{name}/append", params(Named), request_body = Append, responses((status = OK, body = Saved))
 )]
 pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Body(it): Body<Append>) -> Answer<Saved> {
-    let (doc, Append { id, text, own_line }) = (named.name, it);
-    save(app, if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } }).await
+    let (doc, Append { id, run, text, own_line }) = (named.name, it);
+    save(app, run, if own_line { Request::AppendLines { doc, id, text } } else { Request::Append { doc, id, text } })
+        .await
 }
 
-async fn save(app: App, request: Request) -> Answer<Saved> {
-    match app.engine.request(request).await? {
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Recall {
+    /// The client's id for the edit.
+    id: String,
+    /// The first run to which it may have been sent, if that is known.
+    #[param(value_type = Option<String>)]
+    run: Option<RunTag>,
+}
+
+/// Ask whether an edit was saved, without sending it
+#[utoipa::path(get, path = "/v1/docs/{name}/edits", params(Named, Recall), responses((status = OK, body = Saved)))]
+pub(super) async fn recall(
+    State(app): State<App>,
+    Path(named): Path<Named>,
+    Query(it): Query<Recall>,
+) -> Answer<Saved> {
+    save(app, it.run, Request::Recall { doc: named.name, id: it.id }).await
+}
+
+async fn save(app: App, run: Option<RunTag>, request: Request) -> Answer<Saved> {
+    match app.engine.request(request.in_run(run.map(|run| run.0))).await? {
         Reply::Saved { revision, ids, maybe_saved_before } => {
             Ok(Json(Saved { version: RevisionTag(revision), ids: Ids(ids), maybe_saved_before }))
         }

@@ -20,7 +20,7 @@ pub struct Loss {
     pub kind: LossKind,
     /// For an `edit`, the client's id for it.
     pub id: Option<String>,
-    /// For `text` and `given-up`, what could be read. For `doubled`, the text that is there twice.
+    /// For `text` and `given-up`, what could be read. For `doubled` and `maybe-doubled`, the text of the edit.
     /// For `undeleted`, the text that is back.
     pub text: String,
     /// What it means, in words.
@@ -36,12 +36,17 @@ pub enum LossKind {
     GivenUp,
     Records,
     Doubled,
+    MaybeDoubled,
     Undeleted,
 }
 
 impl Loss {
     fn with_text(loss: api::Loss, peer: &mut Inspector) -> Loss {
-        let (Some(doc), Lost::Doubled(both)) = (&loss.doc, &loss.what) else { return Loss::of(loss) };
+        let (doc, both) = match (&loss.doc, &loss.what) {
+            (Some(doc), &Lost::Doubled(both)) => (doc, both),
+            (Some(doc), &Lost::MaybeDoubled(ids)) => (doc, [ids; 2]),
+            _ => return Loss::of(loss),
+        };
         let all = Vec::from_iter(peer.peek(doc).unwrap_or_default().chars());
         let text_of = |ids| peer.stretches_of(doc, ids).into_iter().filter_map(|it| all.get(it)).flatten().collect();
         let [one, other]: [String; 2] = both.map(text_of);
@@ -56,6 +61,7 @@ impl Loss {
             Lost::GivenUp(text) => (LossKind::GivenUp, None, text),
             Lost::Records => (LossKind::Records, None, String::new()),
             Lost::Doubled(_) => (LossKind::Doubled, None, String::new()),
+            Lost::MaybeDoubled(_) => (LossKind::MaybeDoubled, None, String::new()),
             Lost::Undeleted(text) => (LossKind::Undeleted, None, text),
         };
         let detail = match kind {
@@ -69,6 +75,9 @@ impl Loss {
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
             LossKind::Doubled => "The same edit was saved twice under one id. If one was a retry, delete one copy.",
+            LossKind::MaybeDoubled => {
+                "This was sent again before the peer knew that its disk was old. If it stands twice, delete one copy."
+            }
             LossKind::Undeleted => {
                 "A disk, here or elsewhere, was damaged or lost. This text had been deleted, and came back."
             }

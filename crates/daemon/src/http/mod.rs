@@ -81,7 +81,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::list))
         .routes(routes!(documents::read, documents::create))
         .routes(routes!(documents::compare))
-        .routes(routes!(documents::edit))
+        .routes(routes!(documents::edit, documents::recall))
         .routes(routes!(documents::append))
         .routes(routes!(documents::authors))
         .routes(routes!(documents::reach))

@@ -7,7 +7,7 @@ use super::{Answer, App, Body, cleanup, losses};
 use axum::Json;
 use axum::extract::{self, Query};
 use driftline_node::engine::{NodeView, Sample};
-use driftline_node::ids::Ids;
+use driftline_node::ids::{Ids, RunTag};
 use driftline_node::schema;
 use driftline_node::{heap, hex};
 use driftline_protocol::api::{Reach, State};
@@ -26,6 +26,8 @@ pub struct Status {
     pub operator: bool,
     pub version: String,
     pub uptime_seconds: u64,
+    /// For an edit to name. It changes when the peer restarts or sleeps.
+    pub run: RunTag,
     /// This peer's wall clock, which its other moments are to be compared with.
     pub now: u64,
     #[schema(schema_with = schema::one_of::<State>)]
@@ -149,6 +151,7 @@ impl Status {
             operator: me.is_some_and(|me| me.operator),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: node.clock.started.elapsed().as_secs(),
+            run: RunTag(node.peer.run()),
             now: node.clock.wall().unix_seconds,
             state: health.state,
             confirmed: health.confirmed,

@@ -4,7 +4,8 @@ use crate::council::hears_of;
 use crate::damage::{flip, places_of, start_on_a_full_disk};
 use crate::disks::start_on_a_small_volume;
 use crate::files::{copy, keep_a_copy, write};
-use crate::station::{Station, fleet, until};
+use crate::station::{Station, code, fleet, until};
+use driftline_node::problem::Code;
 use driftline_node::{hex, random};
 use driftline_protocol::api::Reach;
 use rustix::process::{Signal, kill_process};
@@ -25,7 +26,7 @@ fn destroy_the_second_entry(station: &mut Station) -> bool {
 }
 
 #[tokio::test]
-async fn a_loss_is_a_problem_until_it_is_dismissed_and_a_retry_takes_effect() {
+async fn a_loss_is_a_problem_until_it_is_dismissed_and_its_edit_takes_a_new_id() {
     let [mut ship, shore, _camp] = fleet(["ship", "shore", "camp"], "Day 1. ").await;
     ship.stop();
     ship.start_at_sea(["shore", "camp"]).await;
@@ -39,7 +40,10 @@ async fn a_loss_is_a_problem_until_it_is_dismissed_and_a_retry_takes_effect() {
     assert!(ship.status().await.problem.unwrap().contains("`driftline losses`"));
     assert!(!ship.says("status").contains("All are safe") && ship.says("reports").contains("reading-1"));
 
-    until("it takes a retry", async || ship.append("reading-1", "Man overboard. ").await.ok()).await;
+    let retry =
+        async || Some(code(ship.append("reading-1", "Man overboard. ").await)).filter(|&it| it != Code::Damaged);
+    assert_eq!(until("it answers a retry", retry).await, Code::EditLost);
+    ship.append("reading-1 again", "Man overboard. ").await.unwrap();
     shore.shows("Day 1. Recovered. Man overboard. ").await;
     assert!(ship.says("losses --dismiss").contains("1 edit (reading-1)"));
     assert_eq!(ship.status().await.problem, None);

@@ -17,6 +17,7 @@ mod losses;
 mod mistakes;
 mod paths;
 mod privacy;
+mod retries;
 mod saved_files;
 mod search;
 mod station;

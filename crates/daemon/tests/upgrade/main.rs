@@ -4,6 +4,7 @@ mod interruptions;
 mod kept;
 mod mishaps;
 mod opening;
+mod retries;
 #[allow(dead_code, reason = "the other process tests use the rest")]
 #[path = "../processes/station.rs"]
 mod station;

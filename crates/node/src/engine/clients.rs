@@ -3,7 +3,7 @@
 use super::handle::{Answer, undecided};
 use super::subscribers::{SubscriberId, Subscribers, WatchOptions};
 use super::supervisor::Supervisor;
-use crate::ids::{Ids, RevisionTag};
+use crate::ids::{Ids, RevisionTag, RunTag};
 use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request, RequestId};
@@ -106,12 +106,14 @@ impl Clients {
                 return self.unwatch(supervisor, now, unwatch);
             }
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
-            LiveRequest::Edit { id, base, patches } => {
+            LiveRequest::Edit { id, base, run, patches } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
-                (editor(&id), Request::Edit { doc, id, base, patches })
+                (editor(&id), Request::Edit { doc, id, base, patches }.in_run(run.map(|run| run.0)))
             }
-            LiveRequest::Append { id, text } => (editor(&id), Request::Append { doc, id, text }),
-            LiveRequest::Recall { id } => (editor(&id), Request::Recall { doc, id }),
+            LiveRequest::Append { id, run, text } => {
+                (editor(&id), Request::Append { doc, id, text }.in_run(run.map(|run| run.0)))
+            }
+            LiveRequest::Recall { id, run } => (editor(&id), Request::Recall { doc, id }.in_run(run.map(|run| run.0))),
             LiveRequest::Await { ids, tag } => {
                 if let Err(problem) = self.subscribers.await_edit(subscriber, doc.clone(), ids.0, tag) {
                     self.subscribers.tell(subscriber, &FromPeer::error(Some(doc), None, problem));
@@ -128,14 +130,23 @@ impl Clients {
             (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
                 Some(Waiter::Watcher { subscriber, doc, options, lacks, .. }),
-                Ok(Reply::Text { text, revision, markers, confirmed, runs }),
+                Ok(Reply::Text { text, revision, markers, confirmed, run, runs }),
             ) => {
                 let replaced = self.subscribers.watch(subscriber, doc.clone(), options);
                 self.unwatch(supervisor, now, replaced);
                 let runs = options.runs.then(|| runs.into_iter().map(Ids).collect());
                 (
                     subscriber,
-                    FromPeer::Text { doc, text, version: RevisionTag(revision), confirmed, markers, runs, lacks },
+                    FromPeer::Text {
+                        doc,
+                        text,
+                        version: RevisionTag(revision),
+                        confirmed,
+                        markers,
+                        run: RunTag(run),
+                        runs,
+                        lacks,
+                    },
                 )
             }
             (Some(Waiter::Editor { subscriber, doc, id }), Ok(Reply::Saved { revision, ids, maybe_saved_before })) => {

@@ -90,7 +90,7 @@ impl Supervisor {
 
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
         if matches!(
-            request,
+            request.without_run(),
             Request::Edit { .. } | Request::LateEdit { .. } | Request::Append { .. } | Request::AppendLines { .. }
         ) {
             self.require_room()?;

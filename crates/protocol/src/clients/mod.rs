@@ -8,6 +8,7 @@ pub mod edit;
 mod lines;
 pub mod read;
 mod rebase;
+pub mod retry;
 mod transcript;
 
 pub use transcript::{Reading, Transcript};

@@ -100,6 +100,11 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// Whether `base` was given out in the present run. Each run's revisions count up from a random 63-bit number.
+    pub fn is_of_this_run(&self, base: Revision) -> bool {
+        self.revision.0.wrapping_sub(base.0) <= u32::MAX.into()
+    }
+
     /// Its text is from after every give-up up to this place in the ledger.
     pub fn edition(&self) -> Index {
         self.given_up.max(self.base.at)

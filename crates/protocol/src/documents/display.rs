@@ -1,13 +1,33 @@
 //! Keeping views in step with the store, and telling their watchers.
 
+use super::catalog::Measurement;
+use super::history::History;
 use super::preview;
 use super::state::Documents;
 use super::view::{TIME_TO_PATCH, View, ViewState};
-use crate::api::{Output, Rejection};
+use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::env::Env;
 use driftline_text::{Document, Span, Splice, for_each_removed_by};
+use rand::Rng;
 use smallvec::SmallVec;
+
+/// Gives every document a revision that no client has, and tells those who watch. No earlier one is a base from now on.
+pub fn renew_revisions(env: &mut Env, documents: &mut Documents, seed: u64) {
+    for doc in Vec::from_iter(documents.catalog.iter().map(|(doc, _)| doc)) {
+        let meta = &mut documents.catalog[doc];
+        let (old, new) = (meta.revision, Revision((env.rng.random::<u64>() ^ seed) >> 1));
+        meta.revision = new;
+        if let Some(view) = documents.views.get_mut(doc) {
+            view.history = History::starting_at(new);
+        }
+        documents.announce(env, doc, Vec::new(), None, None);
+        // The text is the same, so the next listing need not load it.
+        let meta = &mut documents.catalog[doc];
+        meta.measured =
+            meta.measured.filter(|it| it.revision == old).map(|it| Measurement { revision: meta.revision, ..it });
+    }
+}
 
 /// Looks at the visible copy without keeping a view for it.
 pub fn look_at<T>(

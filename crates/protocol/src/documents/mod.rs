@@ -51,7 +51,7 @@ mod view;
 
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
-pub use display::look_at;
+pub use display::{look_at, renew_revisions};
 pub use history::Shift;
 pub use progress::Progress;
 pub use renames::Renames;

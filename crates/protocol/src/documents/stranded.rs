@@ -364,3 +364,8 @@ pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
     let old = OldCopy::try_load(store, doc).ok()??;
     old.document().filter(|_| old.provenance.fidelity != Fidelity::Missing)
 }
+
+/// The changes that were made on the old copy and went into the journal, as far as they can be read.
+pub fn live_changes(store: &mut Store, doc: DocId) -> Vec<Change> {
+    OldCopy::try_load(store, doc).ok().flatten().map(|old| old.live).unwrap_or_default()
+}

@@ -113,6 +113,11 @@ impl Streams {
         self.fresh_seed = seed;
     }
 
+    /// The last that was stirred in.
+    pub fn fresh_seed(&self) -> u64 {
+        self.fresh_seed
+    }
+
     /// Where the next change begins. It is not used up until [`Streams::advance`].
     pub(super) fn next_id(&mut self, fate: Fate, me: PeerId, have: &Version, rng: &mut impl Rng) -> Id {
         let next = &mut self.next[fate as usize];

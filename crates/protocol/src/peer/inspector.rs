@@ -1,7 +1,9 @@
 //! Looking at a peer between polls.
 
 use super::{Peer, access};
-use crate::api::{Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Reordering, Report, Revision, State};
+use crate::api::{
+    Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Reordering, Report, Revision, RunId, State,
+};
 use crate::change::{DocId, Index};
 use crate::clients::{Transcript, read};
 use crate::council::Council;
@@ -111,9 +113,9 @@ impl Inspector<'_> {
         self.0.currency.is_confirmed(&self.0.situation())
     }
 
-    /// Whether it has had a sign, in the last day, that it has saved edits of which it has no receipts.
-    pub fn may_lack_receipts(&self) -> bool {
-        self.0.replica.reports.may_lack_receipts(&self.0.env)
+    /// For a request to name.
+    pub fn run(&self) -> RunId {
+        self.0.replica.reports.run.id
     }
 
     /// The newest checkpoint that it holds in full.

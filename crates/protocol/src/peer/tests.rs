@@ -282,3 +282,26 @@ fn a_reverted_peer_uses_new_ids_after_a_sign_or_if_it_had_begun_no_stream() {
         assert_ne!(first, second);
     }
 }
+
+/// The other life may have saved it, and its receipt has gone with that life.
+#[test]
+fn a_request_from_before_a_sign_of_a_revert_does_not_take_effect() {
+    use crate::api::{Rejection, Reply};
+    let mut site = Site::new(0);
+    let (peer, now) = (&mut site.peers[0], site.now);
+    let ask = |peer: &mut Peer, request| {
+        let mut out = Vec::new();
+        peer.handle_request(now, RequestId(0), request);
+        peer.poll(now, Wall::default(), &mut out).unwrap();
+        out.into_iter().find_map(|it| if let Output::Reply { result, .. } = it { Some(result) } else { None }).unwrap()
+    };
+    let edits = |peer: &mut Peer| {
+        let Ok(Reply::Text { revision, run, .. }) = ask(peer, Request::Read { doc: "log".into() }) else { panic!() };
+        let edit = |id: &str, base| Request::Edit { doc: "log".into(), id: id.into(), base, patches: Vec::new() };
+        [edit("based", Some(revision)), edit("tied", None).in_run(Some(run))]
+    };
+    let earlier = edits(peer);
+    peer.guard_ids(now, 1, Some(RevertSign::Standstill));
+    assert_eq!(earlier.map(|edit| ask(peer, edit)), [Err(Rejection::BaseTooOld), Err(Rejection::RunEnded)]);
+    assert!(edits(peer).into_iter().all(|edit| ask(peer, edit).is_ok()));
+}

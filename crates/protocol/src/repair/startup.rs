@@ -120,7 +120,9 @@ fn load_changes(
         let text = stranded::saved_old_copy(&mut env.store, doc).map(|copy| copy.text());
         losses.report(env, Some(documents.name(doc)), text.map_or(Lost::Unknown, Lost::Text));
     }
-    let mut later = orphans.changes(doc);
+    // An old copy is a second record of the edits that were made on it.
+    let mut later = if is_broken { stranded::live_changes(&mut env.store, doc) } else { Vec::new() };
+    later.extend(orphans.changes(doc));
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
     let journalled = loose.iter().map(Change::span).collect();

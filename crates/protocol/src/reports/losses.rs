@@ -214,7 +214,7 @@ impl Losses {
         &self.edits
     }
 
-    /// Whether an edit that was saved under these ids is gone, so that a retry must take effect.
+    /// Whether an edit that was saved under these ids is named as lost, and has not come back.
     pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: Span) -> bool {
         self.void.touches(ids) || self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
     }

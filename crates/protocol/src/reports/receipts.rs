@@ -41,7 +41,7 @@ pub struct Receipt {
 pub struct Ground {
     /// Any give-up of the document after this place in the ledger has taken the edit with it.
     pub edition: Index,
-    /// If it deleted and named no base: a hash of the ids that stood there.
+    /// Unused. Stored receipts have it.
     pub doomed: Option<u32>,
 }
 
@@ -96,7 +96,7 @@ impl Receipts {
         self.bundles.iter().flat_map(|bundle| bundle.ids.spans()).collect()
     }
 
-    /// The newest. There is an older one only if that edit was lost.
+    /// The one for a client's id.
     pub fn find(&mut self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
         let (hint, is_it) = (hint(doc, id), |receipt: &Receipt| receipt.doc == doc && receipt.id == id);
         self.bundles.iter().rev().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
@@ -107,11 +107,6 @@ impl Receipts {
             }
             self.at_hand.iter().rfind(|receipt| is_it(receipt)).cloned()
         })
-    }
-
-    /// The next `find` goes to the disk, where there may be a newer receipt than any at hand.
-    pub(super) fn look_afresh(&mut self) {
-        self.at_hand.clear();
     }
 
     /// The receipts for these ids.
@@ -152,7 +147,7 @@ impl Receipts {
     /// Drops one document's receipts for these ids.
     pub(super) fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
         let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
-        self.look_afresh();
+        self.at_hand.clear();
         self.forget_names();
         for slot in self.bundles.iter().map(|bundle| Kind::Receipts.slot(bundle.number)) {
             let filed = store.load_all::<Receipt>(slot);

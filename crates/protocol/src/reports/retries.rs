@@ -1,9 +1,10 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
 use super::losses::{is_anywhere, is_kept};
+use super::receipts::Receipt;
 use super::state::Reports;
-use super::stubs::{DocHash, RequestHash, Stub};
-use crate::api::Lost;
+use super::stubs::{RequestHash, Stub};
+use crate::api::{Lost, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -11,6 +12,16 @@ use crate::identity::PeerId;
 use crate::store::Damaged;
 use driftline_text::{Renaming, Span, Version};
 use std::collections::BTreeSet;
+
+/// What a receipt or a stub says of the first try of a request.
+pub enum FirstTry {
+    /// It was saved under these ids. A receipt also has the revision that it led to.
+    Saved(Span, Option<Revision>),
+    /// The same, but a write-off may have taken it since.
+    MaybeWrittenOff(Span, Option<Revision>),
+    /// It was saved, and is neither here nor in a cut.
+    Lost,
+}
 
 impl Reports {
     /// At a start, after the receipts.
@@ -32,32 +43,55 @@ impl Reports {
                 // A stub outlasts its receipt by a little. This is no retry, but the same edit made again a day later.
                 others.retain(|&other| !is_kept(documents, None, other));
             }
+            if stub.request.is_of_a_resent_edit() {
+                others.extend(self.first_try_by_receipt(env, documents, &stub).filter(|ids| !others.contains(ids)));
+            }
             for other in others {
-                let mut names = documents.catalog.docs().map(|doc| documents.name(doc));
-                let name = names.find(|name| DocHash::of(name) == stub.doc);
-                self.losses.report(env, name.map(|name| &**name), Lost::Doubled([other, stub.ids]));
+                let name = stub.doc.find(documents).map(|doc| &**documents.name(doc));
+                self.losses.report(env, name, Lost::Doubled([other, stub.ids]));
             }
         }
         self.stubs.file(&mut env.store, stub, self.receipts.running_seconds(env.now), documents.me());
     }
 
-    /// The ids that a stub has for the client's edit of this id, if that edit has not been lost: after a write-off, only if
-    /// it `has_text` still. If the `request` is at hand, it must be the same too.
-    pub fn saved_by_stub(
-        &self,
+    /// The ids under which this disk saved an edit that another life of its peer called "not saved", and saved again.
+    fn first_try_by_receipt(&self, env: &mut Env, documents: &Documents, resent: &Stub) -> Option<Span> {
+        let own = Some(self.receipts.ids()).filter(|own| !own.touches(resent.ids))?;
+        let doc = resent.doc.find(documents)?;
+        let mut receipts = self.receipts.of(&mut env.store, &own).into_iter().filter(|receipt| receipt.doc == doc);
+        receipts.find(|it| RequestHash::of_resent(documents.name(doc), &it.id) == resent.request).map(|it| it.ids)
+    }
+
+    /// None if nothing knows the client's `id`. A stub must be of the same `request` too, if that is at hand.
+    pub fn first_try(
+        &mut self,
         env: &mut Env,
-        documents: &mut Documents,
+        documents: &Documents,
         doc: DocId,
         id: &str,
-        request: Option<RequestHash>,
-        has_text: impl Fn(&mut Env, &mut Documents, Span) -> bool,
-    ) -> Option<Span> {
+        request: impl FnOnce() -> Option<RequestHash>,
+    ) -> Option<FirstTry> {
+        if let Some(Receipt { ids, revision, .. }) = self.receipts.find(&mut env.store, doc, id) {
+            let is_in_doubt = self.losses.is_in_doubt(doc, documents.renames.current(ids));
+            return Some(if self.losses.is_lost(documents, doc, ids) {
+                FirstTry::Lost
+            } else if is_in_doubt && !self.rivalled.is_made_anew(&mut env.store, ids) {
+                FirstTry::MaybeWrittenOff(ids, Some(revision))
+            } else {
+                FirstTry::Saved(ids, Some(revision))
+            });
+        }
+        // Otherwise the receipt has expired, and the stub has outlasted it by a little.
         self.may_lack_receipts(env).then_some(())?;
-        let found = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
-        let same = found.into_iter().filter(|stub| request.is_none_or(|request| request == stub.request));
-        same.map(|stub| stub.ids).find(|&ids| {
-            is_kept(documents, Some(doc), ids)
-                || is_anywhere(documents, Some(doc), ids) && has_text(env, documents, ids)
+        let mut stubs = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
+        let request = stubs.first().and_then(|_| request());
+        stubs.retain(|stub| request.is_none_or(|request| request == stub.request));
+        let presence = |ids| (is_kept(documents, Some(doc), ids), is_anywhere(documents, Some(doc), ids));
+        let ids = stubs.iter().rev().map(|stub| stub.ids).max_by_key(|&ids| presence(ids))?;
+        Some(match presence(ids) {
+            (true, _) => FirstTry::Saved(ids, None),
+            (_, true) => FirstTry::MaybeWrittenOff(ids, None),
+            _ => FirstTry::Lost,
         })
     }
 
@@ -89,7 +123,8 @@ impl Reports {
         self.lapse.note_lost_receipts(&mut env.store, self.receipts.running_seconds(env.now));
     }
 
-    /// It is such a sign if others have ids of this peer's that it does not.
+    /// It is such a sign if others have ids of this peer's that it does not. It may then have been wrong to call an edit
+    /// "not saved".
     pub fn note_known_elsewhere(&mut self, env: &mut Env, documents: &Documents, ids: Span) {
         let is_own = Some(PeerId::author_of(ids.start.stream)) == documents.me();
         if !is_own || documents.have().covers(ids) {
@@ -98,6 +133,9 @@ impl Reports {
         let unheld = Version::from_iter([ids]).without(documents.have());
         if !documents.stranded.iter().fold(unheld, |rest, stranded| rest.without(&stranded.ids)).is_empty() {
             self.note_lost_receipts(env);
+            for (name, ids) in self.run.take_resent(&mut env.store) {
+                self.losses.report(env, Some(&name), Lost::MaybeDoubled(ids));
+            }
         }
     }
 }

@@ -5,17 +5,19 @@ use super::lapse::Lapse;
 use super::log::{Entry, ReportCount, ReportLog, SLOT};
 use super::losses::Losses;
 use super::outcomes::Outcomes;
-use super::receipts::{Receipt, Receipts};
+use super::receipts::Receipts;
 use super::rivalled::Rivalled;
+use super::run::Run;
 use super::stubs::Stubs;
 use super::unreported::Unreported;
-use crate::api::{Outcome, Report};
+use crate::api::{Outcome, Report, RunId};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::store::Store;
 use driftline_text::{Span, Version};
+use rand::Rng;
 use rustc_hash::FxHashMap;
 
 /// This peer's account of its own edits.
@@ -24,6 +26,8 @@ pub struct Reports {
     pub receipts: Receipts,
     /// Every author's, for when that one has lost its receipts.
     pub stubs: Stubs,
+    /// In which no receipt can have been lost.
+    pub run: Run,
     /// What damage has cost.
     pub losses: Losses,
     /// Whether its disk may be an old one.
@@ -55,6 +59,7 @@ impl Reports {
         Reports {
             receipts: Receipts::new(env.now),
             stubs: Stubs::default(),
+            run: Run::begin(&mut env.store, RunId(env.rng.clone().random())),
             losses: Losses::load(&mut env.store),
             lapse: Lapse::load(&mut env.store),
             outcomes: Outcomes::default(),
@@ -117,24 +122,6 @@ impl Reports {
         self.unreported.forget(doc);
     }
 
-    /// None if no edit of that id was saved, or if it has been lost since.
-    pub fn receipt(&mut self, store: &mut Store, documents: &Documents, doc: DocId, id: &str) -> Option<Receipt> {
-        let mut receipt = self.receipts.find(store, doc, id)?;
-        if self.losses.is_lost(documents, doc, receipt.ids) {
-            self.receipts.look_afresh();
-            receipt = self.receipts.find(store, doc, id)?;
-        }
-        (!self.losses.is_lost(documents, doc, receipt.ids)).then_some(receipt)
-    }
-
-    /// Whether the client's edit of this id is lost, and it is too soon to say that no neighbour has it.
-    pub fn may_get_back(&mut self, env: &mut Env, documents: &Documents, doc: DocId, id: &str) -> bool {
-        !self.losses.edits().is_empty()
-            && env.has_just_started()
-            && self.receipt(&mut env.store, documents, doc, id).is_none()
-            && self.receipts.find(&mut env.store, doc, id).is_some()
-    }
-
     /// After new damage, reports each saved edit that is gone.
     pub fn audit_receipts(&mut self, env: &mut Env, documents: &Documents) {
         self.losses.audit(env, documents, &self.receipts);
@@ -162,6 +149,7 @@ impl Reports {
     /// Drops old receipts, unless a report may yet need one to name its edit.
     pub fn expire_receipts(&mut self, env: &mut Env, documents: &Documents) {
         self.stubs.expire(&mut env.store, self.receipts.running_seconds(env.now));
+        self.run.expire(&mut env.store, &documents.progress.purged().cut);
         if documents.stranded.is_empty() && !self.are_owed() {
             let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());

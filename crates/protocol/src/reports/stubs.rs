@@ -6,6 +6,8 @@
 //! A busy fleet makes millions a day. So only the last few thousand are known in memory, and the rest are looked up on the disk.
 
 use super::receipts::KEEP_SECONDS;
+use crate::change::DocId;
+use crate::documents::Documents;
 use crate::identity::PeerId;
 use crate::store::{Damaged, Kind, Slot, Store, encode};
 use driftline_text::{Id, Span, Version};
@@ -32,6 +34,10 @@ impl DocHash {
         DocHash(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
     }
 
+    pub(super) fn find(self, documents: &Documents) -> Option<DocId> {
+        documents.catalog.docs().find(|&doc| DocHash::of(documents.name(doc)) == self)
+    }
+
     fn slot(self) -> Slot {
         Kind::Stubs.slot(u32::from_le_bytes(self.0))
     }
@@ -51,6 +57,16 @@ impl RequestHash {
     /// For the edit that a client calls `id`.
     pub fn of(doc: &str, id: &str, content: &impl Serialize) -> RequestHash {
         RequestHash { id: hash(&(doc, id)), content: hash(&(id, content)) }
+    }
+
+    /// For an edit that was sent again after it was called "not saved". It leaves the content out, since that was placed
+    /// on another base, and a receipt of the first try could not be compared with it.
+    pub fn of_resent(doc: &str, id: &str) -> RequestHash {
+        RequestHash { id: hash(&(doc, id)), content: [0; 3] }
+    }
+
+    pub(super) fn is_of_a_resent_edit(&self) -> bool {
+        self.content == [0; 3]
     }
 }
 
@@ -254,7 +270,7 @@ mod tests {
 
     const ME: PeerId = PeerId(1);
 
-    /// With a keystroke between each and the next.
+    /// With an edit that has no stub between each and the next.
     fn ids(number: u64) -> Span {
         Span::new(ME.stream(0), 3 * number..3 * number + 2)
     }

@@ -61,7 +61,9 @@ impl Case<'_> {
         seen.sort_by_key(|&(at, ..)| at);
         let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
         for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look) && look.can_see(doc)) {
-            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), false));
+            let shown = look.documents.get(doc);
+            let previewed = shown.and_then(|shown| shown.previewed.as_ref());
+            seen.push((evidence.ends, peer, previewed.unwrap_or(&look.have), look.read, shown, previewed.is_some()));
         }
 
         // A peer that has lost a delete's target finishes the delete once that has come back, if it is there to do so.

@@ -43,6 +43,8 @@ impl fmt::Display for Digest {
 pub struct Shown {
     pub text: Digest,
     pub markers: u64,
+    /// If it is a preview: the edits that the peer says it shows. It does not hold them until their markers have come.
+    pub previewed: Option<Version>,
 }
 
 /// A read in mid-run, of a document that is not an old copy.

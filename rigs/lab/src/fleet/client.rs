@@ -3,7 +3,7 @@
 use super::{Fleet, Machine, Plan};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision};
+use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision, RunId};
 use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Splice, Version};
@@ -30,6 +30,8 @@ struct Sent {
     number: u64,
     at: Time,
     request: Request,
+    /// The run that it names. Every third edit names one.
+    run: Option<RunId>,
     saved_as: Option<Span>,
     /// The changes that the peer made of it, and crashed before it could answer.
     tries: Vec<(Arc<str>, Span)>,
@@ -40,6 +42,10 @@ struct Sent {
 }
 
 impl Sent {
+    fn in_its_run(&self) -> Request {
+        self.request.clone().in_run(self.run)
+    }
+
     /// Follows a sending. `lookalikes` are the changes that could pass for it beforehand, such as a document's creation.
     fn note_tries(&mut self, record: &Record, lookalikes: &[(Arc<str>, Span)]) {
         self.tries.extend(record.may_answer(self.number).into_iter().filter(|it| !lookalikes.contains(it)));
@@ -225,20 +231,30 @@ impl Fleet {
         let made_on = (doc.clone(), self.machines[peer].host.record.read());
         let number = self.machines[peer].host.record.ask(ask);
         let request = request(edit_id(number));
+        let run = self.inspect(peer, |it| it.run()).filter(|_| number.is_multiple_of(3));
+        let in_run = request.clone().in_run(run);
         self.machines[peer].client.after_own_edit = None;
-        self.say(format_args!("{peer} is asked {request:?}"));
+        self.say(format_args!("{peer} is asked {in_run:?}"));
         let lookalikes = self.machines[peer].host.record.may_answer(number);
         let replies = if self.machines[peer].client.watched.contains_key(&doc) {
-            self.call(peer, [&request, &read])
+            self.call(peer, [&in_run, &read])
         } else {
             let (watch, unwatch) =
                 (Request::Watch { doc: doc.clone(), open: false }, Request::Unwatch { doc, open: false });
-            self.call(peer, [&watch, &request, &read, &unwatch]).map(|[_, saved, read, _]| [saved, read])
+            self.call(peer, [&watch, &in_run, &read, &unwatch]).map(|[_, saved, read, _]| [saved, read])
         };
 
         let Machine { host, client, .. } = &mut self.machines[peer];
-        let mut sent =
-            Sent { number, at: self.now, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false, made_on };
+        let mut sent = Sent {
+            number,
+            at: self.now,
+            request,
+            run,
+            saved_as: None,
+            tries: Vec::new(),
+            may_be_forgotten: false,
+            made_on,
+        };
         sent.note_tries(&host.record, &lookalikes);
         match replies {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
@@ -286,7 +302,11 @@ impl Fleet {
             }
             self.say(format_args!("{peer} is asked again {:?}", sent.request));
             let lookalikes = self.machines[peer].host.record.may_answer(sent.number);
-            let replies = self.call(peer, [&sent.request]);
+            let mut replies = self.call(peer, [&sent.in_its_run()]);
+            if sent.saved_as.is_none() && replies == Some([Err(Rejection::RunEnded)]) {
+                sent.run = self.inspect(peer, |it| it.run()).or(sent.run);
+                replies = self.call(peer, [&sent.in_its_run()]);
+            }
             sent.note_tries(&self.machines[peer].host.record, &lookalikes);
             let Some([reply]) = replies else { return true };
             let has_first_try =
@@ -312,7 +332,7 @@ impl Fleet {
                 (Err(Rejection::Revoked), None) => {}
                 // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
                 (Err(Rejection::Joining | Rejection::NoSuchDocument | Rejection::Damaged), None) if !has_first_try => {}
-                (Err(Rejection::OutOfRange | Rejection::BaseTooOld | Rejection::MaybeSavedBefore), None) => {
+                (Err(Rejection::OutOfRange | Rejection::BaseTooOld | Rejection::InDoubt(_)), None) => {
                     record.outdated(sent.number);
                     return false;
                 }
@@ -340,20 +360,16 @@ impl Fleet {
         if self.inspect(peer, |it| is_in_a_write_off(it, doc, ids))? {
             return Some(());
         }
-        let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
-        let size =
-            |patches: &[Splice]| patches.iter().map(|it| it.deleted + it.inserted.chars().count()).sum::<usize>();
-        let is_keystroke = matches!(&sent.request, Request::Edit { patches, .. } if size(patches) <= 1);
-        let may_lack_stub = has_base || is_keystroke || self.machines.iter().any(|it| it.client.has_lost_stubs);
+        let names_a_run = sent.run.is_some() || matches!(sent.request, Request::Edit { base: Some(_), .. });
+        let may_lack_stub = names_a_run || self.machines.iter().any(|it| it.client.has_lost_stubs);
         self.say(format_args!("{peer} is asked again, after its receipts were harmed, {:?}", sent.request));
         let [mut reply] = self.call(peer, [&Request::Recall { doc: doc.clone(), id: id.clone() }])?;
-        if reply.is_ok() || has_base {
-            [reply] = self.call(peer, [&sent.request])?;
+        if reply.is_ok() || names_a_run {
+            [reply] = self.call(peer, [&sent.in_its_run()])?;
         }
-        let has_owned_up = self.inspect(peer, |it| it.may_lack_receipts())?;
         let is_right = match reply {
             Ok(Reply::Saved { ids: again, maybe_saved_before, .. }) => again == ids && !maybe_saved_before,
-            Err(Rejection::MaybeSavedBefore | Rejection::NoSuchEdit) => may_lack_stub && has_owned_up,
+            Err(Rejection::InDoubt(_)) => may_lack_stub,
             Err(Rejection::Joining | Rejection::Damaged | Rejection::Revoked | Rejection::NoSuchDocument) => {
                 return None;
             }

@@ -22,7 +22,8 @@ fn how_far_read(inspector: &Inspector) -> Index {
 fn shown(inspector: &mut Inspector, Listing { name, live_bytes, markers, .. }: Listing) -> (Arc<str>, Shown) {
     let text = inspector.peek(&name).unwrap_or_else(|why| format!("<{why}>"));
     let text = if live_bytes == text.len() as u64 { text } else { format!("<listed with {live_bytes} bytes>{text}") };
-    (name, Shown { text: Digest::of(&text), markers })
+    let previewed = inspector.is_preview(&name).then(|| inspector.shown(&name)).flatten();
+    (name, Shown { text: Digest::of(&text), markers, previewed })
 }
 
 fn documents(inspector: &mut Inspector) -> BTreeMap<Arc<str>, Shown> {

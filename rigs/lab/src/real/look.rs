@@ -70,7 +70,7 @@ async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>,
     let mut documents = BTreeMap::new();
     for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
         let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
-        documents.insert(name.into(), Shown { text: Digest::of(&text), markers });
+        documents.insert(name.into(), Shown { text: Digest::of(&text), markers, previewed: None });
     }
     Ok(documents)
 }

@@ -302,7 +302,12 @@ impl<'a> PeerRunner<'a> {
     fn hear(&mut self, message: FromPeer) -> Result<()> {
         let (now, recorder) = (self.host.clock.now(), &mut self.recorder);
         match message {
-            FromPeer::Text { doc, text, version, .. } => self.user.hear_text(now, &doc, &text, version, recorder),
+            FromPeer::Text { doc, text, version, run, .. } => {
+                if !self.host.setup.scenario.load.bare {
+                    self.user.hear_run(run);
+                }
+                self.user.hear_text(now, &doc, &text, version, recorder);
+            }
             FromPeer::Change { doc, version, patches, id, .. } => {
                 let splices: Vec<Splice> = patches.into_iter().map(Splice::from).collect();
                 let heard = self.user.hear_change(&doc, version, &splices, id.as_deref());

@@ -5,7 +5,7 @@
 use super::recorder::Recorder;
 use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
-use driftline_node::ids::RevisionTag;
+use driftline_node::ids::{RevisionTag, RunTag};
 use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::Code;
 use driftline_protocol::api::Rejection;
@@ -58,6 +58,10 @@ pub struct User<'a> {
     /// How many of those each document has. An overloaded peer leaves too many to go through at every message.
     answers_due: FxHashMap<Arc<str>, usize>,
     pub outbox: Vec<FromClient>,
+    /// As the peer last named it, unless edits are to be bare.
+    peer_run: Option<RunTag>,
+    /// Appends that an ended run did not save. They go again when a text names the next.
+    to_send_again: Vec<String>,
 }
 
 impl<'a> User<'a> {
@@ -74,6 +78,8 @@ impl<'a> User<'a> {
             unanswered: BTreeMap::new(),
             answers_due: FxHashMap::default(),
             outbox: Vec::new(),
+            peer_run: None,
+            to_send_again: Vec::new(),
         }
     }
 
@@ -157,13 +163,13 @@ impl<'a> User<'a> {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
                 number = recorder.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
-                request = LiveRequest::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
+                request = LiveRequest::Edit { id: edit_id(number), base, run: None, patches: vec![splice.into()] };
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {
                 number =
                     recorder.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
-                request = LiveRequest::Append { id: edit_id(number), text };
+                request = LiveRequest::Append { id: edit_id(number), run: self.peer_run, text };
             }
         }
         *self.answers_due.entry(doc.clone()).or_default() += 1;
@@ -180,6 +186,17 @@ impl<'a> User<'a> {
         };
         let closed = self.windows.extract_if(.., is_unused);
         self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), request: LiveRequest::Unwatch }));
+    }
+
+    pub fn hear_run(&mut self, present: RunTag) {
+        self.peer_run = Some(present);
+        for id in self.to_send_again.drain(..) {
+            let Some(Unanswered { message, .. }) = self.unanswered.get_mut(&id) else { continue };
+            if let LiveRequest::Append { run, .. } = &mut message.request {
+                *run = Some(present);
+                self.outbox.push(message.clone());
+            }
+        }
     }
 
     pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: RevisionTag, recorder: &mut Recorder) {
@@ -242,6 +259,12 @@ impl<'a> User<'a> {
         let why = match code {
             // The socket is about to close, and edits will be sent again.
             Code::Stopping => return true,
+            Code::RunEnded => {
+                self.to_send_again.extend(id.map(String::from));
+                let name = Arc::from(doc);
+                self.outbox.push(self.windows.entry(Arc::clone(&name)).or_default().watch(&name));
+                return true;
+            }
             Code::Joining => Rejection::Joining,
             Code::NoSuchDocument => Rejection::NoSuchDocument,
             Code::BaseTooOld => Rejection::BaseTooOld,

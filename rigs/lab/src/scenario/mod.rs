@@ -137,6 +137,8 @@ pub struct Traffic {
     pub open: usize,
     #[serde(deserialize_with = "clock::one")]
     pub reopen: Duration,
+    /// Whether edits without a base name no run either, and so leave stubs.
+    pub bare: bool,
 }
 
 impl Default for Traffic {
@@ -151,6 +153,7 @@ impl Default for Traffic {
             alphabet: Alphabet::Words,
             open: 3,
             reopen: Duration::from_secs(1800),
+            bare: false,
         }
     }
 }

@@ -155,6 +155,8 @@ impl<'w> User<'w> {
                 Request::Append { doc: name, id: last_edit_id.clone(), text }
             }
         };
+        let request =
+            request.in_run(host.inspect(|inspector| inspector.run()).filter(|_| !self.world.scenario.load.bare));
         self.awaited.push((host.request(now, &request), Awaited::Saved { number, doc: *doc, since: now }));
         let is_done = typist.is_done();
         self.poll(now, host, network);

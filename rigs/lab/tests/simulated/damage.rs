@@ -235,16 +235,25 @@ fn a_delete_whose_target_was_lost_takes_effect_when_that_comes_back() {
     delete_the_mates_line_and_lose("Route is safe");
 }
 
+/// The append of "-41 C" as `reading-1` is named as lost. Its retry changes nothing, and a new id puts it back, once.
+pub fn assert_the_reading_takes_a_new_id(fleet: &mut Fleet, peer: usize) {
+    let before = fleet.text(peer);
+    let retry = Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: "-41 C".into() };
+    assert_eq!((fleet.ask(peer, &retry), fleet.text(peer)), (Some(Err(Rejection::EditLost)), before));
+    assert!(fleet.losses(peer).iter().any(|loss| matches!(&loss.what, Lost::Edit { id, .. } if id == "reading-1")));
+    let again = fleet.append_as(peer, "reading-1 again", "-41 C").unwrap();
+    assert_eq!(fleet.append_as(peer, "reading-1 again", "-41 C"), Some(again));
+}
+
 #[test]
-fn a_retry_of_a_lost_edit_takes_effect_once() {
+fn a_lost_edit_is_put_back_only_under_a_new_id() {
     let mut fleet = alone_at_sea("Day 1.\n");
-    let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
     fleet.flip_a_bit(SHIP, "-41 C");
     come_home(&mut fleet, SHIP);
-    let again = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
-    assert_ne!(again, ids);
     restart(&mut fleet, SHIP);
-    assert_eq!(fleet.append_as(SHIP, "reading-1", "-41 C"), Some(again));
+    fleet.settle();
+    assert_the_reading_takes_a_new_id(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHIP), "Day 1.\n-41 C");
 }
 
@@ -502,26 +511,28 @@ fn the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_e
 }
 
 #[test]
-fn the_retry_of_a_lost_edit_with_no_base_deletes_only_what_its_first_try_did() {
+fn the_retry_of_a_lost_edit_deletes_nothing() {
     let mut fleet = alone_at_sea("wind 40 kn");
     let patch = |position, deleted, inserted: &str| Splice { position, deleted, inserted: inserted.into() };
     let patches = vec![patch(0, 0, "Gale: "), patch(11, 2, "55")];
-    let request = Request::Edit { doc: Fleet::LOG.into(), id: "gale".into(), base: None, patches };
+    let request = Request::Edit { doc: Fleet::LOG.into(), id: "gale".into(), base: None, patches: patches.clone() };
     assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_))));
     fleet.flip_a_bit(SHIP, "Gale: ");
     come_home(&mut fleet, SHIP);
     fleet.insert_after(SHORE[0], "wind ", "NW ");
     fleet.settle();
-    assert!(matches!(fleet.ask(SHIP, &request), Some(Err(Rejection::BaseTooOld))));
+    assert_eq!(fleet.ask(SHIP, &request), Some(Err(Rejection::EditLost)));
     fleet.delete(SHIP, "NW ");
-    (0..2).for_each(|_| assert!(matches!(fleet.ask(SHIP, &request), Some(Ok(_)))));
+    assert_eq!(fleet.ask(SHIP, &request), Some(Err(Rejection::EditLost)));
+    assert_eq!((fleet.text(SHIP), lost_edits(&mut fleet, SHIP)), ("wind 40 kn".into(), 1));
+    let anew = Request::Edit { doc: Fleet::LOG.into(), id: "gale again".into(), base: None, patches };
+    (0..2).for_each(|_| assert!(matches!(fleet.ask(SHIP, &anew), Some(Ok(_)))));
     assert_eq!(fleet.text(SHIP), "Gale: wind 55 kn");
 }
 
 /// The soundings are typed on an old copy, and go into the journal. With its base damaged too, the ship cannot refresh that copy.
 #[test]
-#[should_panic(expected = "the old copy still shows its first try")]
-fn known_issue_a_retry_of_a_lost_edit_stands_twice_in_an_old_copy() {
+fn an_edit_that_only_an_old_copy_still_has_is_not_lost() {
     let (mut fleet, [_, ship, ..]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship]);
     fleet.splice(ship, 0..0, "Petrel. ");
@@ -532,15 +543,14 @@ fn known_issue_a_retry_of_a_lost_edit_stands_twice_in_an_old_copy() {
     fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.held()) > held);
     fleet.isolate(&[ship]);
     fleet.run_for(Duration::from_secs(60));
-    fleet.append_as(ship, "entry", " Soundings.");
+    let ids = fleet.append_as(ship, "entry", " Soundings.");
     fleet.stop(ship);
     assert!(fleet.damage(ship, Harm::Vanish, &[Kind::Base, Kind::Journal].map(|kind| Region::Slot(kind.slot(0)))));
     fleet.start(ship);
     fleet.run_for(Duration::from_secs(300));
-    assert_eq!(lost_edits(&mut fleet, ship), 1);
-    assert!(fleet.append_as(ship, "entry", " Soundings.").is_some());
-    let at_sea = fleet.text(ship);
-    come_home(&mut fleet, ship);
+    assert_eq!(lost_edits(&mut fleet, ship), 0);
+    assert_eq!(fleet.append_as(ship, "entry", " Soundings."), ids);
     assert_eq!(fleet.text(ship).matches("Soundings").count(), 1);
-    assert_eq!(at_sea.matches("Soundings").count(), 1, "the old copy still shows its first try");
+    come_home(&mut fleet, ship);
+    fleet.peers().for_each(|peer| assert_eq!(fleet.text(peer).matches("Soundings").count(), 1));
 }

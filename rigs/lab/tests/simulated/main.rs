@@ -27,6 +27,7 @@ mod promises;
 mod reach;
 mod reports;
 mod retiring;
+mod retries;
 mod returns;
 mod rules;
 mod scenarios;

@@ -1,6 +1,8 @@
 //! Damage together with other trouble: more damage, a lost cut, or a peer that can never return.
 
-use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
+use crate::damage::{
+    MATE, MOMENT, SHIP, SHORE, alone_at_sea, assert_the_reading_takes_a_new_id, at_sea, come_home, lost_edits, restart,
+};
 use crate::lost_cut::{fleet_whose_cut_is_at_sea, readings};
 use crate::reports::remove_and_outrun;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
@@ -126,17 +128,16 @@ fn a_lone_voter_is_mended_though_the_others_never_stop_typing() {
 }
 
 #[test]
-fn a_retry_of_an_edit_that_only_a_damaged_voter_had_takes_effect_once() {
+fn a_retry_of_an_edit_that_only_a_damaged_voter_had_is_refused() {
     let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
-    let ids = fleet.append_as(ada, "reading-1", "-41 C");
+    fleet.append_as(ada, "reading-1", "-41 C");
     fleet.settle();
     fleet.flip_a_bit(ada, "-41 C");
     [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
     restart(&mut fleet, ada);
     fleet.settle();
-    let again = fleet.append_as(ada, "reading-1", "-41 C");
-    assert!(again.is_some() && again != ids && lost_edits(&mut fleet, ada) == 1);
-    assert_eq!(fleet.append_as(ada, "reading-1", "-41 C"), again);
+    assert_the_reading_takes_a_new_id(&mut fleet, ada);
+    assert_eq!(lost_edits(&mut fleet, ada), 1);
     fleet.settle();
     assert!(fleet.text(ship).ends_with("Day 5.-41 C"));
 }
@@ -228,13 +229,13 @@ fn an_unfinished_delete_outlasts_the_name_of_its_document() {
 }
 
 #[test]
-fn a_retry_of_an_edit_that_went_with_a_document_that_was_given_up_takes_effect_once() {
+fn a_retry_of_an_edit_that_went_with_a_document_that_was_given_up_is_refused() {
     let (mut fleet, [ada, ship]) = Fleet::with_text([0, 1], "Day 1.");
     fleet.agree(ada, Order::SetVoters(vec![ada]));
     fleet.create(ada, "notes");
     fleet.settle();
     fleet.stop(ship);
-    let ids = fleet.append_as(ada, "reading-1", "-41 C");
+    fleet.append_as(ada, "reading-1", "-41 C");
     let notes = fleet.read(ada, "notes").unwrap();
     fleet.append_to(ada, &notes, "Once.");
     fleet.settle();
@@ -244,9 +245,7 @@ fn a_retry_of_an_edit_that_went_with_a_document_that_was_given_up_takes_effect_o
     fleet.settle();
     fleet.crash(ada, Crash::PowerLoss);
     come_home(&mut fleet, ada);
-    let again = fleet.append_as(ada, "reading-1", "-41 C");
-    assert!(again.is_some() && again != ids);
-    assert_eq!(fleet.append_as(ada, "reading-1", "-41 C"), again);
+    assert_the_reading_takes_a_new_id(&mut fleet, ada);
     fleet.retry(ada);
     fleet.settle();
     assert_eq!([fleet.text(ship), fleet.read(ship, "notes").unwrap().text], ["-41 C", "Once."]);

@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Lost, Request, State};
+use driftline_protocol::api::{Lost, Rejection, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
@@ -260,7 +260,14 @@ fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
         fleet.run_for(Duration::from_secs(600));
 
         let patches = vec![Splice { position: 5, deleted: 3, inserted: inserted.into() }];
-        fleet.ask(GATEWAY, &Request::Edit { doc: Fleet::LOG.into(), id, base: None, patches });
+        let edit = |id| Request::Edit { doc: Fleet::LOG.into(), id, base: None, patches: patches.clone() };
+        let before = fleet.text(GATEWAY);
+        let answer = fleet.ask(GATEWAY, &edit(id));
+        assert_eq!(fleet.text(GATEWAY), before);
+        if crate::damage::lost_edits(&mut fleet, GATEWAY) > 0 {
+            assert_eq!(answer, Some(Err(Rejection::EditLost)));
+            fleet.ask(GATEWAY, &edit("anew".into()));
+        }
         assert_eq!(fleet.text(GATEWAY).replace(" Calm.", ""), format!("wind {inserted}kn NNW."));
     }
 }

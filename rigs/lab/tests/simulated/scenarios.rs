@@ -250,3 +250,10 @@ fn a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_add
         assert!(report.notes["counts"][count].as_u64() > Some(0), "{count}");
     }
 }
+
+#[test]
+fn a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right() {
+    let report = run(include_str!("../../../../scenarios/markers-on-their-way.toml"), 1);
+    let others = Vec::from_iter(report.failures.iter().filter(|failure| !failure.ends_with(" markers")));
+    assert!(matches!(others[..], [late] if late.contains("at the end ship.0.0 lacks")), "{report}");
+}

@@ -16,7 +16,8 @@ impl Site {
         self.run_for(Duration::from_millis(20));
         let Peer { env, replica: Replica { documents, reports, recovery, .. }, .. } = &mut self.peers[peer];
         let (doc, id) = (documents.catalog.find("log").unwrap(), self.now.micros.to_string());
-        let result = edit::save(env, documents, reports, recovery, doc, id, Draft::Patches(None, patches));
+        let result =
+            edit::save(env, documents, reports, recovery, doc, id.as_str().into(), Draft::Patches(None, patches));
         self.peers[peer].spread_events();
         result
     }

@@ -418,7 +418,8 @@ impl Shelf {
     fn strand_in(&mut self, doc: DocId, bytes: usize) {
         let (Replica { documents, reports, recovery, .. }, draft) =
             (&mut self.replica, Draft::Append("x".repeat(bytes)));
-        let saved = edit::save(&mut self.env, documents, reports, recovery, doc, format!("{doc:?}"), draft);
+        let saved =
+            edit::save(&mut self.env, documents, reports, recovery, doc, format!("{doc:?}").as_str().into(), draft);
         let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
         self.kill(ids);
     }

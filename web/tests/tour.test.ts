@@ -1,20 +1,58 @@
+import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { newProfile } from "./support/browser";
+import { comesToSay, isUsable, newProfile, PHONE } from "./support/browser";
 import { openTour, takeStep } from "./support/demo";
 
-test("the demo's tour shows a removal and a return, by its buttons alone", async () => {
-  const page = await openTour(await newProfile());
-  const [station, ship] = ["The station", "The ship"].map((title) => page.frameLocator(`[title="${title}"]`));
-  await ship.getByText("Launch the glider").waitFor();
-  await takeStep(page, "Cut the ship’s link");
+const laptops = (page: Page) => ["The station", "The ship"].map((title) => page.frameLocator(`[title="${title}"]`));
+
+/** From the step at which the ship is offline. */
+async function followTheStory(page: Page, betweenSteps: () => Promise<unknown> = async () => {}) {
+  const [station, ship] = laptops(page);
   await ship.getByText("May be out of date").waitFor();
   await takeStep(page, "Make those edits");
   await ship.getByText("battery is flat").waitFor();
-  await station.getByText("Launch the glider").waitFor({ state: "detached" });
+  await station.getByText("from the ice edge").waitFor({ state: "detached" });
+  await comesToSay(page, "Cleanup waits for the ship");
+  await betweenSteps();
   await takeStep(page, "Remove the ship");
   await takeStep(page, "Bring the ship back");
   await station.getByText("battery is flat").waitFor();
+  await betweenSteps();
   await takeStep(page, "Show the ship’s report");
-  expect(await ship.locator(".passage.moved mark").textContent()).toContain("battery is flat");
-  expect(await ship.locator(".passage.kept mark").textContent()).toContain("humpbacks");
+  const report = ship.locator(".report section").first();
+  expect(await report.locator(".passage.moved mark").textContent()).toContain("battery is flat");
+  expect(await report.locator(".passage.kept mark").textContent()).toContain("humpbacks");
+}
+
+test("the demo's tour shows a removal and a return, by its buttons alone", async () => {
+  const page = await openTour(await newProfile());
+  const [, ship] = laptops(page);
+  await ship.getByText("Launch the glider").waitFor();
+  await takeStep(page, "Cut the ship’s link");
+  await followTheStory(page);
+
+  await page.setViewportSize(PHONE.viewport);
+  await takeStep(page, "Start again");
+  await ship.getByText("Launch the glider").click();
+  expect(await ship.getByText("battery is flat").count()).toBe(0);
+  await isUsable(page);
+});
+
+test("its story holds through typing, Restore, double clicks and reloads", async () => {
+  const page = await openTour(await newProfile());
+  const [station, ship] = laptops(page);
+  await takeStep(page, "Cut the ship’s link");
+  await takeStep(page, "Restore the link");
+  await takeStep(page, "Cut the ship’s link");
+  await takeStep(page, "Make those edits");
+  await comesToSay(page, "Cleanup waits for the ship");
+  await takeStep(page, "Restore the link");
+  await takeStep(page, "Start again");
+
+  await ship.getByText("day-2.md").waitFor();
+  await station.getByText("Launch the glider").click();
+  await page.keyboard.type(" Or later.");
+  await page.getByRole("button", { name: "Cut the ship’s link" }).click();
+  await page.getByRole("button", { name: "Make those edits" }).dispatchEvent("click", { detail: 2 });
+  await followTheStory(page, () => page.reload());
 });

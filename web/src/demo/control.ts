@@ -1,8 +1,8 @@
-// The demo's fleet, and what the tour does to it. Edits go through the two peers' ordinary API.
+// The demo's fleet, and what the tour does to its links.
 
-import { type Address, ask, askAt, docPath, freshId } from "../peer/api";
-import type { Patch, Snapshot, Status } from "../peer/types";
-import { countCodePoints } from "../sync/positions";
+import { signal } from "@preact/signals";
+import { type Address, ask } from "../peer/api";
+import type { Status } from "../peer/types";
 
 export interface Site {
   name: string;
@@ -18,51 +18,22 @@ export interface Demo {
   sites: Site[];
 }
 
-export const DOC = "plans/today.md";
+export const demo = signal<Demo>();
 
-const CANCELLED = "- Launch the glider from the ice edge at 14:00.\n";
-const PLAN = `# Today\n\n- Read the tide gauge at 08:00.\n${CANCELLED}- Radio check at 20:00.\n`;
+/** How many commands have been answered. A look that began before one of them may be out of date. */
+let commands = 0;
 
 export function sides({ sites }: Demo): { station: Site; ship: Site } {
   return { station: sites.find(({ ship }) => !ship)!, ship: sites.find(({ ship }) => ship)! };
 }
 
-export function command(site: Site, verb: "cut" | "restore" | "remove" | "return"): Promise<Demo> {
-  return ask("POST", `/demo/sites/${encodeURIComponent(site.name)}/${verb}`);
+export async function look(): Promise<void> {
+  const before = commands;
+  const seen = await ask<Demo>("GET", "/demo").catch(() => undefined);
+  if (seen && commands === before) demo.value = seen;
 }
 
-/** Makes sure that the plan has the line which the tour will take out. */
-export async function writePlan(station: Site): Promise<void> {
-  await askAt(station.peers[0], "PUT", docPath(DOC));
-  await edit(station, (text) =>
-    text.includes(CANCELLED) ? [] : [[countCodePoints(text), 0, text ? CANCELLED : PLAN]],
-  );
-}
-
-/** Waits a few seconds at most: the tour works without it, only with less to show. */
-export async function awaitPlan(ship: Site): Promise<void> {
-  for (let tries = 0; tries < 100; tries++) {
-    const snapshot = await askAt<Snapshot>(ship.peers[0], "GET", docPath(DOC)).catch(() => undefined);
-    if (snapshot?.text.includes(CANCELLED)) return;
-    await new Promise((resolve) => setTimeout(resolve, 200));
-  }
-}
-
-/** The station deletes a line, while the ship adds to that very line and writes another. */
-export async function disagree(station: Site, ship: Site): Promise<void> {
-  await edit(station, (text) => atCancelled(text, (position) => [position, CANCELLED.length, ""]));
-  await edit(ship, (text) => [[countCodePoints(text), 0, "- Two humpbacks off the port bow.\n"]]);
-  const note = "- The glider’s battery is flat.\n";
-  await edit(ship, (text) => atCancelled(text, (position) => [position + CANCELLED.length, 0, note]));
-}
-
-function atCancelled(text: string, patch: (position: number) => Patch): Patch[] {
-  const offset = text.indexOf(CANCELLED);
-  return offset < 0 ? [] : [patch(countCodePoints(text.slice(0, offset)))];
-}
-
-async function edit({ peers: [peer] }: Site, change: (text: string) => Patch[]): Promise<void> {
-  const { text, version } = await askAt<Snapshot>(peer, "GET", docPath(DOC));
-  const patches = change(text);
-  if (patches.length > 0) await askAt(peer, "POST", `${docPath(DOC)}/edits`, { id: freshId(), base: version, patches });
+export async function command(site: Site, verb: "cut" | "restore" | "remove" | "return"): Promise<void> {
+  demo.value = await ask<Demo>("POST", `/demo/sites/${encodeURIComponent(site.name)}/${verb}`);
+  commands++;
 }

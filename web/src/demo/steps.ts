@@ -1,76 +1,93 @@
-// The tour's story. Each step says what to look at, and its button leads to the next.
+// The tour's story. Each step says what to look at, and its button leads on. The visitor can also work the link, here
+// or in the terminal, so the ship's state has the last word on which step is shown.
 
-import { docLink } from "../route";
-import { awaitPlan, command, disagree, DOC, type Site, writePlan } from "./control";
+import { command, type Site } from "./control";
+import { disagree, sharePlan } from "./plan";
+
+export type StepName = "together" | "apart" | "waiting" | "removed" | "returning" | "report" | "astray";
+
+export interface Stage {
+  doc: string;
+  station: Site;
+  ship: Site;
+}
 
 export interface Step {
   title: string;
   text: string;
-  /** The page that each laptop is turned to. */
-  station: string;
-  ship: string;
+  /** The page that each laptop is turned to, if not the plan. */
+  pages?: { station?: string; ship?: string };
   button: string;
-  act: (station: Site, ship: Site) => Promise<unknown>;
-  /** What has yet to happen before the next step has something to show. */
-  waitingFor?: (station: Site, ship: Site) => string | false;
+  /** Returns the next step, unless that is left to `overtakenBy`. Without it, the button begins a new round. */
+  act?: (stage: Stage) => Promise<StepName | void>;
+  /** What has yet to happen before the button can be pressed. */
+  waitingFor?: (stage: Stage) => string | false;
+  /** The step to show instead, if this one's words are no longer true of the ship. */
+  overtakenBy?: (ship: Site) => StepName | false;
 }
 
-const PLAN = docLink(DOC);
+function awaitingShip({ ship }: Stage): string | false {
+  if (ship.cut) return "Restore the link to go on.";
+  return (ship.removed || ship.peers.some(({ state }) => state !== "member")) && "The ship is catching up…";
+}
 
-export const STEPS: Step[] = [
-  {
+export const STEPS: Record<StepName, Step> = {
+  together: {
     title: "Two laptops, one document",
     text: "These are real peers, with no server between them. Type on either side, and watch the line at the bottom: saved on this laptop, reached another site, held by everyone.",
-    station: PLAN,
-    ship: PLAN,
     button: "Cut the ship’s link",
-    act: (_station, ship) => awaitPlan(ship).then(() => command(ship, "cut")),
+    act: ({ doc, station, ship }) => sharePlan(doc, station, ship).then(() => command(ship, "cut")),
+    overtakenBy: (ship) => ship.cut && "apart",
   },
-  {
+  apart: {
     title: "The ship is offline, and nobody stops writing",
     text: "Each edit is safe on its own laptop. Now let the two sides disagree: the station deletes the glider’s launch, while the ship adds a note just under it.",
-    station: PLAN,
-    ship: PLAN,
     button: "Make those edits",
-    act: disagree,
+    act: async ({ doc, station, ship }) => ((await disagree(doc, station, ship)) ? "waiting" : "astray"),
+    overtakenBy: (ship) => (ship.removed ? "astray" : !ship.cut && "together"),
   },
-  {
+  waiting: {
     title: "Cleanup waits for the ship",
     text: "The deleted line left markers, because the ship may still be writing next to it. Every laptop keeps them until the ship is heard from. If that could take months, an operator removes it.",
-    station: PLAN,
-    ship: PLAN,
     button: "Remove the ship",
-    act: (_station, ship) => command(ship, "remove"),
+    act: ({ ship }) => command(ship, "remove"),
+    overtakenBy: (ship) => (ship.removed ? "removed" : !ship.cut && "astray"),
   },
-  {
+  removed: {
     title: "The fleet moves on",
     text: "With the ship out of the roster, the markers go. The place where the ship wrote its note no longer exists anywhere but on board.",
-    station: "#/fleet",
-    ship: PLAN,
+    pages: { station: "#/fleet" },
     button: "Bring the ship back",
-    act: (_station, ship) => command(ship, "return"),
-    waitingFor: (station) => station.peers[0].markers !== 0 && "The markers are about to go…",
+    act: ({ ship }) => command(ship, "return"),
+    waitingFor: ({ station }) => station.peers[0].markers !== 0 && "The markers are about to go…",
+    overtakenBy: (ship) => !ship.cut && "returning",
   },
-  {
+  returning: {
     title: "The ship returns",
     text: "It learns that it was removed, is let in again, and catches up. Then its edits are fitted into the text as it is now, and both sides agree again.",
-    station: PLAN,
-    ship: PLAN,
     button: "Show the ship’s report",
-    act: async () => {},
-    waitingFor: (_station, ship) => (ship.removed || ship.peers[0].state !== "member") && "The ship is catching up…",
+    act: async () => "report",
+    waitingFor: awaitingShip,
   },
-  {
+  report: {
     title: "Nothing is lost silently",
     text: "The ship’s user is told what happened, which edits kept their place, and which had to move. That is the whole idea.",
-    station: PLAN,
-    ship: "#/report",
+    pages: { ship: "#/report" },
     button: "Start again",
-    act: writePlan,
+    waitingFor: awaitingShip,
   },
-];
+  astray: {
+    title: "You have taken the story another way",
+    text: "Whatever either side writes is merged once the ship is in contact. To see a note outlive the line that it was written under, start again with a new plan.",
+    button: "Start again",
+    waitingFor: awaitingShip,
+  },
+};
 
-/** After a reload, the tour picks up where the fleet is. */
-export function stepFor(ship: Site): number {
-  return ship.removed ? 3 : ship.cut ? 1 : 0;
+/** The numbered ones. */
+export const STORY = Object.keys(STEPS).filter((name) => name !== "astray");
+
+export function stepFor(name: StepName, ship: Site): StepName {
+  const next = STEPS[name].overtakenBy?.(ship);
+  return next ? stepFor(next, ship) : name;
 }

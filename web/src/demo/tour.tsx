@@ -1,27 +1,58 @@
 // The guided page of `driftline demo`: two real peers side by side, and the link between them.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, number } from "../format";
 import { Empty } from "../parts/empty";
-import { useAction } from "../parts/hooks";
-import { usePolled } from "../peer/polling";
+import { once, useAction } from "../parts/hooks";
+import { repeat } from "../peer/polling";
+import { docLink } from "../route";
+import { browserStore, Shelf } from "../storage";
 import icon from "../style/icon.svg";
-import { command, type Demo, sides, type Site, writePlan } from "./control";
-import { stepFor, STEPS } from "./steps";
+import { command, demo, look, sides, type Site } from "./control";
+import { planName, writePlan } from "./plan";
+import { stepFor, type StepName, STEPS, STORY } from "./steps";
+
+interface Progress {
+  /** A token of the fleet that this is about. The next demo is served from the same address. */
+  fleet: string | null;
+  round: number;
+  step: StepName;
+}
+
+const shelf = new Shelf<Progress>(browserStore(), "driftline.tour.");
 
 export function Tour() {
-  const demo = usePolled<Demo>("/demo", 500);
-  if (demo) return <Guide {...sides(demo)} />;
+  useEffect(() => repeat(look, 500), []);
+  if (demo.value) return <Guide {...sides(demo.value)} />;
   return <Empty title="Waiting for the demo">If this stays, open the address that the demo printed.</Empty>;
 }
 
+/** It outlasts a reload. */
+function useProgress(fleet: string | null, ship: Site): [Progress, (step: StepName, round: number) => void] {
+  const [reached, setReached] = useState<Progress>(() => {
+    const stored = shelf.get("progress");
+    return stored?.fleet === fleet ? stored : { fleet, round: 1, step: "together" };
+  });
+  const progress = { ...reached, step: stepFor(reached.step, ship) };
+  useLayoutEffect(() => {
+    shelf.put("progress", progress);
+    if (progress.step !== reached.step) setReached(progress);
+  }, [progress.step, reached]);
+  return [progress, (step, round) => setReached({ fleet, round, step })];
+}
+
 function Guide({ station, ship }: { station: Site; ship: Site }) {
-  const [index, setIndex] = useState(() => stepFor(ship));
+  const [{ step: name, round }, goTo] = useProgress(station.peers[0].token, ship);
   const action = useAction();
-  const step = STEPS[index];
-  const waitingFor = step.waitingFor?.(station, ship);
-  useEffect(() => void (index === 0 && action.run(() => writePlan(station))), []);
-  const next = () => action.run(() => step.act(station, ship).then(() => setIndex((index + 1) % STEPS.length)));
+  const [step, doc] = [STEPS[name], planName(round)];
+  const waitingFor = step.waitingFor?.({ doc, station, ship });
+  useLayoutEffect(() => void (name === "together" && action.run(() => writePlan(doc, station))), []);
+  async function next() {
+    if (!step.act) return writePlan(planName(round + 1), station).then(() => goTo("together", round + 1));
+    const next = await step.act({ doc, station, ship });
+    if (next) goTo(next, round);
+  }
+  const toggleLink = () => (name === "together" ? next() : command(ship, ship.cut ? "restore" : "cut"));
   return (
     <main class="tour">
       <header class="guide">
@@ -29,14 +60,20 @@ function Guide({ station, ship }: { station: Site; ship: Site }) {
         <div aria-live="polite">
           <h1>
             {step.title}{" "}
-            <small>
-              {index + 1} of {STEPS.length}
-            </small>
+            {STORY.includes(name) && (
+              <small>
+                {STORY.indexOf(name) + 1} of {STORY.length}
+              </small>
+            )}
           </h1>
           <p>{step.text}</p>
         </div>
         <div class="next">
-          <button class="primary" aria-disabled={action.isBusy} onClick={next}>
+          <button
+            class="primary"
+            aria-disabled={action.isBusy || !!waitingFor}
+            onClick={once(() => waitingFor || action.run(next))}
+          >
             {step.button}
           </button>
           <small class={action.error ? "error" : ""} role="status">
@@ -44,19 +81,23 @@ function Guide({ station, ship }: { station: Site; ship: Site }) {
           </small>
         </div>
       </header>
-      <Laptop site={station} role="The station" page={step.station} />
-      <Link ship={ship} />
-      <Laptop site={ship} role="The ship" page={step.ship} />
+      <Laptop site={station} role="The station" step={name} page={step.pages?.station ?? docLink(doc)} />
+      <Link ship={ship} toggle={() => action.run(toggleLink)} />
+      <Laptop site={ship} role="The ship" step={name} page={step.pages?.ship ?? docLink(doc)} />
     </main>
   );
 }
 
-function Laptop({ site, role, page }: { site: Site; role: string; page: string }) {
+function Laptop({ site, role, step, page }: { site: Site; role: string; step: StepName; page: string }) {
   const [{ url, token, markers }] = site.peers;
-  const firstPage = useRef(page).current;
-  const hasMoved = useRef(false);
-  hasMoved.current ||= page !== firstPage;
-  const fragment = hasMoved.current ? page : `#${new URLSearchParams({ token: token!, to: page.slice(1) })}`;
+  const frame = useRef<HTMLIFrameElement>(null);
+  const signIn = useRef(`${url}/#${new URLSearchParams({ token: token!, to: page.slice(1) })}`).current;
+  const [isLoaded, setLoaded] = useState(false);
+  // The visitor may have wandered off on this laptop, so every step turns it to its page.
+  useEffect(
+    () => void (isLoaded && frame.current!.contentWindow!.location.replace(`${url}/${page}`)),
+    [step, page, isLoaded],
+  );
   return (
     <section class="laptop">
       <div class="heading">
@@ -65,24 +106,20 @@ function Laptop({ site, role, page }: { site: Site; role: string; page: string }
         </h2>
         <span class={`tag ${markers ? "held" : ""}`}>{count(markers ?? 0, "marker")}</span>
       </div>
-      <iframe title={role} src={`${url}/${fragment}`} allow="clipboard-write" />
+      <iframe title={role} ref={frame} src={signIn} onLoad={() => setLoaded(true)} allow="clipboard-write" />
     </section>
   );
 }
 
-function Link({ ship }: { ship: Site }) {
-  const action = useAction();
-  const toggle = () => action.run(() => command(ship, !ship.cut ? "cut" : ship.removed ? "return" : "restore"));
+function Link({ ship, toggle }: { ship: Site; toggle: () => void }) {
   return (
     <div class={`link ${ship.cut ? "cut" : ""}`}>
       <b>{ship.cut ? "Link cut" : "Satellite"}</b>
       <hr />
       <small>
-        {number(ship.kbit)} kbit/s
-        <br />
-        {number(ship.rtt_ms)} ms
+        <span>{number(ship.kbit)} kbit/s</span> <span>{number(ship.rtt_ms)} ms</span>
       </small>
-      <button class="quiet" aria-label={ship.cut ? "Restore the link" : "Cut the link"} onClick={toggle}>
+      <button class="quiet" aria-label={ship.cut ? "Restore the link" : "Cut the link"} onClick={once(toggle)}>
         {ship.cut ? "Restore" : "Cut"}
       </button>
     </div>

@@ -1,0 +1,78 @@
+// The document that the tour's story is about. Its visitor may type in it at any time.
+
+import { askAt, docPath, freshId, Problem } from "../peer/api";
+import type { Patch, Snapshot } from "../peer/types";
+import { countCodePoints } from "../sync/positions";
+import type { Site } from "./control";
+
+const LAUNCH = "- Launch the glider from the ice edge at 14:00.\n";
+const PLAN = `# Today\n\n- Read the tide gauge at 08:00.\n${LAUNCH}- Radio check at 20:00.\n`;
+const NOTE = "- The glider’s battery is flat.\n";
+
+/** That line, however it has been changed, as long as something of it is left. */
+const LAUNCH_LINES = ["Launch", "glider", "ice edge", "14:00"].map((words) => new RegExp(`^.*${words}.*\\n?`, "m"));
+
+const PATIENCE_MS = 30_000;
+
+/** Each round of the tour has a new one, so the last round's typing stays as it is. */
+export const planName = (round: number) => (round === 1 ? "plans/today.md" : `plans/day-${round}.md`);
+
+/** Makes sure that the plan has the line which the tour will take out. */
+export async function writePlan(doc: string, station: Site): Promise<void> {
+  await askAt(station.peers[0], "PUT", docPath(doc));
+  await edit(doc, station, (text) => (findLaunch(text) ? [] : [lineAt(text, text.length, text ? LAUNCH : PLAN)]));
+}
+
+/** And that the ship has it too. */
+export async function sharePlan(doc: string, station: Site, ship: Site): Promise<void> {
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline;) {
+    await writePlan(doc, station);
+    const [ashore, aboard] = await Promise.all([station, ship].map((site) => launchAt(doc, site)));
+    if (ashore !== undefined && ashore === aboard) return;
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+  throw new Problem("busy", "The plan has not reached the ship. Is the station’s link cut?");
+}
+
+/**
+ * The station deletes a line, unless the visitor has, while the ship adds one right under it and another elsewhere.
+ * False if the visitor has deleted it on the ship.
+ */
+export async function disagree(doc: string, station: Site, ship: Site): Promise<boolean> {
+  const isNoted = await edit(doc, ship, (text) => {
+    const line = findLaunch(text);
+    return line ? [lineAt(text, line.index + line[0].length, NOTE)] : [];
+  });
+  if (!isNoted) return false;
+  await edit(doc, ship, (text) => [
+    lineAt(text, text.endsWith(NOTE) ? 0 : text.length, "- Two humpbacks off the port bow.\n"),
+  ]);
+  await edit(doc, station, (text) => {
+    const line = findLaunch(text);
+    return line ? [[countCodePoints(text.slice(0, line.index)), countCodePoints(line[0]), ""]] : [];
+  });
+  return true;
+}
+
+function findLaunch(text: string): RegExpExecArray | undefined {
+  return LAUNCH_LINES.map((line) => line.exec(text)).find((match) => match !== null);
+}
+
+async function launchAt(doc: string, { peers: [peer] }: Site): Promise<string | undefined> {
+  const snapshot = await askAt<Snapshot>(peer, "GET", docPath(doc)).catch(() => undefined);
+  return snapshot && findLaunch(snapshot.text)?.[0];
+}
+
+/** Inserts `line` on a line of its own. */
+function lineAt(text: string, offset: number, line: string): Patch {
+  const before = text.slice(0, offset);
+  return [countCodePoints(before), 0, /[^\n]$/.test(before) ? `\n${line}` : line];
+}
+
+/** False if `change` finds nothing to do. */
+async function edit(doc: string, { peers: [peer] }: Site, change: (text: string) => Patch[]): Promise<boolean> {
+  const { text, version } = await askAt<Snapshot>(peer, "GET", docPath(doc));
+  const patches = change(text);
+  if (patches.length > 0) await askAt(peer, "POST", `${docPath(doc)}/edits`, { id: freshId(), base: version, patches });
+  return patches.length > 0;
+}

@@ -17,10 +17,13 @@ export function followRoute(): void {
   route.value = { path: path || "/", query: new URLSearchParams(query), visit: history.state };
 }
 
-/** `text` is to be selected where it stands nearest to `position`, which counts code points. */
-export function docLink(name: string, position?: number, text = ""): string {
-  const selection = position === undefined ? "" : `&${new URLSearchParams({ at: `${position}`, text })}`;
-  return `#/doc?name=${encodeURIComponent(name)}${selection}`;
+export function docLink(name: string): string {
+  return `#/doc?name=${encodeURIComponent(name)}`;
+}
+
+/** Points out the text from the first of these characters to the last. */
+export function passageLink(name: string, ids: string[]): string {
+  return `${docLink(name)}&ids=${ids.join()}`;
 }
 
 /** `anchor` names a heading to scroll to. */

@@ -3,7 +3,7 @@ import { dirname, join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { folderLink } from "../src/route";
-import { isUsable, newProfile, PHONE, visit } from "./support/browser";
+import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
 import { lonePeer, type Peer, scratchFolder } from "./support/fleet";
 
 const NAMES = ["logs/day 10/a.md", "logs/day 9/night/b.md", "logs/c.md", "logs old/d.md", "welcome.md"];
@@ -85,4 +85,53 @@ test("on a phone, names and hits are shown whole, and the folders are behind a b
   await list(page).toHaveLength(6);
   expect(await cutShort()).toEqual([]);
   await isUsable(page);
+});
+
+const days = (count: number) => Array.from({ length: count }, (_, index) => `logs/day-${index + 1}.md`);
+
+test.each([
+  ["the list", "#/"],
+  ["a search", "#/?q=pack"],
+])("%s leads past 50 documents, and Back returns to it as it was left", async (_name, link) => {
+  const page = await visit(await peerWith(days(120)), link);
+  await page.getByRole("button", { name: "Show more" }).click();
+  const row = page.locator(".listing").nth(90);
+  await row.hover();
+  const place = await row.boundingBox();
+  await row.click();
+  await page.locator(".cm-content").waitFor();
+  await page.goBack();
+  await expect.poll(() => row.boundingBox()).toEqual(place);
+});
+
+test("day 11 comes before day 100, by name and among those changed together", async () => {
+  const profile = await newProfile();
+  const json = days(120)
+    .sort()
+    .map((name) => ({ name, changed: name.includes("-7.") ? 600 : 0, live_bytes: 0 }));
+  await profile.route("**/v1/docs", (route) => route.fulfill({ json }));
+  const page = await visit(await lonePeer(), "#/", profile);
+  const first = () => expect.poll(async () => (await page.locator(".listing b").allTextContents()).slice(0, 3));
+  await first().toEqual(["day-7.md", "day-1.md", "day-2.md"]);
+  await page.getByRole("button", { name: "A to Z" }).click();
+  await page.reload();
+  await first().toEqual(["day-1.md", "day-2.md", "day-3.md"]);
+});
+
+test("a new document's name is typed behind its folder", async () => {
+  const peer = await peerWith(NAMES);
+  const page = await visit(peer, folderLink("logs"));
+  await page.getByRole("button", { name: "New document" }).click();
+  await page.locator("dialog input:focus").waitFor();
+  await page.keyboard.type("ice.md\n");
+  await peer.comesToShow("logs/ice.md", "");
+});
+
+test("a list that the peer cannot give says why", async () => {
+  const peer = await lonePeer();
+  const page = await visit(peer, "#/fleet");
+  await comesToSay(page, "Members in contact");
+  await peer.kill();
+  await page.getByRole("link", { name: "Documents" }).click();
+  await comesToSay(page, "Waiting for Driftline");
 });

@@ -29,3 +29,15 @@ test("a hit selects its words, though the text has changed since the search", as
   await page.locator(".hit").click();
   await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("swarm");
 });
+
+test("Enter opens a phrase where it was found, though the same words have since been written nearer its old place", async () => {
+  const peer = await lonePeer();
+  await peer.create("krill.md", "Dense swarm at 40 m.");
+  const page = await visit(peer);
+  await page.locator("#search").fill("dense swarm");
+  await page.locator("[data-words='dense swarm']").waitFor();
+  await peer.edit("krill.md", [0, 0, "Dense swarm at 10 m.\n"]);
+  await page.keyboard.press("Enter");
+  const selected = () => [getSelection()!.toString(), getSelection()!.anchorNode?.textContent];
+  await expect.poll(() => page.evaluate(selected)).toEqual(["Dense swarm", "Dense swarm at 40 m."]);
+});

@@ -3,10 +3,11 @@ import { count, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { ask, explain, Problem } from "../peer/api";
 import type { Found } from "../peer/types";
-import { docLink } from "../route";
+import { docLink, passageLink } from "../route";
 import { countCodePoints } from "../sync/positions";
+import { useRemembered } from "../visit";
 
-const LIMIT = 50;
+const AT_FIRST = 50;
 /** The peer cuts a hit's line off at this many characters on each side. */
 const CONTEXT = 40;
 const RETRY_MS = 1500;
@@ -16,22 +17,24 @@ const isTooEarly = (error: unknown) => error instanceof Problem && error.code ==
 const ellipsis = (context: string) => (countCodePoints(context) < CONTEXT ? "" : "…");
 
 export function SearchResults({ words }: { words: string }) {
-  const [answer, setAnswer] = useState<{ words: string; found: Found[]; error?: string }>();
+  const [limit, setLimit] = useRemembered("results", AT_FIRST);
+  const [answer, setAnswer] = useState<{ words: string; limit: number; found: Found[]; error?: string }>();
   // One search at a time: whatever is typed meanwhile is asked for when the answer comes.
   const isAsking = useRef(false);
   useLayoutEffect(() => {
-    if (isAsking.current || answer?.words === words) return;
+    if (isAsking.current || (answer?.words === words && answer.limit === limit)) return;
     isAsking.current = true;
-    void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}&unread=true`)
+    // One more tells whether there are more.
+    void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${limit + 1}&unread=true`)
       .then(
-        (found) => ({ words, found }),
-        (error) => ({ words, found: [], error: isTooEarly(error) ? CATCHING_UP : explain(error) }),
+        (found) => ({ words, limit, found }),
+        (error) => ({ words, limit, found: [], error: isTooEarly(error) ? CATCHING_UP : explain(error) }),
       )
       .then((answer) => {
         isAsking.current = false;
         setAnswer(answer);
       });
-  }, [words, answer]);
+  }, [words, limit, answer]);
 
   useEffect(() => {
     if (!answer?.error) return;
@@ -43,6 +46,7 @@ export function SearchResults({ words }: { words: string }) {
   const { error } = answer;
   const found = answer.found.filter(({ unread }) => !unread);
   const unread = answer.found.filter(({ unread }) => unread).map(({ name }) => name);
+  const hasMore = found.length > answer.limit;
   const leftOut = unread.length > 0 && `Not searched, since this laptop waits for the rest: ${unread.join(", ")}`;
   if (error) return <Empty title="Cannot search just now">{error}</Empty>;
   if (found.length === 0 && leftOut) return <Empty title="Nothing found so far">{leftOut}</Empty>;
@@ -50,19 +54,19 @@ export function SearchResults({ words }: { words: string }) {
   return (
     <section data-words={answer.words}>
       <p class="faint caption" role="status">
-        {found.length === LIMIT ? `The best ${LIMIT} documents` : count(found.length, "document")}
+        {hasMore ? `The best ${count(answer.limit, "document")}` : count(found.length, "document")}
       </p>
       {leftOut && <p class="caption">{leftOut}</p>}
       <ul class="rows card">
-        {found.map(({ name, matches, hits }) => (
+        {found.slice(0, answer.limit).map(({ name, matches, hits, best }) => (
           <li key={name}>
-            <a class="listing" href={docLink(name)}>
+            <a class="listing" href={best === null ? docLink(name) : passageLink(name, hits[best].ids)}>
               <b>{splitName(name).file}</b>
               <span class="faint">{splitName(name).folder}</span>
               <small>{matches === 0 ? "in its name" : count(matches, "match", "matches")}</small>
             </a>
-            {hits.map(({ position, before, text, after }) => (
-              <a class="hit" href={docLink(name, position, text)}>
+            {hits.map(({ ids, before, text, after }) => (
+              <a class="hit" href={passageLink(name, ids)}>
                 {ellipsis(before) + before}
                 <mark>{text}</mark>
                 {after + ellipsis(after)}
@@ -71,6 +75,11 @@ export function SearchResults({ words }: { words: string }) {
           </li>
         ))}
       </ul>
+      {hasMore && (
+        <button class="quiet more" onClick={() => setLimit(answer.limit * 4)}>
+          Show more
+        </button>
+      )}
     </section>
   );
 }

@@ -7,9 +7,10 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Patch } from "../src/peer/types";
 import { docLink } from "../src/route";
+import { formatSpan, parseSpan, Runs } from "../src/sync/runs";
 import { becomesSaved, newProfile, visit } from "./support/browser";
 import { Chance } from "./support/chance";
-import { lonePeer, scratchFolder, stationAndShip } from "./support/fleet";
+import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
 
 const FRAME_MS = 1000 / 60;
 const DOC = "season.md";
@@ -18,6 +19,11 @@ const chance = new Chance(Date.now());
 const syllables = ["ka", "ri", "lo", "sn", "ow", "ice", "flo", "e", "dri", "ft", "pe", "tre", "gal", "mo", "ur", "se"];
 const vocabulary = Array.from({ length: 5000 }, () => [1, 2, 3].map(() => chance.pick(syllables)).join(""));
 const word = () => vocabulary[chance.below(1 + chance.below(vocabulary.length))];
+
+async function linkAt(peer: Peer, position: number): Promise<string> {
+  const { runs } = await peer.ask<{ runs: string[] }>("POST", `/docs/${DOC}/compare`, { earlier: null, runs: true });
+  return `${docLink(DOC)}&after=${formatSpan(Runs.of(runs.map(parseSpan)).slice(position - 1, position)[0])}`;
+}
 
 function logbook(length: number): string {
   let text = "";
@@ -92,9 +98,9 @@ test("a 1 MB document opens in under a second, and takes typing within a frame",
     ["at the end", length, false],
     ["in the middle, coloured by author", length >> 1, true],
   ] as const) {
-    const page = await visit(ship, docLink(DOC, position));
+    const page = await visit(ship, await linkAt(ship, position));
     if (withAuthors) await page.getByRole("button", { name: "Authors" }).click();
-    await page.locator(".cm-content").focus();
+    await page.locator(".cm-content").press("Enter");
     const keys = await page.evaluateHandle(timeKeys);
     let isTyping = true;
     const edits: Promise<void>[] = [];
@@ -126,10 +132,10 @@ test("a 1 MB document that has been edited all over opens in under a second too"
   }
   const opens = [];
   for (let round = 0; round < 10; round++) {
-    const page = await visit(peer, docLink(DOC, 500_000));
+    const page = await visit(peer, await linkAt(peer, 500_000));
     opens.push(await drawnAt(page, ".cm-line"));
     if (round === 0) {
-      await page.locator(".cm-content").focus();
+      await page.locator(".cm-content").press("Enter");
       const keys = await page.evaluateHandle(timeKeys);
       await page.keyboard.type(Array.from({ length: 40 }, word).join(" "), { delay: 50 });
       expect.soft(show("work for a key among 200,000 runs", (await keys.jsonValue()).work)).toBeLessThan(FRAME_MS);

@@ -14,6 +14,7 @@ test("a loss is shown until its user dismisses it", async () => {
   const page = await visit(peer);
   await page.getByRole("link", { name: "See what was lost" }).click();
   await comesToSay(page, /Some receipts or reports were damaged/);
+  expect(await page.locator("body").innerText()).not.toContain("driftline losses");
   await isUsable(page);
   await page.getByRole("button", { name: "Dismiss" }).click();
   await comesToSay(page, "Nothing is lost");

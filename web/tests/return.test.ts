@@ -1,6 +1,6 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import type { Fleet, Report, Status } from "../src/peer/types";
+import type { Fleet, Reordering, Report, Status } from "../src/peer/types";
 import { comesToSay, comesToShow, newProfile, openDoc, visit } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
@@ -135,16 +135,19 @@ async function withReport(rewrite = (fleet: Fleet) => fleet) {
   };
   const [status, fleet] = [await peer.status(), rewrite(await peer.ask<Fleet>("GET", "/fleet"))];
   const profile = await newProfile();
+  const reorderings: Reordering[] = [];
   const statusNow = (): Status => ({
     ...status,
     reports: 1,
+    reorderings: reorderings.length,
     reports_digest: report.outcome,
     uptime_seconds: Date.now() / 1000,
   });
   await profile.route("**/v1/status*", (route) => route.fulfill({ json: statusNow() }));
   await profile.route("**/v1/reports", (route) => route.fulfill({ json: [report] }));
   await profile.route("**/v1/fleet", (route) => route.fulfill({ json: fleet }));
-  return { peer, report, open: (link: string) => visit(peer, link, profile) };
+  await profile.route("**/v1/reorderings", (route) => route.fulfill({ json: reorderings }));
+  return { peer, report, reorderings, open: (link: string) => visit(peer, link, profile) };
 }
 
 test("a provisional report is shown as such until it is settled", async () => {
@@ -181,4 +184,49 @@ test("refused text that was added at the end and deleted can be added again", as
     await peer.comesToShow(DOC, "Calm.\nCalm.\n");
     await peer.edit(DOC, [5, 7, ""]);
   }
+});
+
+test("the report remembers that refused text was added, though it has been corrected since", async () => {
+  const { peer, report, open } = await withReport();
+  report.outcome = "refused";
+  const page = await open("#/report");
+  await page.getByRole("button", { name: "Add at the end" }).click();
+  await page.getByRole("link", { name: "Go there" }).click();
+  await peer.edit(DOC, [10, 1, "!"]);
+  await comesToShow(page, "Calm.\nCalm!\n");
+  await page.goBack();
+  await page.reload();
+  await comesToSay(page, "You have added this text at the end");
+  expect(await page.getByRole("button", { name: "Add" }).count()).toBe(0);
+});
+
+test("reports that may be from an earlier removal are not put down to the last", async () => {
+  const { open } = await withReport((fleet) => {
+    const removal = { ...fleet.history[0], event: "removed", by: "cy" } as const;
+    return {
+      ...fleet,
+      history: [
+        { ...removal, epoch: 2 },
+        { ...removal, epoch: 4, reason: "in dock" },
+      ],
+    };
+  });
+  expect(await (await open("#/report")).locator(".story").textContent()).toContain("removed 2 times");
+});
+
+test("text that has changed its order is announced, shown both ways, and found by its ids", async () => {
+  const { peer, report, reorderings, open } = await withReport();
+  const [before, after] = [
+    ["Gale.", "Calm."],
+    ["Calm.", "Gale."],
+  ];
+  reorderings.push({ number: 1, at: 0, doc: DOC, kind: "swapped", before, after, position: 0, ids: report.ids });
+  const page = await open("#/");
+  await page.getByRole("link", { name: "See which" }).click();
+  await expect.poll(() => page.locator(".reordered .excerpt").allTextContents()).toEqual([...before, ...after]);
+  await page.getByRole("button", { name: "Mark as read" }).click();
+  await peer.edit(DOC, [0, 0, "Noon. "]);
+  await page.locator(".reordered").getByRole("link", { name: "Go there" }).click();
+  await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("Calm.");
+  expect(await page.locator(".notice").count()).toBe(0);
 });

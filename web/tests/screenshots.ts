@@ -1,8 +1,9 @@
-// `make screenshots`: every state of the page, on real peers, in light, in dark and on a small screen.
+// `make screenshots`: every state of the page, on real peers, in light, in dark, on a phone and on paper.
 // Each is also checked for contrast, labels and width.
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
+import { docPath } from "../src/peer/api";
 import { docLink, folderLink, previewLink } from "../src/route";
 import type { Fleet } from "../src/peer/types";
 import { comesToSay, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
@@ -10,18 +11,18 @@ import { openTour, takeStep } from "./support/demo";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const LOOKS = [
+  { name: "phone", colorScheme: "light", ...PHONE.viewport },
   { name: "dark", colorScheme: "dark", width: 1280, height: 760 },
   { name: "small", colorScheme: "light", width: 1024, height: 560 },
   { name: "light", colorScheme: "light", width: 1280, height: 760 },
 ] as const;
 
-const AND_PHONE = [{ name: "phone", colorScheme: "light", ...PHONE.viewport } as const, ...LOOKS];
-
-async function shoot(page: Page, state: string, looks: Readonly<typeof AND_PHONE> = LOOKS) {
-  for (const { name, colorScheme, width, height } of looks) {
+async function shoot(page: Page, state: string) {
+  for (const { name, colorScheme, width, height } of LOOKS) {
     await page.emulateMedia({ colorScheme });
     await page.setViewportSize({ width, height });
     await page.screenshot({ path: `screenshots/${state}-${name}.png` });
+    if (name === "dark") await page.pdf({ path: `screenshots/${state}.pdf`, format: "A4" });
     await isUsable(page);
   }
 }
@@ -155,8 +156,6 @@ test("typing that could not be saved", async () => {
   const next = await openDoc(peer, DOC, page.context());
   await comesToSay(next, "Some typing was not saved");
   await shoot(next, "unsaved");
-  await next.emulateMedia({ media: "print", colorScheme: "dark" });
-  await next.screenshot({ path: "screenshots/printed.png" });
 });
 
 test("600 members, made up from a real peer's answer", async () => {
@@ -214,18 +213,39 @@ test("finding one's way in the demo's documents", async () => {
   const go = (link: string) => page.goto(`${new URL(tour.frames()[1].url()).origin}/${link}`);
   await go("#/");
   await page.locator('[title="manuals"] i').click();
-  await shoot(page, "folders", AND_PHONE);
+  await shoot(page, "folders");
   await go(folderLink("manuals"));
   await page.setViewportSize(PHONE.viewport);
   await page.locator(".choose-folder").click();
-  await shoot(page, "folder", AND_PHONE);
+  await shoot(page, "folder");
   await page.locator("#search").fill('adelie "fast ice"');
   await page.locator(".hit").first().waitFor();
-  await shoot(page, "phrase", AND_PHONE);
+  await shoot(page, "phrase");
   await go(previewLink("welcome.md"));
   await page.getByRole("link", { name: "this link" }).click();
   await page.getByRole("heading", { name: "Daily round" }).hover();
-  await shoot(page, "checklist", AND_PHONE);
-  await page.emulateMedia({ colorScheme: "dark" });
-  await page.pdf({ path: "screenshots/checklist.pdf", format: "A4" });
+  await shoot(page, "checklist");
+});
+
+test("a manual with a table, and a damaged disk", async () => {
+  const peer = await lonePeer();
+  const row = (cell: string, last: string) => `|${`${cell}|`.repeat(9)}${last}|\n`;
+  const table = row("hPa", "Remarks") + row("-", "-") + row("1009.8", "Wind backing and rising all through the watch.");
+  const doc = "manuals/weather/barometer_readings_and_calibration_for_the_whole_winter_season.md";
+  await peer.create(doc, "");
+  const text = `---\ntitle: Barometer\nchecked: 2027-01-02\n---\n# Readings\n## January\n### Week 1\n${table}\nSee https://example.org/${"tables/".repeat(12)}\n\n[14:00]: #3 (pump failed)\n`;
+  await peer.ask("POST", `${docPath(doc)}/append`, { id: "a-request-to-lose", text });
+  const page = await visit(peer, previewLink(doc));
+  await page.locator("table").waitFor();
+  await shoot(page, "table");
+  await page.goto(`${peer.url}/#/?q=pump`);
+  await page.locator(".hit").click();
+  await page.locator(".hint").waitFor();
+  await shoot(page, "hit");
+  await peer.kill("SIGTERM");
+  peer.destroy("a-request-to-lose");
+  await peer.start();
+  await page.getByRole("link", { name: "See what was lost" }).click();
+  await comesToSay(page, "Found on");
+  await shoot(page, "losses");
 });

@@ -73,7 +73,12 @@ function renderPiece(text: string, name: string, offset: number, slugger: Slugge
   ruler.push("definitions", hideUsedDefinitions);
   ruler.push("links", (state) => directLinks(state, name));
   ruler.push("anchors", (state) => addAnchors(state, name, slugger));
+  ruler.push("tables", letKeysScrollTables);
   return toBlocks(parser.parse(text, {}), parser, lineStarts);
+}
+
+function letKeysScrollTables({ tokens }: StateCore): void {
+  for (const token of tokens) if (token.type === "table_open") token.attrSet("tabindex", "0");
 }
 
 function addCheckboxes({ tokens, Token }: StateCore, boxOn: (line: number) => number): void {

@@ -389,6 +389,7 @@ export interface Reordering {
   at: number;
   before: string[];
   doc: string | null;
+  ids: Ids | null;
   kind: ReorderingKind;
   number: number;
   position: number | null;

@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { count, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Empty } from "../parts/empty";
-import { useAction, useLoaded, useTitle } from "../parts/hooks";
+import { once, useAction, useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { status } from "../peer/status";
@@ -18,7 +18,7 @@ export function LossesPage() {
   const [dismissed, setDismissed] = useState(0);
   const [askedThrough, setAskedThrough] = useState<number>();
   const { value: losses, error } = useLoaded(() => ask<Loss[]>("GET", "/losses"), `${lossCount} ${dismissed}`);
-  const { shown, more } = useSome(grouped(losses ?? []), 8);
+  const { shown, more } = useSome(grouped(losses ?? []), 8, "losses");
   const action = useAction();
   useTitle("Losses");
 
@@ -37,7 +37,7 @@ export function LossesPage() {
     <div class="page report">
       <div class="heading">
         <h1>What a damaged disk has cost</h1>
-        <button onClick={({ detail }) => detail > 1 || action.run(dismiss)} onBlur={() => setAskedThrough(undefined)}>
+        <button onClick={once(() => action.run(dismiss))} onBlur={() => setAskedThrough(undefined)}>
           {isAsking ? "Dismiss, and drop the text for good" : more ? `Dismiss these ${shown.length}` : "Dismiss"}
         </button>
       </div>

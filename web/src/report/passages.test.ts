@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Chance } from "../../tests/support/chance";
 import type { Report } from "../peer/types";
-import { summarise } from "./passages";
+import { end, start, summarise } from "./passages";
 
 /** One report for each keystroke. */
 function typed(position: number, text: string, first: Report["outcome"], rest = first): Report[] {
@@ -26,11 +26,11 @@ test("a sentence whose first letter moved has moved as a whole", () => {
   expect(kept).toEqual([{ edits: 6, stretches: [[500, 506]], isProvisional: false }]);
 });
 
-test("ten thousand scattered edits are a few passages, and each is counted once", () => {
+test("ten thousand scattered edits are joined only where they are close, and each is counted once", () => {
   const chance = new Chance(7);
   const reports = Array.from({ length: 10_000 }, () => typed(chance.below(1_000_000), "x", "exact")).flat();
   const [{ kept }] = summarise(reports);
-  expect(kept.length).toBeLessThanOrEqual(5);
+  expect(kept.filter((passage) => end(passage) - start(passage) > 61 * passage.edits)).toEqual([]);
   expect(kept.reduce((sum, { edits }) => sum + edits, 0)).toBe(10_000);
 });
 

@@ -1,12 +1,11 @@
 // The peer reports on every keystroke. People think in passages, so neighbouring edits are told as one.
 
+import { count } from "../format";
 import type { Report } from "../peer/types";
 import { countCodePoints } from "../sync/positions";
 
-/** Edits this close together always read as one passage. */
+/** Edits this close together read as one passage. */
 const NEAR = 60;
-/** Edits that kept their place need no action, so they are drawn together until this few passages are left. */
-const MOST_KEPT = 5;
 
 export type Stretch = [from: number, to: number];
 
@@ -44,18 +43,20 @@ export interface Summary {
 export const start = (passage: Passage) => passage.stretches[0][0];
 export const end = (passage: Passage) => passage.stretches.at(-1)![1];
 
-/** One for each document, those that need a look first. */
+export const sizeOf = ({ edits }: { edits: number }) => (edits > 0 ? count(edits, "edit") : "Part of a larger edit");
+
+/** One for each document, those that need a look first, and then the latest. */
 export function summarise(reports: Report[]): Summary[] {
-  const summaries = [...groupByDoc(reports)].map(([doc, reports]): Summary => {
+  const summaries = [...groupByDoc(reports)].reverse().map(([doc, reports]): Summary => {
     const taken = reports.filter(({ outcome }) => outcome === "exact" || outcome === "moved");
     const placed = taken.filter((report) => stretchesOf(report).length > 0);
     const { kept, moved } = runs(placed);
     const unchecked = reports.filter(({ outcome }) => outcome === "unchecked");
     return {
       doc,
-      kept: join(kept, Math.max(NEAR, gapThatLeaves(kept, MOST_KEPT))),
-      moved: join(moved, NEAR),
-      unchecked: join(runs(unchecked).kept, NEAR),
+      kept: join(kept),
+      moved: join(moved),
+      unchecked: join(runs(unchecked).kept),
       placelessUnchecked: unchecked.filter((report) => stretchesOf(report).length === 0).length,
       refused: refusals(reports.filter(({ outcome }) => outcome === "refused")),
       placeless: taken.length - placed.length,
@@ -95,16 +96,10 @@ function runs(placed: Report[]): { kept: Passage[]; moved: Passage[] } {
   return { kept, moved };
 }
 
-function gapThatLeaves(passages: Passage[], most: number): number {
-  const near = join(passages, NEAR);
-  const gaps = near.slice(1).map((passage, index) => start(passage) - end(near[index]));
-  return gaps.sort((a, b) => b - a)[most - 1] ?? 0;
-}
-
-function join(passages: Passage[], widestGap: number): Passage[] {
+function join(passages: Passage[]): Passage[] {
   const joined: Passage[] = [];
   for (const { edits, stretches, isProvisional } of passages) {
-    if (joined.length === 0 || stretches[0][0] - end(joined.at(-1)!) > widestGap) {
+    if (joined.length === 0 || stretches[0][0] - end(joined.at(-1)!) > NEAR) {
       joined.push({ edits: 0, stretches: [], isProvisional: false });
     }
     const passage = joined.at(-1)!;

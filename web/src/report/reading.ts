@@ -11,6 +11,8 @@ interface Reading {
   ids: Span[];
   /** The peer's `reports_digest` when all had been read. */
   digest?: string;
+  /** The number of the last notice of a reordering. */
+  reordering?: number;
 }
 
 const shelf = new Shelf<Reading>(browserStore(), "driftline.reports-read.");
@@ -25,8 +27,14 @@ export const hasNewReports = computed(
   () => !!status.value?.reports && status.value.reports_digest !== reading.value.digest,
 );
 
+/** The peer's numbers begin again with a new disk. */
+export const lastReorderingRead = computed(() => {
+  const read = reading.value.reordering ?? 0;
+  return read <= (status.value?.reorderings ?? 0) ? read : 0;
+});
+
 /** `digest` is given if these are all that there are. */
-export function markRead(reports: Report[], digest?: string): void {
-  marked.value = { ids: Seen.of(reports).ids, digest };
+export function markRead(reports: Report[], reordering: number, digest?: string): void {
+  marked.value = { ids: Seen.of(reports).ids, digest, reordering };
   shelf.put(peerKey.value, marked.value);
 }

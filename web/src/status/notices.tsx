@@ -7,7 +7,7 @@ import { count, utc } from "../format";
 import { Sentence } from "../parts/sentence";
 import { isFinal, status } from "../peer/status";
 import type { Status, Warning } from "../peer/types";
-import { hasNewReports } from "../report/reading";
+import { hasNewReports, lastReorderingRead } from "../report/reading";
 import { route } from "../route";
 import { isRoutine } from "./waits";
 
@@ -64,6 +64,11 @@ export function Notices() {
         <Notice tone="calm">
           {peer.dropped === 0 ? <b>You are back in the fleet.</b> : <b>There is a new report.</b>}{" "}
           <a href="#/report">See what became of {peer.dropped < peer.reports ? "your" : "a revoked laptop’s"} edits</a>
+        </Notice>
+      )}
+      {peer.reorderings > lastReorderingRead.value && route.value.path !== "/report" && (
+        <Notice tone="waiting">
+          <b>Some text has changed its order here, or may have.</b> <a href="#/report">See which</a>
         </Notice>
       )}
     </aside>

@@ -3,6 +3,7 @@
 use super::{Answer, App};
 use axum::Json;
 use axum::extract::State;
+use driftline_node::ids::Ids;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, SwappedPassage};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub struct Reordering {
     pub after: Vec<String>,
     /// Where the first of them that is left stands now.
     pub position: Option<usize>,
+    /// Of the text at `position`, by which it can be found in a later text.
+    pub ids: Option<Ids>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,11 +40,12 @@ impl Reordering {
         let kind = if passages.is_some() { ReorderingKind::Swapped } else { ReorderingKind::Guessed };
         let mut passages = passages.unwrap_or_default();
         let mut ids = passages.iter().flat_map(|passage| &passage.ids);
-        let position = ids.find_map(|&ids| Some(peer.stretches_of(doc.as_ref()?, ids).first()?.start));
+        let (position, ids) =
+            ids.find_map(|&ids| Some((peer.stretches_of(doc.as_ref()?, ids).first()?.start, Ids(ids)))).unzip();
         let texts = |passages: &[SwappedPassage]| passages.iter().map(|it| it.excerpt.clone()).collect();
         let after = texts(&passages);
         passages.sort_by_key(|passage| passage.was_at);
-        Reordering { number, at: at.unix_seconds, doc, kind, before: texts(&passages), after, position }
+        Reordering { number, at: at.unix_seconds, doc, kind, before: texts(&passages), after, position, ids }
     }
 }
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `one_bit_after_a_power_cut`, `one_sector_after_a_power_cut`, `power_cut_tears_the_log`
-- Test: `a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit` in `crates/protocol/src/store/tests/damage.rs`
+- Test: `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` in `crates/node/src/disk/log/tests.rs`
 
 **How it showed.** A ship with a link saved ten readings and lost power. With one sector of its log zeroed, seven were gone, and no loss was
 reported. A cut that tore the sector being written did the same by itself.

@@ -3,8 +3,8 @@
 - Class: promise
 - State: mended
 - Found by: the audits of 0d7b917
-- Cases: `damaged_birthmark`
-- Test: `a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does` in `crates/node/src/folder/storage_id.rs`
+- Cases: `damaged_storage_id`
+- Test: `neither_chores_nor_damage_make_a_copy` in `crates/node/src/disk/tests/copies.rs`
 
 **How it showed.** With `birthmark` or `format` damaged, cleanup stopped until an operator restored the council.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `old_first_sector_of_the_log`
-- Test: `of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins` in `crates/protocol/src/store/tests/damage.rs`
+- Test: `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` in `crates/node/src/disk/log/tests.rs`
 
 **How it showed.** The log's first sector read as it had one flush earlier. Twenty unsent documents were gone, with no report. An old copy
 gave the opposite: a report of a loss that had not happened.

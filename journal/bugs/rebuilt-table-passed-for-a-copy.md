@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `give_up_of_a_large_document`
-- Test: `a_table_that_is_rebuilt_is_no_copy_unless_it_was_one_before`, `a_stop_just_after_a_rebuilding_makes_no_copy_unless_the_table_is_then_swapped` in `crates/node/src/folder/storage_id.rs`
+- Test: `neither_chores_nor_damage_make_a_copy` in `crates/node/src/disk/tests/copies.rs`
 
 **How it showed.** The story `lone_voter_damage` broke F1: after damage to one document, nothing was decided until `restore-council`.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `restore_in_place_loses_saved_edits`, `restored_in_place`
-- Test: `data_that_is_put_back_in_place_is_a_copy` in `crates/node/src/folder/storage_id.rs`
+- Test: `data_that_is_put_back_is_a_copy_however_that_is_done` in `crates/node/src/disk/tests/copies.rs`
 
 **How it showed.** A backup was written over the files that differed, as `rsync --inplace` does. The voters decided from it, and forked the fleet.
 

@@ -299,12 +299,15 @@ def lost_commit_takes_a_report():
         before = reports()
         time.sleep(1)
         ship.stop(signal.SIGKILL)
-        for name in ("log", "other-log") * TRIGGER:
-            at = (ship.dir / "data" / name).read_bytes().rfind(b"moved-edit-id")
-            for file in (ship.dir / "data").glob(name + "*") if at > 0 else ():
-                with file.open("r+b") as it:
-                    it.seek(at)
-                    it.write(b"\xff\xfe")
+        for name in ("first-log", "second-log") * TRIGGER:
+            log = (ship.dir / "data" / name).read_bytes()
+            # A recent commit is in both tail slots.
+            in_tails = [at for slot in (0, 4096) if (at := log.rfind(b"moved-edit-id", slot, slot + 4096)) > 0]
+            for at in in_tails or [log.rfind(b"moved-edit-id")]:
+                for file in (ship.dir / "data").glob(name + "*") if at > 0 else ():
+                    with file.open("r+b") as it:
+                        it.seek(at)
+                        it.write(b"\xff\xfe")
         camp.start()
         a.cli("remove", "ship")
         a.write("log", "x")

@@ -44,13 +44,13 @@ class Drive:
     """A file system on a loop device on a file that this class serves by FUSE. As on a real drive, a write heals a sector."""
     BYTES = 256 << 20
 
-    def __init__(self, root):
+    def __init__(self, root, inode_bytes=256):
         self.image, self.file, self.volume = root / "image", root / "drive", root / "volume"
         self.file.touch()
         self.volume.mkdir()
         with self.image.open("wb") as image:
             image.truncate(self.BYTES)
-        sh("mkfs.ext4", "-q", "-b", PAGE, "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image)
+        sh("mkfs.ext4", "-q", "-b", PAGE, "-I", inode_bytes, "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image)
         self.faults = multiprocessing.RawValue(Faults, -1, -1)
         new_mounts, private = 0x20000, 1 << 18 | 1 << 14
         if LIBC.unshare(new_mounts) or LIBC.mount(None, b"/", None, private, None):
@@ -133,10 +133,10 @@ class Drive:
 
 
 @contextmanager
-def peer_on_a_drive(scale=10):
+def peer_on_a_drive(scale=10, inode_bytes=256):
     """A fleet of one. It stands for any peer with edits that have not left yet."""
     with tempfile.TemporaryDirectory() as root:
-        drive = Drive(Path(root))
+        drive = Drive(Path(root), inode_bytes)
         peer = Peer(drive.volume, "a", scale, PROGRAM)
         try:
             peer.set_up("init", kbit=100_000)
@@ -170,6 +170,13 @@ def summary(peer, lost, docs):
     status = peer.status()
     return (f"{len(lost)} of {len(docs)} documents lack saved text; it is {status['state']}, "
             f"lists {len(status['damaged'])} as damaged, and reports {status['losses']} losses")
+
+
+def newest_tail(log):
+    """Where the page with a log's last commit begins, and how many bytes of commits it says that the log has."""
+    with log.open("rb") as file:
+        _, length, at = max((*struct.unpack("<8xQQ", os.pread(file.fileno(), 24, at)), at) for at in (0, PAGE))
+    return at, length
 
 
 def doctor(peer):
@@ -322,7 +329,7 @@ def power_cut_tears_the_log(tear=TRIGGER):
             shore.stop(signal.SIGKILL)
             a.write("log", "Day 2, " + "wind from the south, " * 30 + "saved.\n")
             log = next(it for it in a.dir.glob("data/*log") if b"Day 2, " in it.read_bytes())
-            sector = drive.sector_of(log, len(log.read_bytes().rstrip(b"\0")) - 1)
+            sector = drive.sector_of(log, len(log.read_bytes()[:newest_tail(log)[0] + PAGE].rstrip(b"\0")) - 1)
             drive.faults.is_off = 1
             a.stop(signal.SIGKILL)
             if tear:
@@ -341,7 +348,7 @@ def zeroed_sector_after_the_table_shrank(paste=TRIGGER):
     with fleet("a", scale=10) as (a,):
         def rest():
             time.sleep(2)
-            until("it has flushed", lambda: not a.status()["markers"] and not any(it.stat().st_size for it in a.dir.glob("data/*log")))
+            until("it has flushed", lambda: not a.status()["markers"] and not any(newest_tail(it)[1] for it in a.dir.glob("data/*log")))
             time.sleep(2)
         docs = fill(a, {}, 3, 10_000)
         rest()
@@ -402,7 +409,7 @@ def older_log_is_emptied_in_a_flush(is_emptied=TRIGGER):
     """A peer is killed while both logs have commits that the table lacks. The older and its copy are then cut to nothing."""
     with fleet("a", scale=1) as (a,):
         def sizes():
-            return sorted(((a.dir / f"data/{it}.copy").stat().st_size, it) for it in ("log", "other-log"))
+            return sorted((newest_tail(a.dir / "data" / it)[1], it) for it in ("first-log", "second-log"))
         for turn in range(200):
             a.write("log", f"Entry {turn}.\n")
             a.write(f"bulk-{turn}", os.urandom(400_000).hex())
@@ -417,6 +424,42 @@ def older_log_is_emptied_in_a_flush(is_emptied=TRIGGER):
             os.truncate(a.dir / "data" / name, 0)
         start(a)
         expect(soon(lambda: a.status()["losses"] or a.text() == saved, 3), "saved edits are gone, and no loss is reported")
+
+
+def newest_log_is_emptied(is_emptied=TRIGGER):
+    """After a power cut the log in use is cut to nothing, then its copy, and then both. Only the last may lose anything."""
+    with peer_on_a_drive(scale=1) as (a, drive):
+        for day, endings in enumerate([[""], [".copy"], ["", ".copy"]]):
+            a.write("log", line := f"Day {day}.\n")
+            drive.faults.is_off = 1
+            a.stop(signal.SIGKILL)
+            drive.reboot()
+            log = max(a.dir.glob("data/*log"), key=lambda it: newest_tail(it)[1])
+            for ending in endings * is_emptied:
+                os.truncate(f"{log}{ending}", 0)
+            start(a)
+            if len(endings) == 2 and is_emptied:
+                expect(soon(lambda: a.status()["losses"], 10), "saved edits are gone, and no loss is reported")
+            else:
+                expect(soon(lambda: line in a.text() and a.status()["confirmed"], 10) and not a.status()["losses"], str(a.status()))
+
+
+def chown_without_birth_times(chown=TRIGGER):
+    """The only voter stops cleanly, on ext4 with small inodes. `chown -R` makes no copy of it, and a copy in its place is one."""
+    with peer_on_a_drive(inode_bytes=128) as (a, drive):
+        a.write("log", "Day 1.\n")
+        stop(a)
+        time.sleep(3)
+        chown and sh("chown", "-R", "0:1", a.dir)
+        drive.reboot()
+        start(a)
+        expect(soon(lambda: a.status()["confirmed"], 10), f"it says “{a.status()['problem']}”")
+        stop(a)
+        sh("mv", a.dir, drive.image.with_name("moved"))
+        sh("mv", drive.image.with_name("moved"), a.dir)
+        start(a)
+        until("it knows", lambda: a.status()["confirmed"] or a.status()["problem"])
+        expect(not a.status()["confirmed"], "a copy passes for its original")
 
 
 def crowd_holds_up_a_busy_peer(crowd=700 if TRIGGER else 500):
@@ -526,13 +569,15 @@ def snapshot_with_memory(typed_after_the_snapshot=TRIGGER):
         reverted = int(children.read_text())
         try:
             time.sleep(1)
-            disk = {file: file.read_bytes() for file in (vm.dir / "data").iterdir() if file.stem not in ("format", "birthmark")}
+            disk = {file: file.read_bytes() for file in (vm.dir / "data").iterdir()}
+            tally = next(vm.dir.glob("data.tally-*"))
             vm.process.send_signal(signal.SIGCONT)
             (vm if typed_after_the_snapshot else a).write("log", "Valve OPEN\n")
             until("everyone holds it", lambda: all(it.status()["reach"] == "everyone" and "OPEN" in it.text() for it in (a, vm)))
             vm.stop(signal.SIGKILL)
             for file, old in disk.items():
                 file.write_bytes(old)
+            next(vm.dir.glob("data.tally-*")).rename(tally)
             for peer in (a, b, c):
                 peer.process.send_signal(signal.SIGSTOP)
             os.kill(reverted, signal.SIGCONT)
@@ -548,12 +593,12 @@ def snapshot_with_memory(typed_after_the_snapshot=TRIGGER):
             os.kill(reverted, signal.SIGKILL)
 
 
-def damaged_birthmark(damage=TRIGGER):
-    """One sector is zeroed on the only voter, and it is the one with `birthmark`. The control zeroes that of `key`."""
+def damaged_storage_id(damage=TRIGGER):
+    """On the only voter both logs are zeroed, which have the storage id. Their copies are sound. The control zeroes `key`."""
     with fleet("a", "b", voters=["a"]) as (a, b):
         stop(a)
-        file = a.dir / ("birthmark" if damage else "key")
-        file.write_bytes(bytes(len(file.read_bytes())))
+        for file in a.dir.glob("data/*log" if damage else "key"):
+            file.write_bytes(bytes(len(file.read_bytes())))
         said = doctor(a)
         start(a)
         a.edit("log", [0, 3, ""])
@@ -676,6 +721,6 @@ if __name__ == "__main__":
     main(passing_read_errors, passing_read_errors_at_a_start, one_unreadable_sector, unreadable_end_of_the_parity,
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
-         damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk,
+         damaged_storage_id, newest_log_is_emptied, chown_without_birth_times, emptied_settings, interrupted_init, others_edits_fill_the_disk,
          large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut,
          older_log_is_emptied_in_a_flush, crowd_holds_up_a_busy_peer, snapshot_of_the_drive)

@@ -9,8 +9,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-/// Whether to put the checksums right, the two logs, each after how many bytes its copy lacks, and then blobs, each
-/// after its key. A copy that differs in other ways is left to [`DATA_FILES`].
+/// Whether to put the checksums right, the two logs, each after its generation, and then blobs, each
+/// after its key. The pages of a log's files are left to [`DATA_FILES`].
 pub const STORE: Target = Target { name: "store", run: open_store, seeds: stores };
 
 /// Changes to the files of a real data folder. Each names a file and an offset, and has bytes to write there, or none
@@ -32,14 +32,14 @@ fn fill(disk: &mut impl Disk, contents: &[u8], is_resealed: bool) -> Result<(), 
     let mut parts = parts::split(contents).map(<[u8]>::to_vec);
     for log in 0..2 {
         let part = parts.next().unwrap_or_default();
-        let (&uncopied, bytes) = part.split_first().unwrap_or((&0, &[]));
+        let (&generation, bytes) = part.split_first_chunk().unwrap_or((&[0; 4], &[]));
         let mut bytes = bytes.to_vec();
         if is_resealed {
             reseal_log(&mut bytes);
         }
         disk.choose_log(log);
+        disk.empty_log(u32::from_le_bytes(generation))?;
         disk.append_log(&bytes).and(disk.sync_log())?;
-        disk.append_log_copy(&bytes[..bytes.len().saturating_sub(uncopied.into())]).and(disk.sync_log_copy())?;
     }
     let blob = |mut part: Vec<u8>| {
         let (key, bytes) = part.split_first_chunk_mut()?;
@@ -56,7 +56,8 @@ fn contents_of(machine: &Machine) -> Result<Vec<u8>, DiskError> {
     let (mut disk, mut parts) = (machine.disk.fork(), Vec::new());
     for log in 0..2 {
         disk.choose_log(log);
-        parts.push(parts::chosen(0, &disk.read_log()?));
+        let log = disk.read_log()?;
+        parts.push([&log.generation.unwrap_or(0).to_le_bytes()[..], &log.frames].concat());
     }
     for key in disk.blob_keys()? {
         parts.extend(disk.read_blob(key)?.map(|blob| [&key.to_le_bytes()[..], &blob].concat()));

@@ -23,7 +23,7 @@ enum Kind {
     Spare(&'static str),
 }
 
-const KINDS: [Kind; 10] = [
+const KINDS: [Kind; 9] = [
     Kind::Ticket,
     Kind::TicketBody,
     Kind::LiveRequest,
@@ -31,7 +31,6 @@ const KINDS: [Kind; 10] = [
     Kind::File("contacts.json"),
     Kind::File("key"),
     Kind::File("api-token"),
-    Kind::Spare("birthmark"),
     Kind::Spare("key.spare"),
     Kind::Spare("contacts.json.spare"),
 ];
@@ -54,7 +53,7 @@ fn read(input: &[u8]) -> bool {
 fn start_with(name: &str, bytes: &[u8]) -> bool {
     with_folder(|folder| {
         fs::write(folder.path().join(name), bytes).expect("the disk works");
-        let _ = (folder.restore_from_spares(), folder.note_start(), folder.storage_id());
+        let _ = folder.restore_from_spares();
         let settings = folder.settings().inspect(|settings| {
             assert_eq!(Settings::parse(&settings.commented()).ok().as_ref(), Some(settings));
         });
@@ -68,8 +67,6 @@ fn with_folder<T>(work: impl FnOnce(&Folder) -> T) -> T {
     settings.addresses.insert("ship".into(), "ship.example:7701".into());
     folder.create(&settings).expect("the disk works");
     folder.save_contacts(&Contacts::among(&profile(0), [profile(1), profile(2)].iter())).expect("the disk works");
-    fs::create_dir(folder.data()).expect("the disk works");
-    ["format", "blobs.redb"].iter().for_each(|name| fs::write(folder.data().join(name), []).expect("the disk works"));
     work(&folder)
 }
 
@@ -81,7 +78,6 @@ fn seeds() -> Vec<Vec<u8>> {
         r#"{"type":"edit","id":"a","base":"00000000000000ff","patches":[[0,1,"é"]]}"#,
     ];
     with_folder(|folder| {
-        folder.storage_id().and_then(|_| folder.note_clean_stop()).expect("the disk works");
         let file = |name| fs::read(folder.path().join(name)).expect("it is there");
         let examples = |kind: &Kind| match *kind {
             Kind::Ticket => vec![ticket.to_string().into_bytes()],

@@ -119,7 +119,7 @@ async fn a_full_disk_that_then_fails_is_no_longer_called_full() {
     limit(Some(1));
     assert_eq!(code(ada.append("2", " two").await), Code::DiskFull);
     // Neither can be opened for writing, as on a volume that has gone read-only.
-    let [log, probe] = ["peer/data/other-log", "peer/data.probe"].map(|name| ada.path(name));
+    let [log, probe] = ["peer/data/second-log", "peer/data.probe"].map(|name| ada.path(name));
     fs::rename(&log, ada.path("log")).unwrap();
     for file in [&log, &probe] {
         until("it is in the way", async || {
@@ -230,7 +230,7 @@ async fn a_peer_that_starts_on_a_read_only_volume_serves_reads() {
 async fn known_issue_a_peer_that_starts_on_a_volume_whose_syncs_fail_serves_no_reads() {
     let [mut ada] = fleet(["ada"], "one").await;
     ada.stop();
-    for copy in ["peer/data/log.copy", "peer/data/other-log.copy"].map(|name| ada.path(name)) {
+    for copy in ["peer/data/first-log.copy", "peer/data/second-log.copy"].map(|name| ada.path(name)) {
         // That reads as empty, and cannot be synced.
         fs::remove_file(&copy).and_then(|()| std::os::unix::fs::symlink("/dev/null", &copy)).unwrap();
     }

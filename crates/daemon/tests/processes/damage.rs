@@ -73,7 +73,7 @@ async fn a_flipped_bit_in_a_receipt_a_neighbours_edit_or_an_own_edit_loses_nothi
 async fn a_zeroed_sector_of_the_log_loses_nothing() {
     let [mut ship, shore, _camp] = ship_at_sea().await;
     ship.kill();
-    for log in ["log", "other-log"] {
+    for log in ["first-log", "second-log"] {
         let (file, places) = places_of(&ship, log, AT_SEA[0].1);
         places.into_iter().for_each(|at| file.write_all_at(&[0; 4096], at / 4096 * 4096).unwrap());
     }

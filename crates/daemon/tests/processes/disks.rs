@@ -65,7 +65,7 @@ async fn another_format_is_named_and_left_alone() {
 async fn a_torn_tail_is_dropped() {
     let [mut ada] = fleet(["ada"], "one").await;
     ada.kill();
-    File::options().append(true).open(ada.folder.data().join("log")).unwrap().write_all(&[2; 333]).unwrap();
+    File::options().append(true).open(ada.folder.data().join("first-log")).unwrap().write_all(&[2; 333]).unwrap();
     ada.start().await;
     ada.append("2", " two").await.unwrap();
     ada.kill();
@@ -78,7 +78,7 @@ async fn a_torn_tail_is_dropped() {
 async fn a_full_disk_saves_nothing_serves_reads_and_recovers() {
     let [ada, bo] = fleet(["ada", "bo"], "one").await;
     let limit = |current| prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
-    limit(Some(ada.folder.data().join("log").metadata().unwrap().len() + 20_000));
+    limit(Some(ada.folder.data().join("first-log").metadata().unwrap().len() + 20_000));
     let (mut text, piece) = ("one".to_owned(), "x".repeat(3000));
     let refused = loop {
         let id = text.len().to_string();

@@ -1,5 +1,6 @@
 //! Where the operator's guide, carried out word for word, once led astray.
 
+use crate::files::copy;
 use crate::station::{Station, fleet};
 use driftline::http::fleet::Fleet;
 use driftline_node::Settings;
@@ -44,8 +45,8 @@ async fn a_named_voter_that_has_no_seat_yet_is_shown() {
 async fn a_founder_on_its_first_backup_is_told_how_to_find_its_fleet() {
     let [mut ada] = fleet(["ada"], "one").await;
     ada.stop();
-    let table = ada.folder.data().join("blobs.redb");
-    fs::copy(&table, ada.path("copy")).and_then(|_| fs::rename(ada.path("copy"), &table)).unwrap();
+    fs::rename(ada.folder.data(), ada.path("backup")).unwrap();
+    copy(&ada, "backup", "peer/data");
     ada.start().await;
     ada.reaches("it doubts its disk", |status| status.problem.is_some()).await;
     assert!(ada.status().await.problem.unwrap().contains("--find-again"));

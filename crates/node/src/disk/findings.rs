@@ -1,13 +1,12 @@
 //! What is wrong with the files of a data folder, found without changing them.
 
 use super::bad_pages::BadPages;
-use super::log::Doubt;
 use super::pages::Writes;
 use super::sectors::read_all;
 use super::survey::Survey;
 use super::table::Verdict;
-use super::{BLOBS, FORMAT_FILE, LOGS, format, log, table};
-use driftline_protocol::store::{DiskError, LogHealth};
+use super::{BLOBS, FORMAT_FILE, LOGS, format, format_7, logs, table};
+use driftline_protocol::store::DiskError;
 use std::fs::File;
 use std::path::Path;
 
@@ -30,17 +29,19 @@ pub enum Finding {
 
 /// Whether any of a data folder's files is there.
 pub fn is_data_folder(path: &Path) -> bool {
-    LOGS.into_iter().chain([BLOBS, FORMAT_FILE]).any(|file| path.join(file).is_file())
+    LOGS.into_iter().chain(format_7::LOGS).chain([BLOBS, FORMAT_FILE]).any(|file| path.join(file).is_file())
 }
 
 /// Empty if every file is sound. What a crash leaves half written is no damage.
 pub fn findings(data: &Path, lost: &BadPages) -> Result<Vec<Finding>, DiskError> {
     let mut findings = Vec::from_iter((lost.count() > 0).then(|| Finding::UnreadablePages(lost.count())));
     findings.extend((!format::is_sound(data)?).then_some(Finding::Format));
-    for name in LOGS {
-        let [log, copy] = log::read_with_copy(&data.join(name), &mut Doubt::apart_from(lost))?;
-        findings
-            .extend((LogHealth::of(&log, &copy) == LogHealth::Damaged).then_some(Finding::LogDiffersFromCopy(name)));
+    for (log, name) in LOGS.into_iter().enumerate() {
+        let (name, is_damaged) = match format_7::are_in_use(data, format::read(data)?) {
+            true => (format_7::LOGS[log], format_7::read(data, log, lost)?.1),
+            false => (name, logs::read(data, log, lost)?.is_damaged()),
+        };
+        findings.extend(is_damaged.then_some(Finding::LogDiffersFromCopy(name)));
     }
     let path = data.join(BLOBS);
     let survey = Survey::of(&path, Writes::InMemory, lost)?;
@@ -55,7 +56,7 @@ pub fn findings(data: &Path, lost: &BadPages) -> Result<Vec<Finding>, DiskError>
 
 /// Whatever can be read of each file that holds text, for when its structure is lost.
 pub fn raw_contents(data: &Path) -> impl Iterator<Item = (&'static str, Vec<u8>)> {
-    LOGS.into_iter().chain([BLOBS]).filter_map(|name| {
+    LOGS.into_iter().chain(format_7::LOGS).chain([BLOBS]).filter_map(|name| {
         let file = File::open(data.join(name)).ok()?;
         Some((name, read_all(&file, file.metadata().ok()?.len()).0))
     })

@@ -6,8 +6,10 @@ mod bad_pages;
 mod blobs;
 mod findings;
 mod format;
+mod identity;
 mod lock;
 mod log;
+mod logs;
 mod pages;
 mod parity;
 mod parity_file;
@@ -18,6 +20,7 @@ mod scratch;
 mod sectors;
 mod survey;
 mod table;
+mod tally;
 mod tree;
 
 pub use aside::set_aside_beside;
@@ -27,30 +30,29 @@ pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub use format::FORMAT;
 pub(crate) use format::{FORMAT_FILE, is_sound as is_format_sound, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
+pub(crate) use log::format_7;
+pub(crate) use logs::{create_logs, log_files};
 pub(crate) use room::{LAST_KEPT_BYTES, free_bytes, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, OldStore};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, OldStore};
 use lock::LOCK_FILE;
-use log::{Doubt, Log};
+use logs::{LOGS, Logs};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
 const DRAFT: &str = "new";
 
 /// A peer's data folder, open for writing.
 pub struct FileDisk {
-    data: PathBuf,
     format: u32,
-    logs: [Log; 2],
+    logs: Logs,
     chosen: usize,
-    doubt: Doubt,
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
     blobs: Blobs,
@@ -77,20 +79,18 @@ impl FileDisk {
             tracing::warn!("the file `format` is damaged, and is written again");
             format::write(data, format)?;
         }
-        let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
-        let (logs, doubt) = ([first?, second?], Doubt::apart_from(lost));
-        Ok(FileDisk { data: data.into(), format, logs, chosen: 0, doubt, are_logs_given_up: false, blobs, _lock })
+        let logs = Logs::open(data, lost)?;
+        Ok(FileDisk { format, logs, chosen: 0, are_logs_given_up: false, blobs, _lock })
+    }
+
+    /// A number that is the same at every start, unless the data has been copied, swapped or put back.
+    pub fn storage_id(&self) -> u64 {
+        self.logs.storage_id()
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
     pub fn compact(&mut self) -> Result<(), DiskError> {
         self.blobs.compact()
-    }
-
-    fn set_logs_aside(&mut self) -> Result<(), DiskError> {
-        let kept = aside::keep(&self.data, self.logs.each_ref().map(Log::paths).as_flattened()).map_err(failure)?;
-        tracing::error!(kept = %kept.display(), "commits are lost; the logs were set aside");
-        self.logs.iter_mut().try_for_each(Log::begin_anew)
     }
 }
 
@@ -106,11 +106,6 @@ pub(crate) fn format_of(data: &Path, lost: &BadPages) -> Result<u32, DiskError> 
         None if is_empty(data) => Ok(FORMAT),
         None => Ok(format::of_folder(OldStore::open(Box::new(ScratchDisk::open_without(data, lost)?))?.format())),
     }
-}
-
-/// Both logs and their copies.
-pub(crate) fn log_files(data: &Path) -> Vec<PathBuf> {
-    LOGS.iter().flat_map(|name| [data.join(name), log::copy_of(&data.join(name))]).collect()
 }
 
 /// A new volume has a `lost+found`, which only root may read. Anything that is seen in it is a sign of damage.
@@ -153,21 +148,18 @@ fn write_empty_files(draft: &Path) -> Result<(), DiskError> {
     let _ = fs::remove_dir_all(draft);
     DirBuilder::new().mode(0o700).create(draft).map_err(failure)?;
     table::create(&draft.join(BLOBS))?;
-    log_files(draft).iter().try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
+    create_logs(draft, Default::default(), None).map_err(failure)?;
     format::write(draft, FORMAT)
 }
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
 pub fn can_sync(data: &Path) -> bool {
-    let sync = |mut log: Log| log.sync().and_then(|()| log.sync_copy());
-    let syncs = |path: &Path| File::open(path).and_then(|file| file.sync_data()).is_ok();
-    let opened = File::options().write(true).open(data.join(BLOBS));
-    // A volume that errors have made read-only refuses to sync. One that was mounted so has nothing to lose.
-    let logs_sync = || match opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem) {
-        true => log_files(data).iter().all(|path| syncs(path)),
-        false => LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(sync).is_ok()),
+    let syncs = |log: &Path| match File::options().read(true).write(true).open(log).or_else(|_| File::open(log)) {
+        Ok(file) => log::sync_inherited(&file).is_ok(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
     };
-    is_data_folder(data) && logs_sync() && syncs(&data.join(BLOBS))
+    let table_syncs = || File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok();
+    log_files(data).iter().chain(&format_7::files(data)).all(|log| syncs(log)) && table_syncs()
 }
 
 /// If it has to be made, that is durable.
@@ -203,54 +195,37 @@ pub(crate) fn failure(error: io::Error) -> DiskError {
     }
 }
 
-pub(crate) fn failure_in(error: anyhow::Error) -> DiskError {
-    failure(error.downcast().unwrap_or_else(io::Error::other))
-}
-
 impl Disk for FileDisk {
     fn choose_log(&mut self, which: usize) {
         self.chosen = which;
     }
 
-    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        self.logs[self.chosen].read(&mut self.doubt)
+    fn read_log(&mut self) -> Result<LogContents, DiskError> {
+        self.logs.read(self.chosen)
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.logs[self.chosen].append(bytes)
+        if !self.blobs.is_writing() {
+            // There is no write to wait for, and one that failed should show now.
+            self.blobs.sync()?;
+        }
+        self.logs.append(self.chosen, bytes);
+        Ok(())
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        let log = &mut self.logs[self.chosen];
-        if !self.blobs.is_writing() {
-            // There is no write to wait for, and one that failed should show now.
-            self.blobs.sync().inspect_err(|_| log.take_back())?;
-        }
-        log.sync()
+        self.logs.commit(self.chosen).map_err(failure)
     }
 
-    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen].read_copy(&mut self.doubt))
-    }
-
-    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.logs[self.chosen].append_copy(bytes)
-    }
-
-    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        self.logs[self.chosen].sync_copy()
-    }
-
-    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
+    fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
         if std::mem::take(&mut self.are_logs_given_up) {
-            self.set_logs_aside()?;
+            self.logs.set_aside()?;
         }
-        self.logs[self.chosen].truncate(len)
+        self.logs.empty(self.chosen, generation).map_err(failure)
     }
 
-    fn give_up_logs(&mut self) -> Result<(), DiskError> {
-        self.are_logs_given_up = self.logs.iter().any(|log| log.used_bytes() > 0);
-        self.doubt.check()
+    fn give_up_logs(&mut self) {
+        self.are_logs_given_up = self.logs.had_frames();
     }
 
     fn presumed_format(&self) -> Option<u32> {
@@ -287,11 +262,11 @@ impl Disk for FileDisk {
 
     fn scrub(&mut self, bytes: usize) -> Result<LogHealth, DiskError> {
         self.blobs.scrub(bytes)?;
-        Ok(if self.logs[self.chosen].scrub(bytes)? { LogHealth::Sound } else { LogHealth::Damaged })
+        Ok(if self.logs.scrub(self.chosen, bytes) { LogHealth::Sound } else { LogHealth::Damaged })
     }
 
     fn used_bytes(&self) -> u64 {
-        self.logs.iter().map(Log::used_bytes).sum::<u64>() + self.blobs.used_bytes()
+        self.logs.used_bytes() + self.blobs.used_bytes()
     }
 }
 

@@ -6,21 +6,18 @@
 
 use super::bad_pages::BadPages;
 use super::blobs::Blobs;
-use super::log::Doubt;
 use super::pages::Writes;
 use super::remains::Remains;
-use super::{BLOBS, LOGS, format, log, table};
-use driftline_protocol::store::{Blob, Disk, DiskError};
+use super::{BLOBS, format, format_7, logs, table};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogContents};
 use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A peer's data folder, which is left as it is.
 pub struct ScratchDisk {
-    /// Each with its copy.
-    logs: [[Vec<u8>; 2]; 2],
+    logs: [LogContents; 2],
     chosen: usize,
     format: Option<u32>,
-    doubt: Doubt,
     table: Table,
     written: BTreeMap<u64, Option<Blob>>,
 }
@@ -44,9 +41,11 @@ impl ScratchDisk {
             Some(blobs) => Table::Sound(blobs),
             None => Table::Damaged(table::remains(&path, lost)?),
         };
-        let mut doubt = Doubt::apart_from(lost);
-        let [first, second] = LOGS.map(|name| log::read_with_copy(&data.join(name), &mut doubt));
-        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, format, doubt, table, written: BTreeMap::new() })
+        let read = |log| match format_7::are_in_use(data, format) {
+            true => format_7::read(data, log, lost).map(|(contents, _)| contents),
+            false => logs::read(data, log, lost).map(|found| found.contents()),
+        };
+        Ok(ScratchDisk { logs: [read(0)?, read(1)?], chosen: 0, format, table, written: BTreeMap::new() })
     }
 }
 
@@ -55,12 +54,12 @@ impl Disk for ScratchDisk {
         self.chosen = which;
     }
 
-    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen][0].clone())
+    fn read_log(&mut self) -> Result<LogContents, DiskError> {
+        Ok(self.logs[self.chosen].clone())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.logs[self.chosen][0].extend_from_slice(bytes);
+        self.logs[self.chosen].frames.extend_from_slice(bytes);
         Ok(())
     }
 
@@ -68,26 +67,9 @@ impl Disk for ScratchDisk {
         Ok(())
     }
 
-    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen][1].clone())
-    }
-
-    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.logs[self.chosen][1].extend_from_slice(bytes);
+    fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
+        self.logs[self.chosen] = LogContents { generation: Some(generation), frames: Vec::new() };
         Ok(())
-    }
-
-    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        Ok(())
-    }
-
-    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        self.logs[self.chosen].iter_mut().for_each(|bytes| bytes.truncate(len as usize));
-        Ok(())
-    }
-
-    fn give_up_logs(&mut self) -> Result<(), DiskError> {
-        self.doubt.check()
     }
 
     fn presumed_format(&self) -> Option<u32> {
@@ -137,6 +119,6 @@ impl Disk for ScratchDisk {
 
     fn used_bytes(&self) -> u64 {
         let table = if let Table::Sound(blobs) = &self.table { blobs.used_bytes() } else { 0 };
-        table + self.logs.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>()
+        table + self.logs.iter().map(|log| 2 * log.frames.len() as u64).sum::<u64>()
     }
 }

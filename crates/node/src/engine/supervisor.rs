@@ -22,8 +22,6 @@ use std::time::{Duration, Instant};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(30);
-/// In real time, as snapshots are taken.
-const NOTE_LIFETIME: Duration = Duration::from_secs(60);
 
 pub struct Supervisor {
     folder: Folder,
@@ -32,9 +30,6 @@ pub struct Supervisor {
     mode: Mode,
     backoff: Duration,
     opened: Instant,
-    /// When the note of the storage id was last renewed.
-    noted: Instant,
-    noted_commit: Option<(u32, u64)>,
     pub failures: u64,
     /// The disk has been synced since this process began. From then on, a write that fails is taken back.
     has_synced: bool,
@@ -66,8 +61,6 @@ impl Supervisor {
             mode,
             backoff,
             opened,
-            noted: opened,
-            noted_commit: None,
             failures: 0,
             has_synced: false,
             is_short_of_room: false,
@@ -116,17 +109,8 @@ impl Supervisor {
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
             Mode::Working(peer) => {
-                if self.noted.elapsed() > NOTE_LIFETIME {
-                    let _or_the_old_one_stays = self.folder.renew_note();
-                    self.noted = Instant::now();
-                }
                 self.rationing.review(peer.space(), &self.folder.data(), clock.now(), clock.wall())?;
-                peer.poll_by(|| clock.now(), clock.wall(), out)?;
-                let newest = peer.space().newest_commit();
-                if self.noted_commit.replace(newest) != Some(newest) {
-                    let _or_the_old_one_stays = self.folder.note_commit();
-                }
-                Ok(())
+                peer.poll_by(|| clock.now(), clock.wall(), out)
             }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {
                 let polled = peer.poll(*then, clock.wall(), out);
@@ -237,9 +221,7 @@ impl Supervisor {
                     tracing::warn!("the disk is full");
                     Ok(Vec::new())
                 }
-                closed => closed.inspect(|_| {
-                    let _or_it_passes_for_a_crash = self.folder.note_clean_stop();
-                }),
+                closed => closed,
             },
             Mode::Troubled { .. } => Ok(Vec::new()),
         }
@@ -276,9 +258,8 @@ impl Supervisor {
     }
 
     fn open_without(&mut self, lost: &BadPages, clock: &Clock) -> Result<Peer, DiskError> {
-        self.folder.note_start().map_err(disk::failure_in)?;
-        let disk = self.folder.open_data(|data| FileDisk::open_without(data, lost))?;
-        self.config.storage_id = self.folder.storage_id().map_err(disk::failure_in)?;
+        let disk = FileDisk::open_without(&self.folder.data(), lost)?;
+        self.config.storage_id = disk.storage_id();
         let mut peer = self.open_on(disk, clock)?;
         (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
         if let Some(writer) = self.observation.clone() {

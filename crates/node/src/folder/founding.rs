@@ -46,9 +46,9 @@ pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
     }
     let (first, others) = folders.split_first().context("a fleet needs a member")?;
     let disk = FileDisk::open(&first.data())?;
-    found(Box::new(disk), Founding { storage_id: first.storage_id()?, ..founding })?;
+    let storage_id = disk.storage_id();
+    found(Box::new(disk), Founding { storage_id, ..founding })?;
     FileDisk::open(&first.data())?.compact()?;
-    first.note_clean_stop()?;
     thread::scope(|scope| {
         let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));
         let shares = others.chunks(others.len() / COPIERS + 1);

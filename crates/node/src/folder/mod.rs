@@ -7,7 +7,6 @@ mod founding;
 mod proxy_url;
 mod settings;
 mod spares;
-mod storage_id;
 mod unfinished;
 
 pub(crate) use address::{guess_address, is_local};

@@ -145,7 +145,7 @@ fn spare_of(name: &str) -> String {
     format!("{name}.spare")
 }
 
-pub(super) fn checksum(json: &str) -> String {
+fn checksum(json: &str) -> String {
     format!("{:08x}", crc32fast::hash(json.as_bytes()))
 }
 

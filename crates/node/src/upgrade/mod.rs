@@ -14,8 +14,8 @@ use driftline_protocol::store::DiskError;
 use std::path::Path;
 use std::time::Instant;
 
-/// It is given the data folder.
-type Step = fn(&Path) -> Result<(), DiskError>;
+/// It is given the data folder, and the pages that cannot be read and are given up.
+type Step = fn(&Path, &BadPages) -> Result<(), DiskError>;
 
 /// What takes the files from one format to the next.
 struct Conversion {
@@ -42,13 +42,13 @@ pub fn around<T>(
     } else {
         tracing::info!(from, to = disk::FORMAT, "converting an earlier version's data; it is safe to interrupt this");
         let due = CONVERSIONS.iter().filter(|conversion| conversion.from >= from);
-        due.flat_map(|conversion| conversion.prepare).try_for_each(|step| step(&data))?;
+        due.flat_map(|conversion| conversion.prepare).try_for_each(|step| step(&data, lost))?;
         let opened = open()?;
-        folder.change_format(|| disk::write_format(&data, disk::FORMAT))?;
+        disk::write_format(&data, disk::FORMAT)?;
         tracing::info!(took = ?began.elapsed(), "the data is converted");
         opened
     };
-    CONVERSIONS.iter().flat_map(|conversion| conversion.tidy).try_for_each(|step| step(&data))?;
+    CONVERSIONS.iter().flat_map(|conversion| conversion.tidy).try_for_each(|step| step(&data, lost))?;
     Ok(opened)
 }
 

@@ -42,7 +42,7 @@ impl Journal {
     /// The writer, made to forget all that came before the store's last flush. Damage can take a whole flush and leave no
     /// hole, and an entry that referred back into it would be unreadable, or be read under the ids of an older one.
     pub(super) fn writer_for(&mut self, store: &Store) -> &mut JournalWriter {
-        let (flushes, _) = store.newest_commit();
+        let flushes = store.generation();
         if std::mem::replace(&mut self.flushes, flushes) != flushes {
             self.writer = JournalWriter::default();
         }

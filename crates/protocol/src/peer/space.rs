@@ -15,11 +15,6 @@ impl<'a> Space<'a> {
         Space { env, replica }
     }
 
-    /// Changes with every commit that writes anything.
-    pub fn newest_commit(&self) -> (u32, u64) {
-        self.env.store.newest_commit()
-    }
-
     /// Holds until it is said again, or the peer is dropped. Poll after it.
     pub fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.env.store.room, room) != room && room == Room::Spent {

@@ -1,6 +1,6 @@
 //! Commits and flushes.
 //!
-//! A commit is one synced append to the log, and another to its copy. Once a few megabytes have gathered, a flush moves
+//! A commit is one synced append to the log. Once a few megabytes have gathered, a flush moves
 //! them to the blobs, so that neither the log nor the memory grows without bound. Usually nobody waits for that: later
 //! commits go to the other log meanwhile.
 
@@ -46,9 +46,9 @@ impl Store {
         // emptied. So an empty commit follows, which makes this one the previous.
         self.contents.disk.write_blobs(Vec::new())?;
         self.contents.disk.sync_blobs()?;
-        for log in [1 - self.wal.log, self.wal.log] {
-            self.wal.empty_log(&mut *self.contents.disk, log)?;
-        }
+        let (log, generation) = (self.wal.log, self.wal.generation);
+        self.wal.empty_log(&mut *self.contents.disk, 1 - log, generation.saturating_sub(1))?;
+        self.wal.empty_log(&mut *self.contents.disk, log, generation)?;
         self.wal.frame.clear();
         self.flush = Flush::WhenDue;
         Ok(())
@@ -67,7 +67,7 @@ impl Store {
             // No layer can be read without a head, so the other log must stay until there is a new one.
             return self.flush_and_wait();
         }
-        self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log)?;
+        self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log, self.wal.generation.wrapping_add(1))?;
         self.write_blobs()
     }
 

@@ -1,5 +1,5 @@
-//! All that the protocol asks of a disk: two logs, which are appended to by turns, a copy of each, and a table of blobs
-//! that changes atomically.
+//! All that the protocol asks of a disk: two logs, which are appended to by turns, and a table of blobs that changes
+//! atomically.
 
 use std::sync::Arc;
 
@@ -31,12 +31,26 @@ pub enum DiskError {
     },
 }
 
-/// Whether a log and its copy still agree.
+/// A log, as a start finds it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogContents {
+    /// The one that it was last emptied for. None if it is new, or nothing of it can be read.
+    pub generation: Option<u32>,
+    /// What has been appended since, without any torn commit. So whatever is no sound frame is a loss.
+    pub frames: Vec<u8>,
+}
+
+impl LogContents {
+    /// Stands for any number of commits that are missing at the end.
+    pub const LOST: u8 = 0;
+}
+
+/// What a scrub has seen of the log in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogHealth {
-    /// They do.
+    /// No damage.
     Sound,
-    /// They differ, so one of them is damaged.
+    /// One of its copies is damaged, or all are.
     Damaged,
 }
 
@@ -57,32 +71,20 @@ pub trait Disk: Send {
     /// Makes this log, 0 or 1, the one that the calls about a log mean.
     fn choose_log(&mut self, which: usize);
 
-    /// Everything in the log, which may end in a torn write. What cannot be read comes as zeros, for the copy to
-    /// stand in for: see `give_up_logs`.
-    fn read_log(&mut self) -> Result<Vec<u8>, DiskError>;
+    /// Only a start asks.
+    fn read_log(&mut self) -> Result<LogContents, DiskError>;
 
-    /// Adds to the log. Until the next sync, a crash may lose or tear this.
+    /// Adds to the log. A crash before the next sync has ended keeps all that was added since the last, or none of it.
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 
     /// Waits until all of the log is durable.
     fn sync_log(&mut self) -> Result<(), DiskError>;
 
-    /// Like `read_log`, for its copy.
-    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError>;
+    /// Empties the log, durably, for frames of this generation.
+    fn empty_log(&mut self, generation: u32) -> Result<(), DiskError>;
 
-    /// Adds to the copy what the log has just synced. Until its next sync, a crash may lose or tear this.
-    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
-
-    /// Waits until all of the copy is durable.
-    fn sync_log_copy(&mut self) -> Result<(), DiskError>;
-
-    /// Shortens the copy and then the log, durably.
-    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError>;
-
-    /// A start has found a loss, and its first flush will empty both logs. This fails if read errors may be to blame.
-    fn give_up_logs(&mut self) -> Result<(), DiskError> {
-        Ok(())
-    }
+    /// A start has found a loss, and its first flush will empty both logs.
+    fn give_up_logs(&mut self) {}
 
     /// The format of the slots, if the driver can tell. It counts only if both copies of the head are lost.
     fn presumed_format(&self) -> Option<u32> {

@@ -30,7 +30,7 @@ mod tests;
 pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
 pub use contents::{DOUBT, Damaged, FORMAT};
-pub use disk::{Blob, Disk, DiskError, LogHealth, Room};
+pub use disk::{Blob, Disk, DiskError, LogContents, LogHealth, Room};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
@@ -102,9 +102,9 @@ impl Store {
         self.loss
     }
 
-    /// Changes with every commit that writes anything.
-    pub(crate) fn newest_commit(&self) -> (u32, u64) {
-        (self.wal.generation, self.wal.bytes)
+    /// Rises with each flush.
+    pub(crate) fn generation(&self) -> u32 {
+        self.wal.generation
     }
 
     /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
@@ -229,7 +229,7 @@ impl Store {
     /// Panics if what the store has in memory contradicts itself. It is slow, and meant for tests.
     pub(crate) fn check_invariants(&self) {
         self.contents.check_invariants();
-        assert!(self.wal.log < 2 && self.wal.synced_bytes <= self.wal.bytes, "no more is synced than was written");
+        assert!(self.wal.log < 2, "there are two logs");
     }
 
     fn write(&mut self, write: Write, slot: Slot, bytes: &[u8]) {

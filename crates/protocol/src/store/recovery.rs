@@ -1,9 +1,9 @@
 //! Opening a store: the blobs, and then whichever logs they have not overtaken. No damage stops that.
 
 use super::contents::{Contents, DOUBT, Damaged, FORMAT, HEAD, Superblock};
-use super::disk::{Disk, DiskError};
+use super::disk::{Disk, DiskError, LogContents};
 use super::layers::Layers;
-use super::log::{LogFiles, Replayed, Wal, Write};
+use super::log::{Replayed, Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::is_kept_twice;
 use rustc_hash::FxHashSet;
@@ -53,19 +53,17 @@ impl Recovered {
             recovery.loss.get_or_insert(StoreLoss::Blobs);
             recovery.contents.remember(Write::Delete, DOUBT.key(), &[]);
         }
-        let is_torn = recovery.replay_logs()?;
+        let is_overtaken = recovery.replay_logs()?;
         if recovery.loss.is_some() {
-            recovery.contents.disk.give_up_logs()?;
+            recovery.contents.disk.give_up_logs();
         }
         // The first commit ends the evidence of a loss, together with whatever the caller has written about it.
         recovery.needs_flush |= recovery.loss.is_some();
-        if is_torn && !recovery.needs_flush {
-            recovery.contents.disk.truncate_log(recovery.wal.bytes)?;
+        if is_overtaken && !recovery.needs_flush {
+            recovery.contents.disk.empty_log(recovery.wal.generation)?;
         }
         // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
         recovery.contents.disk.sync_log()?;
-        recovery.contents.disk.sync_log_copy()?;
-        recovery.wal.synced_bytes = recovery.wal.bytes;
         Ok(recovery)
     }
 
@@ -94,21 +92,23 @@ impl Recovered {
             self.contents.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
             self.contents.layers = Layers::after(layer);
         }
-        let generations = [self.read_log(0)?.generation(), self.read_log(1)?.generation()];
-        if let Some(oldest) = (0..2).filter_map(|log| Some((generations[log]?, log))).min() {
+        let logs = [self.read_log(0)?, self.read_log(1)?];
+        if let Some(oldest) = (0..2).filter_map(|log| Some((logs[log].generation?, log))).min() {
             ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(StoreLoss::Names));
+        }
+        if logs.iter().any(|log| !log.frames.is_empty()) {
             self.lose_commit();
         }
         Ok(())
     }
 
-    /// Says whether the log in use has a torn tail.
+    /// Says whether the log in use has yet to be emptied for its generation.
     fn replay_logs(&mut self) -> Result<bool, DiskError> {
-        let (first, mut is_torn) = (self.wal.log, false);
+        let (first, mut is_overtaken) = (self.wal.log, false);
         let mut written = FxHashSet::default();
         for (log, expected) in [(first, self.wal.generation), (1 - first, self.wal.generation.wrapping_add(1))] {
             let found = self.read_log(log)?;
-            let generation = found.generation().unwrap_or(expected);
+            let generation = found.generation.unwrap_or(expected);
             let is_after_a_gap = log != first && generation == expected && self.wal.bytes < found.bytes_before();
             if generation > expected || is_after_a_gap && !self.orphans.last().is_some_and(Result::is_err) {
                 self.lose_commit();
@@ -119,20 +119,19 @@ impl Recovered {
             if log == first && len == 0 && self.contents.disk.has_gone_back()? {
                 self.lose_commit();
             }
-            if log == first || len > 0 {
-                // The blobs must overtake both logs before either can be used again. A flush also ends the need for a
-                // log whose copy differs from it.
-                self.needs_flush |= log != first || !found.agree(len);
+            if log == first || len > 0 || generation > expected {
+                // The blobs must overtake both logs before either can be used again.
+                self.needs_flush |= log != first;
                 (self.wal.log, self.wal.generation, self.wal.bytes) = (log, generation.max(expected), len as u64);
-                is_torn = len < found.log.len();
+                is_overtaken = found.generation != Some(self.wal.generation);
             }
         }
         self.contents.disk.choose_log(self.wal.log);
-        Ok(is_torn)
+        Ok(is_overtaken)
     }
 
-    /// `written` has the slots that the replay has come to so far.
-    fn replay(&mut self, found: &LogFiles, generation: u32, written: &mut FxHashSet<u64>) -> usize {
+    /// `written` has the slots that the replay has come to so far. Returns the log's length.
+    fn replay(&mut self, found: &LogContents, generation: u32, written: &mut FxHashSet<u64>) -> usize {
         found.replay(generation, |replayed| match replayed {
             Replayed::Lost => self.lose_commit(),
             Replayed::Write(write, key, bytes) if !self.orphans.is_empty() => {
@@ -146,7 +145,8 @@ impl Recovered {
                 }
                 self.contents.remember(write, key, bytes);
             }
-        })
+        });
+        found.frames.len()
     }
 
     fn lose_commit(&mut self) {
@@ -154,8 +154,8 @@ impl Recovered {
         self.orphans.push(Err(Damaged));
     }
 
-    fn read_log(&mut self, log: usize) -> Result<LogFiles, DiskError> {
+    fn read_log(&mut self, log: usize) -> Result<LogContents, DiskError> {
         self.contents.disk.choose_log(log);
-        Ok(LogFiles::new(self.contents.disk.read_log()?, self.contents.disk.read_log_copy()?))
+        self.contents.disk.read_log()
     }
 }

@@ -157,15 +157,6 @@ impl Fleet {
         true
     }
 
-    /// Harms a log or its copy, whatever the peer is doing. It runs on, and the checker excuses nothing.
-    pub fn damage_one_log_file(&mut self, peer: usize, harm: Harm) -> bool {
-        let is_done = self.machines[peer].host.disk.damage_one_log_file(harm, &mut self.rng);
-        if is_done {
-            self.say(format_args!("{peer}'s log or its copy is damaged: {harm:?}"));
-        }
-        is_done
-    }
-
     /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
     pub(super) fn note_later_spoils(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;

@@ -2,7 +2,7 @@
 
 use super::blob_pool::BlobPool;
 use crate::heap::uncharged;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, MemoryDisk};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, MemoryDisk};
 use std::sync::Arc;
 
 /// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
@@ -21,8 +21,8 @@ impl Disk for UncountedDisk {
         self.0.choose_log(which);
     }
 
-    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        read(|| self.0.read_log(), Vec::clone)
+    fn read_log(&mut self) -> Result<LogContents, DiskError> {
+        read(|| self.0.read_log(), LogContents::clone)
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -33,20 +33,8 @@ impl Disk for UncountedDisk {
         uncharged(|| self.0.sync_log())
     }
 
-    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        read(|| self.0.read_log_copy(), Vec::clone)
-    }
-
-    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        uncharged(|| self.0.append_log_copy(bytes))
-    }
-
-    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        uncharged(|| self.0.sync_log_copy())
-    }
-
-    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        uncharged(|| self.0.truncate_log(len))
+    fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
+        uncharged(|| self.0.empty_log(generation))
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {

@@ -408,7 +408,7 @@ fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_it
 #[test]
 fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered() {
     let mut deletes = 0;
-    for (seed, writes) in (0..8).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+    for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "Day 1.") });
         let [ada, ship] = [0, 1];
         fleet.agree(ada, Order::SetVoters(vec![ada]));
@@ -418,7 +418,8 @@ fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_una
         restart(&mut fleet, ship);
         let now = fleet.read(ship, Fleet::LOG).unwrap();
         assert!(fleet.damage(ship, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
-        fleet.crash_after(ship, writes);
+        // The frame is written, and its sync fails.
+        fleet.crash_after(ship, 1);
         let is_saved = fleet.edit(ship, &now, vec![Splice { position: 7, deleted: 4, inserted: "".into() }]);
         come_home(&mut fleet, ship);
         deletes +=

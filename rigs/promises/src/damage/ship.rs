@@ -2,7 +2,7 @@
 
 use super::tally::Trial;
 use super::typing::{DOCUMENTS, Typing};
-use crate::fleet::{Aim, Harm, Peer, Program, read_files, unused_host, wait_until};
+use crate::fleet::{Aim, Harm, Peer, Program, is_tally, read_files, unused_host, wait_until};
 use crate::layout::CREW;
 use crate::record::Text;
 use anyhow::{Result, anyhow, ensure};
@@ -46,22 +46,23 @@ impl Snapshot {
         Ok(Snapshot([read_files(&peer.folder)?, read_files(&peer.folder.join("data"))?].concat()))
     }
 
-    /// Files are written in place, and only if they differ, and the `birthmark` files are left alone, so that the peer does not
+    /// Files are written in place, and only if they differ, and the tally is renamed back, so that the peer does not
     /// take them for a copy.
     fn put_back(&self, peer: &Peer) -> Result<()> {
         peer.cut_power()?;
         fs::write(peer.log(), "")?;
         let data = peer.folder.join("data");
         fs::create_dir_all(&data)?;
+        let (tally, _) = self.0.iter().find(|(path, _)| is_tally(path)).ok_or_else(|| anyhow!("it had no tally"))?;
         for entry in fs::read_dir(&peer.folder)?.chain(fs::read_dir(&data)?) {
             match entry?.path() {
                 path if path == data || self.0.iter().any(|(known, _)| *known == path) => {}
+                path if is_tally(&path) => fs::rename(path, tally)?,
                 path if path.is_dir() => fs::remove_dir_all(path)?,
                 path => fs::remove_file(path)?,
             }
         }
-        let files = self.0.iter().filter(|(path, _)| path.file_stem() != Some("birthmark".as_ref()));
-        let mut changed = files.filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes));
+        let mut changed = self.0.iter().filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes));
         Ok(changed.try_for_each(|(path, bytes)| fs::write(path, bytes))?)
     }
 }

@@ -25,7 +25,7 @@ pub enum Harm {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Aim {
     Anywhere,
-    /// At the end of the log that has the newest generation, if either has anything.
+    /// At the end of the tail page with the newest commit. Those are a log's first two pages.
     LastCommit,
 }
 
@@ -59,11 +59,15 @@ impl Harm {
         files.retain(|(_, bytes)| used(bytes) > 0);
         let by_size = rng.random_ratio(3, 4);
         let logs = files.iter().filter(|(path, _)| aim == Aim::LastCommit && path.to_string_lossy().ends_with("log"));
-        let last_log = logs.max_by_key(|(_, bytes)| bytes.first_chunk().copied().map(u32::from_le_bytes));
+        let tails = logs.flat_map(|log| [(log, 0), (log, SECTOR)]);
+        let last_tail =
+            tails.max_by_key(|((_, bytes), at)| bytes.get(at + 8..)?.first_chunk().copied().map(u64::from_le_bytes));
         let any = files.choose_weighted(rng, |(_, bytes)| if by_size { used(bytes) } else { 1 })?;
-        let (path, bytes) = last_log.unwrap_or(any);
-        let first = if last_log.is_some() { used(bytes).saturating_sub(commit_bytes) } else { 0 };
-        let nth = rng.random_range(first..used(bytes));
+        let (path, bytes) = last_tail.map_or(any, |(log, _)| log);
+        let nth = rng.random_range(match last_tail.map(|(_, at)| [at, at + SECTOR].map(|end| used(&bytes[..end]))) {
+            Some([start, end]) => start.max(end.saturating_sub(commit_bytes))..end,
+            None => 0..used(bytes),
+        });
         let offset = (0..bytes.len()).filter(|&at| bytes[at] != 0).nth(nth).context("there are that many")?;
         let sector = offset / SECTOR * SECTOR..(offset / SECTOR * SECTOR + SECTOR).min(bytes.len());
 

@@ -6,7 +6,7 @@ mod peer;
 mod torn;
 
 pub use harm::{Aim, Damage, Harm, read_files};
-pub use peer::{Backup, Peer, Program};
+pub use peer::{Backup, Peer, Program, is_tally};
 
 use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};
 use crate::record::{Event, Moment, PeerNo, Record};

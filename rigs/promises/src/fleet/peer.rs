@@ -1,7 +1,7 @@
 //! One `driftline run`, its folder, and the things that can be done to its machine.
 
 use super::api::Api;
-use super::harm::{Aim, Damage, Harm};
+use super::harm::{Aim, Damage, Harm, read_files};
 use super::torn::Written;
 use crate::layout::{self, PEERS, SITES};
 use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
@@ -21,8 +21,15 @@ const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"))
 /// Under load, one commit holds several edits.
 const COMMIT_BYTES: usize = 1024;
 
-/// What else in a peer's folder changes over time.
-const LOOSE_FILES: [&str; 2] = ["birthmark", "contacts.json"];
+/// The empty file beside `data` whose name counts the commits.
+pub fn is_tally(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("data.tally-"))
+}
+
+/// What changes over time in a peer's folder, besides `data`.
+fn loose_files(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    Ok(read_files(folder)?.into_iter().filter(|(path, _)| is_tally(path) || path.ends_with("contacts.json")).collect())
+}
 
 /// How to run peers.
 #[derive(Clone)]
@@ -56,7 +63,7 @@ pub struct Peer {
 
 pub struct Backup {
     data: tempfile::TempDir,
-    loose_files: [Option<Vec<u8>>; LOOSE_FILES.len()],
+    loose_files: Vec<(PathBuf, Vec<u8>)>,
     taken: Moment,
 }
 
@@ -253,20 +260,18 @@ impl Peer {
         let (taken, data) = (self.record.now(), tempfile::tempdir_in(self.folder.join(".."))?);
         self.freeze();
         let copied = self.watch.copy_synced(data.path());
-        let loose_files = LOOSE_FILES.map(|name| fs::read(self.folder.join(name)).ok());
+        let loose_files = loose_files(&self.folder);
         self.thaw();
-        Ok(copied.map(|()| Backup { data, loose_files, taken })?)
+        copied?;
+        Ok(Backup { data, loose_files: loose_files?, taken })
     }
 
     /// Kills the peer, and puts its whole folder back.
     pub fn replace_folder(&self, mut backup: Backup) -> Result<()> {
-        let loose_files = std::mem::take(&mut backup.loose_files);
+        let old_files = std::mem::take(&mut backup.loose_files);
         self.replace_disk(Some(backup))?;
-        for (path, bytes) in LOOSE_FILES.map(|name| self.folder.join(name)).iter().zip(loose_files) {
-            let _ = fs::remove_file(path);
-            bytes.map_or(Ok(()), |bytes| fs::write(path, bytes))?;
-        }
-        Ok(())
+        loose_files(&self.folder)?.iter().try_for_each(|(path, _)| fs::remove_file(path))?;
+        Ok(old_files.into_iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?)
     }
 
     /// Kills the peer, and gives it that disk or an empty one.

@@ -206,12 +206,12 @@ fn a_missing_file_loses_nothing_or_is_known_to_be_a_loss() {
     let [sound, lost_commit, lost_blobs] = [None, Some(StoreLoss::Commit), Some(StoreLoss::Names)];
     let cases: [(&[&str], _); 7] = [
         (&["format"], sound),
-        (&["log"], sound),
-        (&["log.copy"], sound),
-        (&["other-log"], sound),
+        (&["first-log"], sound),
+        (&["first-log.copy"], sound),
+        (&["second-log"], sound),
         (&["blobs.parity"], sound),
-        (&["log", "log.copy"], lost_commit),
-        (&["blobs.redb", "blobs.parity", "log", "log.copy"], lost_blobs),
+        (&["first-log", "first-log.copy"], lost_commit),
+        (&["blobs.redb", "blobs.parity", "first-log", "first-log.copy"], lost_blobs),
     ];
     for (files, loss) in cases {
         backup.put_back();
@@ -224,11 +224,29 @@ fn a_missing_file_loses_nothing_or_is_known_to_be_a_loss() {
 
 #[test]
 fn the_scrub_notices_a_damaged_log() {
-    for file in ["log", "log.copy"] {
+    for file in ["first-log", "first-log.copy"] {
         let (_folder, data, _) = stored();
         let mut disk = FileDisk::open(&data).unwrap();
         assert_eq!(disk.scrub(1 << 20), Ok(LogHealth::Sound));
         flip(&data.join(file), 30);
         assert_eq!(disk.scrub(1 << 20), Ok(LogHealth::Damaged));
+    }
+}
+
+#[test]
+fn an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit() {
+    for (files, len) in [&["first-log"][..], &["first-log.copy"], &["first-log", "first-log.copy"]]
+        .into_iter()
+        .flat_map(|it| [(it, 0), (it, 4096)])
+    {
+        let (_folder, data, journals) = stored();
+        files.iter().for_each(|file| File::options().write(true).open(data.join(file)).unwrap().set_len(len).unwrap());
+        drop(open_store(&data));
+        let mut store = open_store(&data);
+        assert_eq!(store.loss(), (files.len() == 2).then_some(StoreLoss::Commit), "{files:?}");
+        lost(&mut store, &journals);
+        store.commit().unwrap();
+        drop(store);
+        assert_eq!((open_store(&data).loss(), findings(&data, &BadPages::default()).unwrap()), (None, vec![]));
     }
 }

@@ -24,6 +24,7 @@ static FAULTS: Mutex<Vec<(u64, Effect)>> = Mutex::new(Vec::new());
 #[derive(Clone)]
 enum Effect {
     Unreadable(Range<usize>),
+    BeforeSync(Arc<dyn Fn() + Send + Sync>),
     BeforeWrite(Arc<dyn Fn() -> io::Result<()> + Send + Sync>),
 }
 
@@ -37,6 +38,11 @@ impl Fault {
 
     pub fn before_each_write(file: &Path, look: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Fault {
         Fault::new(file, Effect::BeforeWrite(Arc::new(look)))
+    }
+
+    /// Only for a log's files.
+    pub fn before_each_sync(file: &Path, look: impl Fn() + Send + Sync + 'static) -> Fault {
+        Fault::new(file, Effect::BeforeSync(Arc::new(look)))
     }
 
     fn new(file: &Path, effect: Effect) -> Fault {
@@ -71,4 +77,13 @@ pub fn before_read(file: &File, offset: u64, len: usize) -> io::Result<()> {
 
 pub fn before_write(file: &File) -> io::Result<()> {
     effects(file).iter().try_for_each(|effect| if let Effect::BeforeWrite(look) = effect { look() } else { Ok(()) })
+}
+
+pub fn before_sync(file: &File) -> io::Result<()> {
+    for effect in effects(file) {
+        if let Effect::BeforeSync(look) = effect {
+            look();
+        }
+    }
+    before_write(file)
 }

@@ -49,7 +49,7 @@ fn read_errors_that_pass_leave_the_table_and_its_parity_as_they_were() {
 #[test]
 fn read_errors_that_pass_do_not_empty_the_logs() {
     let (_folder, data, journals) = stored();
-    let faults = ["log", "log.copy"].map(|file| Fault::unreadable(&data.join(file), ALL));
+    let faults = ["first-log", "first-log.copy"].map(|file| Fault::unreadable(&data.join(file), ALL));
     assert!(matches!(try_to_open(&data, &BadPages::default()), Err(DiskError::Unreadable(_))));
     drop(faults);
     let mut store = open_store(&data);
@@ -59,21 +59,21 @@ fn read_errors_that_pass_do_not_empty_the_logs() {
 #[test]
 fn a_log_that_has_no_copy_and_cannot_be_read_is_no_torn_tail() {
     let (_folder, data, _) = stored();
-    fs::remove_file(data.join("log.copy")).unwrap();
-    let _fault = Fault::unreadable(&data.join("log"), ALL);
+    fs::remove_file(data.join("first-log.copy")).unwrap();
+    let _fault = Fault::unreadable(&data.join("first-log"), ALL);
     assert!(matches!(try_to_open(&data, &BadPages::default()), Err(DiskError::Unreadable(_))));
 }
 
 #[test]
 fn logs_that_are_given_up_are_set_aside() {
     let (_folder, data, _) = stored();
-    let log = fs::read(data.join("log")).unwrap();
-    let faults = ["log", "log.copy"].map(|file| Fault::unreadable(&data.join(file), 0..1));
+    let log = fs::read(data.join("first-log")).unwrap();
+    let faults = ["first-log", "first-log.copy"].map(|file| Fault::unreadable(&data.join(file), 0..1));
     let mut store = try_to_open(&data, &BadPages::find(&data)).unwrap();
     assert_eq!(store.loss(), Some(StoreLoss::Commit));
     store.commit().unwrap();
     drop(faults);
-    assert!(fs::read(set_aside_beside(&data)[0].join("log")).unwrap() == log);
+    assert!(fs::read(set_aside_beside(&data)[0].join("first-log")).unwrap() == log);
 }
 
 #[test]
@@ -252,7 +252,7 @@ fn an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it() {
         store.commit().unwrap();
     }
     drop(store);
-    assert_eq!(LOGS.map(|log| data.join(log).metadata().unwrap().len() > 0), [false, true]);
+    assert_eq!(LOGS.map(|log| data.join(log).metadata().unwrap().len() > 2 * PAGE_BYTES as u64), [false, true]);
     fs::write(data.join(BLOBS), old).unwrap();
     assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit));
 }
@@ -276,17 +276,42 @@ fn an_old_table_among_new_files_is_a_loss_until_the_next_commit() {
 }
 
 #[test]
-fn a_copy_without_the_end_of_its_last_frame_is_no_damage_and_any_other_difference_is() {
-    let (_folder, data, _) = stored();
-    let mut store = open_store(&data);
+fn a_copy_without_an_unconfirmed_commit_is_no_damage_and_any_other_difference_is() {
+    let (folder, data, _) = stored();
+    let (mut store, copy) = (open_store(&data), data.join("first-log.copy"));
+    let (before, tally_before) = (fs::read(&copy).unwrap(), super::copies::tally_in(folder.path()));
     store.append(Kind::Journal.slot(0), b"last");
     store.commit().unwrap();
     drop(store);
-    let copy = data.join("log.copy");
-    overwrite(&copy, copy.metadata().unwrap().len() as usize - 4, &[0; 4]);
+    fs::write(&copy, before).unwrap();
+    assert_eq!(findings(&data), [Finding::LogDiffersFromCopy("first-log")]);
+    fs::rename(super::copies::tally_in(folder.path()), tally_before).unwrap();
     assert_eq!(findings(&data), []);
     overwrite(&copy, 0, &[0; 4]);
-    assert_eq!(findings(&data), [Finding::LogDiffersFromCopy("log")]);
+    assert_eq!(findings(&data), [Finding::LogDiffersFromCopy("first-log")]);
+}
+
+#[test]
+fn a_commit_is_taken_back_whichever_of_its_writes_or_syncs_fails() {
+    let (_folder, data, _) = stored();
+    let slot = Kind::Journal.slot(0);
+    for failing in 0.. {
+        let (mut store, writes) = (open_store(&data), Arc::new(AtomicUsize::new(0)));
+        assert_eq!((store.loss(), store.read(slot).unwrap()), (None, b"logged".into()), "before write {failing}");
+        let _faults = ["first-log", "first-log.copy"].map(|file| {
+            let writes = writes.clone();
+            Fault::before_each_write(&data.join(file), move || {
+                match writes.fetch_add(1, Ordering::Relaxed) == failing {
+                    true => Err(ErrorKind::StorageFull.into()),
+                    false => Ok(()),
+                }
+            })
+        });
+        store.append(slot, &[7; 9000]);
+        if store.commit().is_ok() {
+            return assert!(failing > 8);
+        }
+    }
 }
 
 /// The top byte of each word at the start of a page is set in turn, among them those of all pointers.
@@ -456,10 +481,10 @@ fn without_parity_or_sums_a_leaf_that_may_be_old_is_a_loss_until_the_next_commit
 #[test]
 fn a_log_that_is_written_again_keeps_the_pages_that_cannot_be_read() {
     let (_folder, data, _) = stored();
-    let (path, bytes) = (data.join("log"), [7; 3 * PAGE_BYTES]);
+    let (path, bytes) = (data.join("first-log"), [7; 3 * PAGE_BYTES]);
     fs::write(&path, bytes).unwrap();
     let fault = Fault::unreadable(&path, 1..2);
-    Log::open(&path).unwrap().fail(io::Error::other("a sync"));
+    log::write_again(&File::options().read(true).write(true).open(&path).unwrap());
     drop(fault);
     assert!(fs::read(&path).unwrap() == bytes);
 }

@@ -1,5 +1,6 @@
 //! The disk on real files keeps what the protocol asks of a disk.
 
+mod copies;
 mod damage;
 pub mod drive;
 mod failing;
@@ -10,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::path::PathBuf;
 
 type Model = BTreeMap<u64, Blob>;
 
@@ -121,9 +123,8 @@ fn a_frame_is_taken_back_if_the_flush_before_it_has_failed() {
     while disk.is_writing_blobs() {
         std::thread::yield_now();
     }
-    disk.append_log(b"frame").unwrap();
-    assert!(disk.sync_log().is_err());
-    assert_eq!(fs::read(data.join(LOGS[0])).unwrap(), b"");
+    assert!(disk.append_log(b"frame").and_then(|()| disk.sync_log()).is_err());
+    assert_eq!(logs::read(&data, 0, &BadPages::default()).unwrap().contents().frames, b"");
 }
 
 /// Among them is the bit that chooses between redb's last two commits.

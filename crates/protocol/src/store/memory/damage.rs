@@ -1,12 +1,13 @@
 //! Damage to a disk in memory. Real files have a copy or parity, so this stands for what gets past those.
 
-use super::scar::{SECTOR_BYTES, Scar};
 use super::{DiskState, MemoryDisk};
 use crate::store::spare::spare_of;
 use crate::store::{Blob, Slot};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::ops::Range;
+
+const SECTOR_BYTES: usize = 512;
 
 /// What damage does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +31,7 @@ pub enum Region<'a> {
     Slot(Slot),
     /// The same, and its spare too if it has one.
     BothCopies(Slot),
-    /// Either log, and its copy alike.
+    /// Either log.
     Log,
     /// Wherever these bytes are.
     Text(&'a [u8]),
@@ -43,17 +44,6 @@ enum File {
 }
 
 impl MemoryDisk {
-    /// Harms a log or its copy, which must lose nothing. False if they are empty, or one has such damage already.
-    pub fn damage_one_log_file(&self, harm: Harm, rng: &mut impl Rng) -> bool {
-        let state = &mut *self.state();
-        let [(File::Log(log), at)] = state.find(Region::Log, rng)[..] else { return false };
-        let (log, flipped) = (&mut state.logs[log], (harm == Harm::FlipBit).then(|| rng.random_range(0..8)));
-        let bytes = if flipped.is_some() { at..at + 1 } else { sector_around(at, log.bytes.len()) };
-        let is_first = log.scar.is_none();
-        log.scar.get_or_insert(Scar { is_in_copy: rng.random(), bytes, flipped });
-        is_first
-    }
-
     /// False if there is no such place.
     pub fn damage(&self, harm: Harm, place: Region, rng: &mut impl Rng) -> bool {
         let state = &mut *self.state();

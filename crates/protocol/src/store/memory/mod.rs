@@ -1,13 +1,11 @@
 //! A disk in memory that fails the way real ones do, for the simulator.
 
 mod damage;
-mod scar;
 
 pub use damage::{Harm, Region};
 
-use super::disk::{Blob, Disk, DiskError, LogHealth};
+use super::disk::{Blob, Disk, DiskError, LogContents};
 use rand::Rng;
-use scar::{SECTOR_BYTES, Scar};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -38,19 +36,7 @@ struct DiskState {
 struct LogFile {
     bytes: Vec<u8>,
     synced: usize,
-    /// The copy is so many of the same bytes.
-    copied: usize,
-    copy_synced: usize,
-    /// Damage that only one of the two files has.
-    scar: Option<Scar>,
-}
-
-impl LogFile {
-    fn read(&self, is_copy: bool) -> Vec<u8> {
-        let mut bytes = self.bytes[..if is_copy { self.copied } else { self.bytes.len() }].to_vec();
-        self.scar.iter().filter(|scar| scar.is_in_copy == is_copy).for_each(|scar| scar.spoil(&mut bytes));
-        bytes
-    }
+    generation: Option<u32>,
 }
 
 /// What a write does to the space in use. Only one that grows it fails on a full disk.
@@ -88,7 +74,6 @@ impl DiskState {
     fn lose_power(&mut self) {
         for log in &mut self.logs {
             log.bytes.truncate(log.synced);
-            log.copied = log.copy_synced;
         }
         self.lose_blobs();
     }
@@ -118,26 +103,17 @@ impl MemoryDisk {
         self.state().lose_power();
     }
 
-    /// Unsynced writes survive in part: cut short, and perhaps with a hole. The sector that was being written may be
-    /// left blank, with the earlier commits in it.
+    /// The unsynced writes to the blobs survive or not, and so do those to the log.
     pub fn tear(&self, rng: &mut impl Rng) {
         let state = &mut *self.state();
         if !state.undo.0.is_empty() && rng.random() {
             state.lose_blobs();
         }
-        let LogFile { bytes, synced, copied, copy_synced, scar } = state.log();
-        let is_in_copy = *copy_synced < *copied;
-        if scar.is_none() && (is_in_copy || *synced < bytes.len()) && rng.random_ratio(1, 3) {
-            let start = if is_in_copy { *copy_synced } else { *synced } / SECTOR_BYTES * SECTOR_BYTES;
-            *scar = Some(Scar { is_in_copy, bytes: start..start + SECTOR_BYTES, flipped: None });
-        }
-        let end = rng.random_range(*synced..=bytes.len());
-        bytes.truncate(end);
+        let LogFile { bytes, synced, .. } = state.log();
         if rng.random() {
-            let hole = rng.random_range(*synced..=end);
-            bytes[hole..rng.random_range(hole..=end)].fill(0);
+            bytes.truncate(*synced);
         }
-        *synced = end;
+        *synced = bytes.len();
     }
 
     /// Lets this many writes and syncs succeed, then fails them all. `None` mends the disk.
@@ -187,8 +163,9 @@ impl Disk for MemoryDisk {
         self.state().chosen = which;
     }
 
-    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.state().log().read(false))
+    fn read_log(&mut self) -> Result<LogContents, DiskError> {
+        let mut state = self.state();
+        Ok(LogContents { generation: state.log().generation, frames: state.log().bytes.clone() })
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -207,30 +184,8 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.state().log().read(true))
-    }
-
-    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.for_writing(Space::Grows)?.log().copied += bytes.len();
-        Ok(())
-    }
-
-    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        let mut state = self.for_writing(Space::Stays)?;
-        state.log().copy_synced = state.log().copied;
-        state.syncs += 1;
-        Ok(())
-    }
-
-    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        let mut state = self.for_writing(Space::Stays)?;
-        let log = state.log();
-        log.bytes.truncate(len as usize);
-        log.bytes.shrink_to_fit();
-        (log.synced, log.copied) = (log.bytes.len(), log.copied.min(log.bytes.len()));
-        log.copy_synced = log.copied;
-        log.scar = log.scar.take().and_then(|scar| scar.before(log.synced));
+    fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
+        *self.for_writing(Space::Stays)?.log() = LogFile { generation: Some(generation), ..LogFile::default() };
         Ok(())
     }
 
@@ -266,12 +221,9 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn scrub(&mut self, _bytes: usize) -> Result<LogHealth, DiskError> {
-        Ok(if self.state().log().scar.is_some() { LogHealth::Damaged } else { LogHealth::Sound })
-    }
-
     fn used_bytes(&self) -> u64 {
         let state = self.state();
-        state.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + state.blob_bytes
+        // A real disk keeps each log twice.
+        state.logs.iter().map(|log| 2 * log.bytes.len() as u64).sum::<u64>() + state.blob_bytes
     }
 }

@@ -1,6 +1,5 @@
 use super::*;
 use crate::store::contents::HEAD;
-use crate::store::log::{LogFiles, Replayed};
 use crate::store::spare::spare_of;
 use crate::time::Time;
 use std::time::Duration;
@@ -36,23 +35,6 @@ fn logged() -> MemoryDisk {
 }
 
 #[test]
-fn a_log_and_its_copy_stand_in_for_each_other() {
-    let log = logged().read_log().unwrap();
-    for at in 0..log.len() {
-        let mut flipped = log.clone();
-        flipped[at] ^= 1;
-        for (log, copy) in [(flipped.clone(), log.clone()), (log.clone(), flipped), (log[..at].to_vec(), log.clone())] {
-            let (found, mut text) = (LogFiles { log, copy }, Vec::new());
-            let len = found.replay(found.generation().unwrap(), |replayed| match replayed {
-                Replayed::Write(_, _, bytes) => text.extend_from_slice(bytes),
-                Replayed::Lost => panic!("byte {at}"),
-            });
-            assert_eq!((&text[..], found.agree(len)), (&b"wind 40 kn"[..], false), "byte {at}");
-        }
-    }
-}
-
-#[test]
 fn a_lost_commit_is_named_until_the_next_and_later_writes_are_handed_over() {
     for (lost, kept, later) in [("wind", "", " 40 kn"), (" 40", "wind", " kn"), (" kn", "wind 40", "")] {
         let disk = logged();
@@ -64,33 +46,6 @@ fn a_lost_commit_is_named_until_the_next_and_later_writes_are_handed_over() {
         assert_eq!(orphans, later.as_bytes());
         store.commit().unwrap();
         assert_eq!(open(&disk).unwrap().loss(), None);
-    }
-}
-
-#[test]
-fn a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit() {
-    for seed in 0..50 {
-        let disk = logged();
-        disk.lose_power();
-        assert!(disk.damage_one_log_file(HARMS[seed % 2], &mut SmallRng::seed_from_u64(seed as u64)));
-        let mut store = open(&disk).unwrap();
-        assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (None, "wind 40 kn".into()), "{seed}");
-    }
-}
-
-#[test]
-fn of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins() {
-    let mut disk = logged();
-    let (old, mut store) = (disk.read_log().unwrap(), open(&disk).unwrap());
-    flush(&mut store);
-    store.append(JOURNAL, b", rising");
-    store.commit().unwrap();
-    let new = disk.read_log().unwrap();
-    for found in [LogFiles::new(old.clone(), new.clone()), LogFiles::new(new.clone(), old)] {
-        let len = found.replay(found.generation().unwrap(), |replayed| {
-            assert!(matches!(replayed, Replayed::Write(_, _, b", rising")));
-        });
-        assert_eq!((len, found.agree(len)), (new.len(), false));
     }
 }
 
@@ -189,7 +144,8 @@ fn blobs_that_have_fallen_behind_the_log_are_a_loss() {
     }
     store.append(JOURNAL, b"logged");
     store.commit().unwrap();
-    older.append_log(&disk.read_log().unwrap()).unwrap();
+    let log = disk.read_log().unwrap();
+    older.empty_log(log.generation.unwrap()).and(older.append_log(&log.frames)).unwrap();
     let mut store = open(&older).unwrap();
     let orphan = Orphan { slot: JOURNAL, write: Write::Append, bytes: b"logged".into() };
     assert_eq!((store.loss(), store.take_orphans()), (Some(StoreLoss::Commit), vec![Err(Damaged), Ok(orphan)]));
@@ -254,7 +210,8 @@ fn an_older_log_that_is_cut_short_with_its_copy_in_the_middle_of_a_flush_is_a_lo
     for (end, kept) in [(ends[0], ""), (ends[1], "wind")] {
         let mut disk = disk.fork();
         disk.choose_log(older);
-        disk.truncate_log(end).unwrap();
+        let log = disk.read_log().unwrap();
+        disk.empty_log(log.generation.unwrap()).and(disk.append_log(&log.frames[..end as usize])).unwrap();
         let mut store = open(&disk).unwrap();
         let orphan = Orphan { slot: JOURNAL, write: Write::Append, bytes: b" kn".into() };
         assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (Some(StoreLoss::Commit), kept.into()));
@@ -263,9 +220,10 @@ fn an_older_log_that_is_cut_short_with_its_copy_in_the_middle_of_a_flush_is_a_lo
 }
 
 #[test]
-#[should_panic(expected = "they pass for new ones")]
-fn known_issue_the_newest_log_and_its_copy_are_emptied_unseen() {
+fn blobs_that_have_fallen_behind_an_empty_log_are_a_loss() {
     let mut disk = logged();
-    disk.truncate_log(0).unwrap();
-    assert!(open(&disk).unwrap().loss().is_some(), "they pass for new ones");
+    let mut older = disk.fork();
+    flush(&mut open(&disk).unwrap());
+    older.empty_log(disk.read_log().unwrap().generation.unwrap()).unwrap();
+    assert_eq!(open(&older).unwrap().loss(), Some(StoreLoss::Commit));
 }

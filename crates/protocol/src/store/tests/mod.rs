@@ -93,18 +93,6 @@ fn confirming_before_the_sync_loses_commits() {
     assert!(!Rule::SyncFirst.dropped(|| survives_power_cuts(5000)));
 }
 
-#[test]
-fn a_commit_whose_copy_does_not_fit_is_taken_back() {
-    let disk = MemoryDisk::new();
-    let mut store = open(&disk).unwrap();
-    store.append(Kind::Journal.slot(0), b"wind");
-    store.commit().unwrap();
-    store.append(Kind::Journal.slot(0), b" 40 kn");
-    disk.fill_after(Some(1));
-    assert_eq!(store.commit(), Err(DiskError::Full));
-    assert_eq!(open(&disk.fork()).unwrap().read(Kind::Journal.slot(0)).unwrap(), b"wind");
-}
-
 /// Ten journals, each with a piece in the newest layer or just settled.
 fn layered(disk: &MemoryDisk, flushes: usize) -> Store {
     let mut store = open(disk).unwrap();

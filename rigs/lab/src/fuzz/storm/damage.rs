@@ -47,10 +47,6 @@ const KEPT_TWICE: [Kind; 8] = [
 
 impl Storm {
     pub(super) fn damage(&mut self, peer: usize) -> bool {
-        let lesser = *HARMS.choose(&mut self.rng).expect("not empty");
-        if self.rng.random_ratio(1, 3) && self.fleet.damage_one_log_file(peer, lesser) {
-            *self.counts.entry("fuzz: damage to a log or its copy alone").or_default() += 1;
-        }
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
         if self.spares_a_copy && !self.spare_another_than(peer) || !self.may_lose_disk(peer, Vec::new()) {
             return false;

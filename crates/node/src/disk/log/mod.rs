@@ -1,0 +1,174 @@
+//! A log of the store's frames, kept in two files. A crash leaves all of a commit or none, and then no harm to one of the
+//! files loses anything.
+//!
+//! A power cut may spoil any page that is being written, so a commit never writes over a page that an earlier one needs.
+//! A full page is written once, to its place. The unfinished page, the **tail**, goes to one of two slots by turns, and
+//! says how long the log is. That is why both files can be written and synced together.
+
+pub mod format_7;
+mod page;
+mod reading;
+#[cfg(test)]
+mod tests;
+mod twins;
+
+pub use reading::{End, Reading};
+pub use twins::sync_inherited;
+#[cfg(test)]
+pub use twins::write_again;
+
+use super::pages::{PAGE_BYTES, ZEROS};
+use super::rename;
+use super::sectors::{forget_cached, read_pages};
+use page::{BODY_BYTES, HEADER_BYTES, Header, SLOTS};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use twins::{Twins, write_page};
+
+/// The files grow by so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
+const STRETCH_PAGES: usize = 64;
+
+/// What marks one commit's pages.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    pub commit: u64,
+    pub storage_id: u64,
+}
+
+impl Stamp {
+    pub fn next(&mut self) -> Stamp {
+        self.commit = self.commit.saturating_add(1);
+        *self
+    }
+}
+
+pub struct Log {
+    twins: Twins,
+    /// The last commit, and the slot that has it.
+    last: Header,
+    slot: usize,
+    /// The bytes after the last full page, and then the frames that have been appended since the last commit.
+    tail: Vec<u8>,
+    /// The length of the files, in pages.
+    room: usize,
+    /// The page at which the scrub goes on.
+    scrubbed: usize,
+}
+
+impl Log {
+    /// Puts new files with these frames in the place of any old ones, which are left as they are.
+    pub fn create(log: &Path, generation: u32, frames: &[u8], Stamp { commit, storage_id }: Stamp) -> io::Result<()> {
+        let mut header = Header { generation, commit, len: frames.len() as u64, storage_id, changed: 0 };
+        let ((full, tail), draft) = (frames.as_chunks::<BODY_BYTES>(), log.with_extension("new"));
+        files_of(log).iter().try_for_each(|path| {
+            let file = File::create(&draft)?;
+            (SLOTS..).zip(full).try_for_each(|(at, body)| write_page(&file, at, &header.page(at, body)))?;
+            if header.changed == 0 {
+                header.changed = file.metadata()?.ctime();
+            }
+            (0..SLOTS).try_for_each(|slot| write_page(&file, slot, &header.page(slot, tail)))?;
+            file.sync_all().and_then(|()| rename(&draft, path))
+        })
+    }
+
+    /// Makes all that was read durable in both files, and wipes out a torn commit. A log that has lost its end is left
+    /// as it is, so that every start finds that, and must be emptied before it is used.
+    pub fn open(log: &Path, found: &Reading, stamp: Stamp) -> io::Result<Log> {
+        let (twins, (slot, last)) = (Twins::open(log)?, found.tail.unwrap_or_default());
+        let tail = found.sound(slot).unwrap_or(&ZEROS)[HEADER_BYTES..][..last.len as usize % BODY_BYTES].to_vec();
+        let room = found.files[0].len().min(found.files[1].len());
+        let mut log = Log { twins, last, slot, tail, room, scrubbed: 0 };
+        let is_as_it_should_be = |at| match found.both(at) {
+            pages if at >= last.pages() => pages == [&ZEROS; 2],
+            [first, second] => first == second,
+        };
+        let needs_mending = found.end == End::TornCommit
+            || found.end == End::Nothing && !(0..found.file_pages()).all(is_as_it_should_be);
+        for (at, sound) in found.needed().filter(|_| needs_mending).filter_map(|at| Some((at, found.sound(at)?))) {
+            let mut wrong = log.twins.files.iter().zip(found.both(at)).filter(|(_, page)| *page != sound);
+            wrong.try_for_each(|(file, _)| write_page(file, at, sound))?;
+        }
+        log.twins.files.iter().try_for_each(sync_inherited)?;
+        if needs_mending {
+            log.repeat_last(stamp)?;
+        }
+        Ok(log)
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        2 * self.last.len
+    }
+
+    /// Nothing is written until the next commit.
+    pub fn append(&mut self, frame: &[u8]) {
+        self.tail.extend_from_slice(frame);
+    }
+
+    pub fn has_appended(&self) -> bool {
+        self.tail.len() > self.committed_tail_bytes()
+    }
+
+    /// Returns once all that was appended is durable. If it fails, call [`Log::repeat_last`].
+    pub fn commit(&mut self, Stamp { commit, storage_id }: Stamp) -> io::Result<()> {
+        let len = self.last.len + (self.tail.len() - self.committed_tail_bytes()) as u64;
+        let mut header = Header { commit, len, storage_id, ..self.last };
+        let ((full, tail), slot) = (self.tail.as_chunks::<BODY_BYTES>(), 1 - self.slot);
+        (self.last.pages()..).zip(full).try_for_each(|(at, body)| self.twins.write(at, &header.page(at, body)))?;
+        if header.pages() > self.room.max(SLOTS) {
+            self.room = header.pages().next_multiple_of(STRETCH_PAGES);
+            (header.pages()..self.room).try_for_each(|at| self.twins.write(at, &ZEROS))?;
+        }
+        // Only the file system knows which time it gives a write: on NFS, that is another machine's.
+        let [first, second] = &self.twins.files;
+        write_page(first, slot, &header.page(slot, tail))?;
+        header.changed = first.metadata()?.ctime();
+        let page = header.page(slot, tail);
+        if header.changed != self.last.changed {
+            write_page(first, slot, &page)?;
+        }
+        write_page(second, slot, &page)?;
+        self.twins.sync()?;
+        (self.tail, self.last, self.slot) = (tail.to_vec(), header, slot);
+        Ok(())
+    }
+
+    /// Writes the last commit's tail to the other slot too, and cuts off all that lies beyond it. That takes back a commit
+    /// that was torn or has failed.
+    pub fn repeat_last(&mut self, stamp: Stamp) -> io::Result<()> {
+        self.tail.truncate(self.committed_tail_bytes());
+        self.room = self.last.pages();
+        self.twins.cut_to(self.room).and_then(|()| self.commit(stamp))
+    }
+
+    /// The pages are cut off only once a commit says that they are not needed.
+    pub fn empty(&mut self, generation: u32, [first, second]: [Stamp; 2]) -> io::Result<()> {
+        let was_blank = self.last.len == 0 && self.room == SLOTS && self.scrub(SLOTS * PAGE_BYTES);
+        self.tail.clear();
+        (self.last.generation, self.last.len) = (generation, 0);
+        self.commit(first)?;
+        if was_blank { Ok(()) } else { self.repeat_last(second) }
+    }
+
+    /// Reads about so many more bytes of both files, from the disk itself. False if either is damaged.
+    pub fn scrub(&mut self, bytes: usize) -> bool {
+        let start = if self.scrubbed < self.last.pages() { self.scrubbed } else { 0 };
+        self.scrubbed = self.last.pages().min(start + bytes.div_ceil(PAGE_BYTES).max(SLOTS));
+        let [first, second] = self.twins.files.each_ref().map(|file| {
+            let mut pages = vec![ZEROS; self.scrubbed - start];
+            forget_cached(file, (start * PAGE_BYTES) as u64, pages.len() * PAGE_BYTES);
+            let _those_fail_their_checksums = read_pages(file, start, pages.as_flattened_mut());
+            pages
+        });
+        first == second && (start..).zip(&first).all(|(at, page)| Header::of(at, page).is_some())
+    }
+
+    fn committed_tail_bytes(&self) -> usize {
+        self.last.len as usize % BODY_BYTES
+    }
+}
+
+pub fn files_of(log: &Path) -> [PathBuf; 2] {
+    [log.into(), log.with_extension("copy")]
+}

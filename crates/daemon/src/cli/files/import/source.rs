@@ -48,22 +48,27 @@ impl Source {
             true => Walk::of(&root, below, bases.as_ref())?,
             false => Walk { files: vec![below.into()], ..Walk::default() },
         };
-        let mut claimants = HashMap::new();
-        for name in walk.files.iter().filter_map(|file| document_of(&prefix.join(file))) {
-            *claimants.entry(composed(&name)).or_default() += 1;
+        let mut source = Source { root, walk, bases, prefix, claimants: HashMap::new() };
+        for name in Vec::from_iter(source.walk.files.iter().filter_map(|file| source.name_of(file))) {
+            *source.claimants.entry(name).or_default() += 1;
         }
-        Ok(Source { root, walk, bases, prefix, claimants })
+        Ok(source)
     }
 
     /// The document that one of its files stands for.
     pub fn document_of(&self, file: &Path) -> Result<String> {
-        let file = self.bases.as_ref().map_or(file.into(), |bases| bases.spelling(file));
-        let name = document_of(&self.prefix.join(file)).context("its name is not UTF-8; rename it")?;
-        ensure!(
-            self.claimants.get(&composed(&name)).is_none_or(|&files| files == 1),
-            "another file stands for {name} too; import one of them by itself"
-        );
+        let name = self.name_of(file).context("its name is not UTF-8; rename it")?;
+        let is_alone = self.claimants.get(&name).is_none_or(|&files| files == 1);
+        ensure!(is_alone, "another file stands for {name} too; import one of them by itself");
         Ok(name)
+    }
+
+    /// An older build may have made two documents whose names differ only in how an accent is spelt.
+    fn name_of(&self, file: &Path) -> Option<String> {
+        match self.bases.as_ref().filter(|bases| bases.knows(file) || bases.is_salvage()) {
+            Some(bases) => document_of(&self.prefix.join(bases.spelling(file))),
+            None => document_of(&self.prefix.join(file)).as_deref().map(composed),
+        }
     }
 }
 

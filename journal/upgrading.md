@@ -51,3 +51,7 @@ Two simpler ways were dropped on reading the first release's transport:
 A caller of the first release stays nameless. It is believed only while some member could still be running that, so a stranger cannot keep an upgraded fleet from restoring its council.
 
 The first release cannot be taught anything. When only the new side dials, as a new ship does at an old hub, the old side shows nothing. Nor does its `restore-council` refuse.
+
+## What it costs
+
+A folder of 10,000 documents and 134 MB, in memory on a busy machine, took 0.85 s and 44 MB to convert, in a dev build and before the format had any step.

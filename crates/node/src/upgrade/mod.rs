@@ -6,6 +6,7 @@
 //! a full disk may come at any point.
 
 mod from_7;
+mod progress;
 
 use crate::disk::{self, BadPages};
 use crate::folder::{Contacts, Folder, HexKey};
@@ -40,6 +41,7 @@ pub fn around<T>(
     let opened = if from == disk::FORMAT {
         open()?
     } else {
+        let _progress = progress::show();
         tracing::info!(from, to = disk::FORMAT, "converting an earlier version's data; it is safe to interrupt this");
         let due = CONVERSIONS.iter().filter(|conversion| conversion.from >= from);
         due.flat_map(|conversion| conversion.prepare).try_for_each(|step| step(&data, lost))?;

@@ -91,10 +91,9 @@ def interrupted_give_up_holds_up_the_next(is_behind=True):
 
 
 def second_give_up_stops_at_what_is_done(names_both=True):
-    """The first document is done. The second is left as by a late agreement."""
+    """The first document is done. The second is not."""
     with hopeless("log", "ice") as (a, b, c, office, camp):
         office.cli("give-up", "log")
-        office.call("/v1/docs/ice/give-up", method="POST")
         time.sleep(3)
         office.cli("give-up", *["log"] * names_both, "ice", check=False)
         expect(office.text("ice") == office.text() == LINE, f"they read {office.text()!r} and {office.text('ice')!r}")
@@ -137,18 +136,20 @@ def agree_late(a, b, c, office, is_interrupted):
     send(signal.SIGSTOP, office)
     send(signal.SIGCONT, a, b, c)
     until("it is agreed", is_agreed, 20)
-    until("it was late", lambda: command.returncode and a.text() == "", 1)
+    until("it was late", lambda: command.returncode, 1)
+    expect(not soon(lambda: a.text() == "", 1), "it reads empty")
 
 
 def colleague_puts_the_text_back(is_interrupted, is_apart):
-    """A give-up is agreed after its command has ended. The colleague is out of reach when the peer hears."""
+    """A give-up is agreed after its command has ended. A colleague who finds the log empty fills it, and is out of reach when the peer hears."""
     with hopeless("log") as (a, b, c, office, camp):
         agree_late(a, b, c, office, is_interrupted)
         if is_apart:
             stop(b)
             send(signal.SIGSTOP, a, c)
             start(b)
-        b.write("log", LINE)
+        if soon(lambda: b.text() == "", 1):
+            b.write("log", LINE)
         time.sleep(2)
         stop(b)
         send(signal.SIGCONT, a, c, office)
@@ -168,17 +169,15 @@ def interrupted_give_up_doubles_its_text(is_interrupted=True):
 
 
 def late_give_up_cannot_be_finished(is_killed=True):
-    """Nothing is put back until the command is run again."""
+    """The text arrives though the command has ended, and the office is killed."""
     with hopeless("log") as (a, b, c, office, camp):
         agree_late(a, b, c, office, False)
         send(signal.SIGCONT, office)
         until("it hears", lambda: not is_damaged(office))
         time.sleep(8)
-        expect(office.text() == "", "it was put back unasked")
         if is_killed:
             office.stop(signal.SIGKILL)
             start(office)
-        soon(lambda: office.cli("give-up", "log"), 20)
         expect(soon(lambda: a.text() == LINE, 30), f"everyone reads {a.text()!r}")
 
 

@@ -35,7 +35,12 @@ pub struct Client {
 
 /// `/v1/docs/{name}`.
 pub fn document_path(name: &str) -> String {
-    format!("/v1/docs/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+    format!("/v1/docs/{}", segment(name))
+}
+
+/// A name or an identity, as one part of a path.
+pub fn segment(name: &str) -> String {
+    utf8_percent_encode(name, NON_ALPHANUMERIC).to_string()
 }
 
 impl Client {
@@ -77,6 +82,11 @@ impl Client {
     /// Like [`Client::get`], with a body in JSON.
     pub async fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(Method::PUT, path, serde_json::to_vec(body)?).await
+    }
+
+    /// Like [`Client::get`].
+    pub async fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.call(Method::DELETE, path, Vec::new()).await
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T> {

@@ -119,6 +119,8 @@ pub enum FromPeer {
     Text {
         /// The document's name.
         doc: Arc<str>,
+        /// Stands for the name in any request, whatever the document is called by then.
+        identity: Arc<str>,
         /// All of it.
         text: String,
         /// Names this text.
@@ -174,6 +176,8 @@ pub enum FromPeer {
     State {
         /// The document's name.
         doc: Arc<str>,
+        /// What it is called now. Null while it is in the trash.
+        name: Option<Arc<str>>,
         /// Caught up, and in contact.
         fresh: bool,
         /// False from a start until this peer has caught up with another member.

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 pub enum Code {
     /// The request makes no sense.
     Malformed,
-    /// A document's name has 1 to 255 bytes and no control characters.
+    /// A document's name has 1 to 255 bytes and no control characters. No part of a new one is empty, `.` or `..`.
     BadName,
     /// An edit's id has 1 to 255 bytes.
     BadId,
@@ -42,6 +42,8 @@ pub enum Code {
     RunEnded,
     /// An earlier try was saved, and has been lost with a disk. To put its text back takes a new id.
     EditLost,
+    /// Another document has that name, or one that looks like it.
+    NameTaken,
     /// The council has refused.
     Denied,
     /// The request or the edit is over a limit.
@@ -73,7 +75,7 @@ impl Code {
             BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
             NoSuchDocument | NoSuchEdit | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BaseTooOld | RunEnded | EditLost | Denied => StatusCode::CONFLICT,
+            BaseTooOld | RunEnded | EditLost | NameTaken | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
@@ -133,9 +135,13 @@ impl From<Rejection> for Problem {
     fn from(rejection: Rejection) -> Problem {
         let code = match rejection {
             Rejection::Joining => Code::Joining,
-            Rejection::NoSuchDocument => Code::NoSuchDocument,
+            Rejection::NoSuchDocument | Rejection::NoSuchFolder | Rejection::NotInTrash | Rejection::Emptied => {
+                Code::NoSuchDocument
+            }
             Rejection::NoSuchEdit => Code::NoSuchEdit,
-            Rejection::BadName => Code::BadName,
+            Rejection::BadName | Rejection::OddName => Code::BadName,
+            Rejection::NameTaken(_) | Rejection::LooksLike(_) => Code::NameTaken,
+            Rejection::NotOperator => Code::NotOperator,
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,
@@ -144,7 +150,7 @@ impl From<Rejection> for Problem {
             Rejection::EditLost => Code::EditLost,
             Rejection::InDoubt(ref otherwise) => Problem::from(Rejection::clone(otherwise)).code,
             Rejection::Revoked => Code::Revoked,
-            Rejection::Damaged => Code::Damaged,
+            Rejection::Damaged | Rejection::NamesDamaged => Code::Damaged,
         };
         let maybe_saved_before =
             matches!(rejection, Rejection::InDoubt(_) | Rejection::EditLost | Rejection::MaybeWrittenOff);

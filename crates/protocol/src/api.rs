@@ -2,10 +2,18 @@
 //!
 //! A request that changes something is a variant of [`Request`], which `peer/requests.rs` answers. A mere question is a
 //! method of [`Inspector`](crate::Inspector). Neither is answered before what the answer says is on disk.
+//!
+//! Wherever a client gives a document's name, it may give its [pinned](crate::naming::pinned) identity instead. Changes,
+//! observations, reports and losses name documents by their identities.
+
+mod filing;
+
+pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 
 use crate::change::{Change, Index};
 use crate::identity::Key;
-use crate::ledger::Denial;
+use crate::ledger::{Denial, Motion};
+use crate::naming::{has_the_names, is_hidden};
 use crate::time::Wall;
 use driftline_text::{Id, Renaming, Span, Splice, Version};
 use serde::{Deserialize, Serialize};
@@ -26,7 +34,7 @@ pub struct RunId(pub u64);
 /// What a client asks of one peer about its documents. Each gets one [`Output::Reply`].
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Creates the document if it is missing, and answers `Done`.
+    /// Creates the document if it is missing, and answers `Filed`.
     Create {
         /// The document's name.
         doc: Arc<str>,
@@ -102,10 +110,24 @@ pub enum Request {
     },
     /// Ends one `Watch` that had the same `open`, and answers `Done`.
     Unwatch {
-        /// The document's name.
+        /// The identity that the `Watch` was answered with, since its name may have changed.
         doc: Arc<str>,
         /// Whether a person has it in front of them.
         open: bool,
+    },
+    /// Renames, trashes or restores, and answers `Filed`.
+    File {
+        /// The client's own name for the change. A retry with the same one takes effect once.
+        id: Option<String>,
+        /// What to do.
+        filing: Filing,
+    },
+    /// Operators only: makes the document that is to take a damaged one's place, and answers `Begun`.
+    BeginAnew {
+        /// The damaged one's name, or [`NAMES_LABEL`](crate::naming::NAMES_LABEL).
+        doc: Arc<str>,
+        /// Whether it begins with the text that can be read here, or empty.
+        keep: bool,
     },
     /// Drops the reports of losses up to this number, and answers `Done`.
     Dismiss {
@@ -149,8 +171,14 @@ impl Request {
 pub enum Reply {
     /// It has taken effect, and there is nothing more to say.
     Done,
+    /// On disk. These are the documents that it was about.
+    Filed(Vec<Known>),
+    /// The successor is on disk. It takes the name once the council has agreed to this.
+    Begun(Box<Motion>),
     /// A document as it stands.
     Text {
+        /// Which one.
+        doc: Known,
         /// All of it.
         text: String,
         /// For an edit to name as its `base`.
@@ -190,6 +218,30 @@ pub enum Rejection {
     /// The document's name is empty, too long, or has a control character.
     #[error("a document's name has 1 to 255 bytes and no control characters")]
     BadName,
+    /// A new name has a part that paths or people would drop.
+    #[error("no part of a new name may be empty, `.` or `..`, or begin or end with a space")]
+    OddName,
+    /// A live document has that name.
+    #[error("there is a document called {0} already")]
+    NameTaken(String),
+    /// A new name differs from this one only in case, or in ways that cannot be seen.
+    #[error("that name looks like {0}, which is another document's")]
+    LooksLike(String),
+    /// No live document's name begins with that.
+    #[error("there is no such folder")]
+    NoSuchFolder,
+    /// The trash has no such document, or has been emptied of it.
+    #[error("that is not in the trash")]
+    NotInTrash,
+    /// The document takes no more edits.
+    #[error("the document has been deleted, and the trash emptied")]
+    Emptied,
+    /// This peer is an ordinary member.
+    #[error("only an operator can do that")]
+    NotOperator,
+    /// It cannot be known which document has a name.
+    #[error("the documents' names are damaged on this disk, and are being fetched again from other peers")]
+    NamesDamaged,
     /// The client's id for the edit is empty or too long.
     #[error("an edit's id has 1 to 255 bytes")]
     BadId,
@@ -253,6 +305,11 @@ pub enum Output {
         ids: Option<Span>,
         /// The client's id for it, if it was made here.
         edit_id: Option<String>,
+    },
+    /// A watched document has been given up, and is about to be emptied. Its watchers must begin again, to get its successor.
+    Closed {
+        /// Its identity.
+        doc: Arc<str>,
     },
     /// The council's answer to [`Peer::submit`](crate::Peer::submit).
     Decided {
@@ -390,6 +447,13 @@ pub struct Report {
     pub remains: Vec<(usize, String)>,
 }
 
+impl Report {
+    /// Of the edits to hidden documents, people hear only of a rename or a trashing that came to nothing.
+    pub fn is_for_clients(&self) -> bool {
+        !is_hidden(&self.doc) || has_the_names(&self.doc) && self.outcome == Outcome::Refused
+    }
+}
+
 /// Joins the [`Report::remains`] of one author's edits to a document, as far as no other text lay between them.
 pub fn passages<'a>(remains: impl Iterator<Item = &'a (usize, String)>) -> Vec<String> {
     let mut parts = Vec::from_iter(remains);
@@ -493,6 +557,8 @@ pub enum RevertSign {
 pub struct Listing {
     /// The document's.
     pub name: Arc<str>,
+    /// As peers know it.
+    pub identity: Arc<str>,
     /// The size of its text in UTF-8.
     pub live_bytes: u64,
     /// How many deleted characters it still keeps a place for.

@@ -1,14 +1,23 @@
-//! What peers know a document by.
+//! What people and peers know a document by.
 //!
-//! A document's *identity* never changes, and is what edits, links and disks name. People know it by a *name*, which has no
-//! control character. An identity may have one kind, so there are identities that no name can be mistaken for. Those
-//! that begin with it are of *hidden* documents, which peers write for each other.
+//! People know it by a *name*, which can change, and has no control character. Edits, links and disks name its *identity*,
+//! which never changes: its first name, and a *generation* unless that is zero. An identity may have one kind of control
+//! character, so no name can be mistaken for one with a generation. Those that begin with it are of *hidden* documents,
+//! which peers write for each other.
 
-use crate::change::MAX_NAME_BYTES;
+use crate::change::{Index, MAX_NAME_BYTES, is_valid_name};
+use std::borrow::Cow;
 
 /// The control character that an identity may have.
 const MARK: char = '\u{1f}';
 const SEALS: &str = "\u{1f}seals/";
+/// The first name of the hidden document that has the names.
+pub(crate) const NAMES: &str = "\u{1f}names";
+/// What people see that document called, if it is damaged or an edit to it is refused. No new document can have this name.
+pub const NAMES_LABEL: &str = "/names";
+
+/// Generations below this count how often a name has been used. The rest are of documents that a give-up has made.
+const FIRST_SUCCESSOR: u64 = 1 << 32;
 
 /// Room for the longest name, with all that may be put around it.
 pub const MAX_IDENTITY_BYTES: usize = MAX_NAME_BYTES + 64;
@@ -18,9 +27,50 @@ pub fn is_valid_identity(identity: &str) -> bool {
     (1..=MAX_IDENTITY_BYTES).contains(&identity.len()) && !identity.contains(|c: char| c.is_control() && c != MARK)
 }
 
+/// The identity with this first name and generation.
+pub fn identity_of(name: &str, generation: u64) -> String {
+    if generation == 0 { name.into() } else { format!("{name}{MARK}{generation}") }
+}
+
+/// The reverse of [`identity_of`].
+pub fn parts_of(identity: &str) -> (&str, u64) {
+    let parts = identity.rsplit_once(MARK).and_then(|(name, generation)| Some((name, generation.parse().ok()?)));
+    parts.unwrap_or((identity, 0))
+}
+
+/// An identity as clients hold it: always with its generation, so that it can stand wherever a name can.
+pub fn pinned(identity: &str) -> Cow<'_, str> {
+    if identity.contains(MARK) { identity.into() } else { format!("{identity}{MARK}0").into() }
+}
+
+/// The reverse of [`pinned`]. None for a name, and for the identity of a hidden document.
+pub fn unpinned(pinned: &str) -> Option<&str> {
+    let (name, generation) = parts_of(pinned);
+    (name.len() < pinned.len() && is_valid_name(name) && is_valid_identity(pinned)).then_some(if generation == 0 {
+        name
+    } else {
+        pinned
+    })
+}
+
+/// Whether a give-up has made the document, to take another's place.
+pub fn is_successor(identity: &str) -> bool {
+    parts_of(identity).1 >= FIRST_SUCCESSOR
+}
+
+/// The successor of a document that a build before identities gave up, at this place in the ledger.
+pub(crate) fn successor_at(name: &str, at: Index) -> String {
+    identity_of(name, FIRST_SUCCESSOR + at.0)
+}
+
 /// Whether lists, searches, exports and reports leave the document out.
 pub fn is_hidden(identity: &str) -> bool {
     identity.starts_with(MARK)
+}
+
+/// Whether it is the hidden document that has the names, or had them until it was given up.
+pub fn has_the_names(identity: &str) -> bool {
+    identity.starts_with(NAMES)
 }
 
 /// The hidden document that has this one's seals.

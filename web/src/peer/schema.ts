@@ -23,6 +23,7 @@ export type Code =
   | "base-too-old"
   | "run-ended"
   | "edit-lost"
+  | "name-taken"
   | "denied"
   | "too-large"
   | "out-of-range"
@@ -42,6 +43,7 @@ export type FromPeer =
   | {
       confirmed: boolean;
       doc: string;
+      identity: string;
       lacks?: Ids[];
       markers: number;
       run: Run;
@@ -72,6 +74,7 @@ export type FromPeer =
       confirmed: boolean;
       doc: string;
       fresh: boolean;
+      name: string | null;
       reach: ("this-peer" | "another-site" | "everyone") | null;
       type: "state";
     }
@@ -94,7 +97,7 @@ export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "d
 
 export type ReorderingKind = "swapped" | "guessed";
 
-export type Topic = "problem" | "losses" | "damaged" | "last-copy" | "reads-wait" | "reports";
+export type Topic = "problem" | "losses" | "damaged" | "last-copy" | "reads-wait" | "reports" | "collisions";
 
 export interface Acknowledgement {
   acked: number;
@@ -140,6 +143,14 @@ export interface CatchUp {
   total: number;
 }
 
+export interface Collision {
+  detail: string;
+  identity: string;
+  kind: "renamed-twice" | "trashed-and-kept" | "same-name" | "edited-in-trash";
+  name: string;
+  others: string[];
+}
+
 export interface Compare {
   earlier: Edition | null;
   runs?: boolean;
@@ -157,7 +168,9 @@ export interface Compared {
   discarded: boolean;
   edition: Edition;
   fresh: boolean;
+  identity: string;
   lacks: Ids[];
+  name: string | null;
   older_text: string | null;
   runs: Ids[];
   text: string;
@@ -177,6 +190,7 @@ export interface Council {
 }
 
 export interface Created {
+  identity: string;
   name: string;
   run: Run;
 }
@@ -188,7 +202,9 @@ export interface Dismissal {
 export interface Document {
   confirmed: boolean;
   fresh: boolean;
+  identity: string;
   markers: number;
+  name: string | null;
   text: string;
   version: Version;
 }
@@ -238,6 +254,11 @@ export interface Expelled {
   names: string[];
   obstacle: string | null;
   still_blocking: string[];
+}
+
+export interface Filed {
+  identity: string;
+  name: string;
 }
 
 export interface Fleet {
@@ -343,6 +364,7 @@ export interface Invited {
 
 export interface Listed {
   changed: number;
+  identity: string;
   live_bytes: number;
   markers: number;
   name: string;
@@ -378,10 +400,19 @@ export interface Progress {
   shown: boolean;
 }
 
+export interface Refiled {
+  docs: Filed[];
+}
+
 export interface Removal {
   at: number;
   by: string | null;
   reason: string;
+}
+
+export interface Rename {
+  id: string | null;
+  to: string;
 }
 
 export interface Reordering {
@@ -400,6 +431,7 @@ export interface Report {
   author: string | null;
   doc: string;
   id: string;
+  identity: string;
   ids: Ids;
   outcome: "exact" | "moved" | "already-gone" | "refused" | "unchecked";
   position: number | null;
@@ -438,6 +470,7 @@ export interface Status {
   carries_for: string[];
   catch_up: CatchUp | null;
   checkpoint: number;
+  collisions: number;
   confirmed: boolean;
   damaged: string[];
   disk_bytes: number;
@@ -506,8 +539,20 @@ export interface Warning {
   topic: Topic;
 }
 
+export interface TakeBack {
+  id: string | null;
+}
+
 export interface Token {
   token: string;
+}
+
+export interface Trashed {
+  at: number;
+  by: string;
+  edited: boolean;
+  identity: string;
+  name: string;
 }
 
 export interface Voters {

@@ -10,6 +10,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     id: `${index}`,
     author: null,
     doc: "log",
+    identity: "log",
     outcome: index === 0 ? first : rest,
     text,
     position: position + index,

@@ -71,9 +71,10 @@ impl Input {
         doc: &str,
         signal: impl Future<Output = ()> + Clone,
     ) -> Result<()> {
-        let path = document_path(doc);
-        let create = async |peer: &Client| peer.put::<Created>(&path, &()).await;
-        patiently(folder, peer, create).await.with_context(|| format!("cannot create {doc}"))?;
+        let open = async |peer: &Client| peer.put::<Created>(&document_path(doc), &()).await;
+        let opened = patiently(folder, peer, open).await.with_context(|| format!("cannot create {doc}"))?;
+        // Like an open file, it stays the same document if it is renamed.
+        let path = document_path(&opened.identity);
         let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);
         let (mut own_line, mut is_all_saved) = (true, true);
         loop {

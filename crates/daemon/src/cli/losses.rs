@@ -1,4 +1,4 @@
-//! `losses` shows what damage to the disk has cost, and `give-up` empties a document that nobody can supply.
+//! `losses` shows what damage to the disk has cost, and `give-up` replaces a document that nobody can supply.
 
 use super::fleet::Wait;
 use super::words::{count, date, harmless, list};
@@ -65,11 +65,7 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
     for (done, doc) in docs.iter().enumerate() {
         let Err(error) = give_up_one(peer, doc, &wait).await else { continue };
         if Problem::code_of(&error) == Some(Code::Undecided) {
-            faults.push(format!(
-                "run this again for {} once the council answers: if {doc} is given up meanwhile, it is empty until then, \
-                 and `driftline losses` has its text: {error:#}",
-                list(&docs[done..])
-            ));
+            faults.push(format!("run this again for {} once the council answers: {error:#}", list(&docs[done..])));
             break;
         }
         faults.push(format!("cannot give up {doc}: {error:#}"));
@@ -111,5 +107,5 @@ pub async fn give_up_if_hopeless(peer: &Client, doc: &str) -> Result<()> {
         "the document is damaged here, and another member may still have it; \
          wait for that, or have an operator run `driftline give-up` first"
     );
-    peer.post::<Agreed>(&format!("{}/give-up", document_path(doc)), &()).await.map(drop)
+    peer.post::<Agreed>(&format!("{}/give-up?keep=true", document_path(doc)), &()).await.map(drop)
 }

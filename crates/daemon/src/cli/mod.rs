@@ -7,6 +7,7 @@ mod documents;
 mod files;
 mod fleet;
 mod losses;
+mod names;
 mod open;
 mod reports;
 mod run;
@@ -67,6 +68,14 @@ enum Command {
         #[command(flatten)]
         decoding: decoding::Decoding,
     },
+    /// Rename a document or a folder, or move it to another folder
+    Mv(names::Move),
+    /// Move documents to the trash
+    Rm(names::Remove),
+    /// List the trash, restore from it, or empty it
+    Trash(names::Trash),
+    /// List the renames and deletions that have crossed
+    Collisions(Format),
     /// Find documents by their words
     Search {
         #[arg(required = true)]
@@ -152,6 +161,10 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
         Command::Append { doc, decoding } => append::append(&folder, peer.await?, &doc, decoding).await,
+        Command::Mv(rename) => names::rename(&peer.await?, rename).await,
+        Command::Rm(remove) => names::remove(&peer.await?, remove).await,
+        Command::Trash(trash) => names::trash(&peer.await?, trash).await,
+        Command::Collisions(format) => names::collisions(&peer.await?, format).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,

@@ -1,5 +1,6 @@
 //! Reading and editing documents.
 
+use super::names::{Filed, file, name_and_identity};
 use super::passage::Passage;
 use super::{Answer, App, Body};
 use axum::Json;
@@ -10,6 +11,8 @@ use driftline_node::schema;
 use driftline_protocol::api::{self, Comparison, Outcome, Reach, Reply, Request};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::naming::pinned;
+use driftline_protocol::wording_of;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -17,7 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct Named {
-    /// The document's name, percent-encoded.
+    /// The document's name or identity, percent-encoded.
     #[param(value_type = String)]
     pub name: Arc<str>,
 }
@@ -25,6 +28,8 @@ pub(super) struct Named {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Listed {
     pub name: String,
+    /// Stands for the name in any request, whatever the document is called by then.
+    pub identity: String,
     pub live_bytes: u64,
     pub markers: u64,
     /// When it was last edited, by anyone, on this peer's clock. It can be a few minutes late.
@@ -39,6 +44,7 @@ pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
     listings.sort_by(|a, b| a.name.cmp(&b.name));
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),
+        identity: pinned(&it.identity).into(),
         live_bytes: it.live_bytes,
         markers: it.markers,
         changed: it.changed.unix_seconds,
@@ -49,6 +55,8 @@ pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Created {
     pub name: String,
+    /// Stands for the name in any request, whatever the document is called by then.
+    pub identity: String,
     /// The peer's present run, for an edit to name.
     pub run: RunTag,
 }
@@ -56,13 +64,16 @@ pub struct Created {
 /// Create a document, if it is missing
 #[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
 pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
-    app.engine.request(Request::Create { doc: name.clone() }).await?;
+    let Filed { name, identity } = file(&app, Request::Create { doc: name }).await?.remove(0);
     let run = app.engine.inspect(|node| Ok(RunTag(node.peer.run()))).await?;
-    Ok(Json(Created { name: name.to_string(), run }))
+    Ok(Json(Created { name, identity, run }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Document {
+    /// What it is called now. Null while it is in the trash.
+    pub name: Option<String>,
+    pub identity: String,
     pub text: String,
     pub version: RevisionTag,
     /// False from a start until this peer has caught up with another member.
@@ -79,8 +90,9 @@ pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Name
     let doc = name.clone();
     let fresh = app.engine.inspect(move |node| Ok(node.peer.is_fresh(&doc))).await?;
     match app.engine.request(Request::Read { doc: name }).await? {
-        Reply::Text { text, revision, markers, confirmed, .. } => {
-            Ok(Json(Document { text, version: RevisionTag(revision), confirmed, markers, fresh }))
+        Reply::Text { doc, text, revision, markers, confirmed, .. } => {
+            let (name, identity) = name_and_identity(doc);
+            Ok(Json(Document { name, identity, text, version: RevisionTag(revision), confirmed, markers, fresh }))
         }
         other => unreachable!("a read was answered with {other:?}"),
     }
@@ -109,6 +121,9 @@ pub struct Compare {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Compared {
+    /// What it is called now. Null while it is in the trash.
+    pub name: Option<String>,
+    pub identity: String,
     pub text: String,
     /// The ids of its characters, from left to right, if they were asked for.
     pub runs: Vec<Ids>,
@@ -147,7 +162,10 @@ pub(super) async fn compare(
         let [ids, lacks, runs] = [edition.ids, lacks, runs].map(|spans| spans.into_iter().map(Ids).collect());
         let edition = Edition { ids, read: edition.read.0, held: edition.held.0, term: edition.term };
         let (confirmed, fresh) = (node.peer.is_confirmed(), node.peer.is_fresh(&name));
+        let (name, identity) = name_and_identity(node.peer.known(&name).expect("it has just been read"));
         Ok(Compared {
+            name,
+            identity,
             text,
             runs,
             version: RevisionTag(revision),
@@ -303,6 +321,7 @@ pub struct Report {
     pub id: String,
     pub ids: Ids,
     pub doc: String,
+    pub identity: String,
     #[schema(schema_with = schema::one_of::<Outcome>)]
     pub outcome: Outcome,
     /// It may yet be corrected. That usually ends with the next checkpoint.
@@ -328,27 +347,29 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
         let reports = node.peer.reports().into_iter().map(|it| {
             // An edit that replaced text starts with its delete, which stands nowhere.
             let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
-            let stretches = node.peer.stretches_of(&it.doc, it.ids);
+            let identity = String::from(pinned(&it.doc));
+            let stretches = node.peer.stretches_of(&identity, it.ids);
             let position = stretches.first().map(|first| first.start);
-            let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&it.doc, id)));
+            let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&identity, id)));
             let (position, stretches) =
                 (position.or(it.position), stretches.iter().map(|it| (it.start, it.end)).collect());
-            let after = position.and_then(|position| node.peer.id_at(&it.doc, position.checked_sub(1)?)).map(Ids);
+            let after = position.and_then(|position| node.peer.id_at(&identity, position.checked_sub(1)?)).map(Ids);
             let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
             let provisional = node.peer.is_provisional(&it);
             let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
             Report {
                 id,
                 ids,
-                doc: it.doc,
+                doc: node.peer.name_of(&it.doc),
+                identity,
                 outcome: it.outcome,
                 provisional,
                 author,
-                text: it.text,
+                text: wording_of(&it.doc, it.text),
                 position,
                 after,
                 stretches,
-                remains: it.remains,
+                remains: it.remains.into_iter().map(|(at, text)| (at, wording_of(&it.doc, text))).collect(),
             }
         });
         Ok(reports.collect())

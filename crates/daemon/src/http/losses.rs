@@ -4,8 +4,9 @@ use super::{Answer, App, Body};
 use crate::cli::words::count;
 use axum::Json;
 use axum::extract::State;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, Lost, Request};
+use driftline_protocol::naming::pinned;
+use driftline_protocol::{Inspector, wording_of};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -42,10 +43,15 @@ pub enum LossKind {
 
 impl Loss {
     fn with_text(loss: api::Loss, peer: &mut Inspector) -> Loss {
-        let (doc, both) = match (&loss.doc, &loss.what) {
-            (Some(doc), &Lost::Doubled(both)) => (doc, both),
-            (Some(doc), &Lost::MaybeDoubled(ids)) => (doc, [ids; 2]),
-            _ => return Loss::of(loss),
+        let Some(identity) = loss.doc.clone() else { return Loss::of(loss) };
+        let (doc, loss) = (&pinned(&identity), api::Loss { doc: Some(peer.name_of(&identity)), ..loss });
+        let both = match loss.what {
+            Lost::Doubled(both) => both,
+            Lost::MaybeDoubled(ids) => [ids; 2],
+            _ => {
+                let loss = Loss::of(loss);
+                return Loss { text: wording_of(&identity, loss.text), ..loss };
+            }
         };
         let all = Vec::from_iter(peer.peek(doc).unwrap_or_default().chars());
         let text_of = |ids| peer.stretches_of(doc, ids).into_iter().filter_map(|it| all.get(it)).flatten().collect();

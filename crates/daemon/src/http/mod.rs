@@ -8,6 +8,7 @@ mod give_up;
 mod guard;
 pub mod losses;
 mod metrics;
+pub mod names;
 pub mod operate;
 pub mod page;
 pub mod passage;
@@ -46,8 +47,6 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     guard: Arc<Guard>,
-    /// Held by a give-up until its fate is known, so that it takes no other's for its own.
-    giving_up: Arc<tokio::sync::Mutex<()>>,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -61,7 +60,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Description;
 
 pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Router {
-    let app = App { engine, guard: Arc::new(guard), giving_up: Arc::default() };
+    let app = App { engine, guard: Arc::new(guard) };
     let mut api = api();
     if adjustable_clock {
         api = api.routes(routes!(status::set_clock));
@@ -79,7 +78,7 @@ pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Ro
 fn api() -> OpenApiRouter<App> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(documents::list))
-        .routes(routes!(documents::read, documents::create))
+        .routes(routes!(documents::read, documents::create, names::discard))
         .routes(routes!(documents::compare))
         .routes(routes!(documents::edit, documents::recall))
         .routes(routes!(documents::append))
@@ -87,6 +86,13 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::reach))
         .routes(routes!(documents::reports))
         .routes(routes!(reorderings::reorderings))
+        .routes(routes!(names::rename))
+        .routes(routes!(names::rename_folder))
+        .routes(routes!(names::discard_folder))
+        .routes(routes!(names::trash, names::empty))
+        .routes(routes!(names::empty_one))
+        .routes(routes!(names::take_back))
+        .routes(routes!(names::collisions))
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))
@@ -120,7 +126,7 @@ fn describe() -> utoipa::openapi::OpenApi {
         .content("application/problem+json", Content::new(Some(Ref::from_schema_name("Problem"))))
         .build();
     for path in description.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
             for (status, response) in &mut operation.responses.responses {
                 if let RefOr::T(response) = response {
                     // OpenAPI 3.1 demands a description, and the operation's summary has said the rest.

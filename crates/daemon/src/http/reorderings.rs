@@ -6,6 +6,7 @@ use axum::extract::State;
 use driftline_node::ids::Ids;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, SwappedPassage};
+use driftline_protocol::naming::pinned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -40,11 +41,13 @@ impl Reordering {
         let kind = if passages.is_some() { ReorderingKind::Swapped } else { ReorderingKind::Guessed };
         let mut passages = passages.unwrap_or_default();
         let mut ids = passages.iter().flat_map(|passage| &passage.ids);
-        let (position, ids) =
-            ids.find_map(|&ids| Some((peer.stretches_of(doc.as_ref()?, ids).first()?.start, Ids(ids)))).unzip();
+        let (position, ids) = ids
+            .find_map(|&ids| Some((peer.stretches_of(&pinned(doc.as_ref()?), ids).first()?.start, Ids(ids))))
+            .unzip();
         let texts = |passages: &[SwappedPassage]| passages.iter().map(|it| it.excerpt.clone()).collect();
         let after = texts(&passages);
         passages.sort_by_key(|passage| passage.was_at);
+        let doc = doc.map(|identity| peer.name_of(&identity));
         Reordering { number, at: at.unix_seconds, doc, kind, before: texts(&passages), after, position, ids }
     }
 }

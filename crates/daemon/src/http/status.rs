@@ -10,6 +10,7 @@ use driftline_node::engine::{NodeView, Sample};
 use driftline_node::ids::{Ids, RunTag};
 use driftline_node::schema;
 use driftline_node::{heap, hex};
+use driftline_protocol::Registry;
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::wait::Remedy;
@@ -61,6 +62,8 @@ pub struct Status {
     pub losses: usize,
     /// How many of `reports` are of a revoked peer's edits, which this one held.
     pub dropped: usize,
+    /// Renames and deletions that have crossed, and that nobody has settled.
+    pub collisions: usize,
     pub catch_up: Option<CatchUp>,
     pub in_contact: usize,
     /// Its own included.
@@ -125,6 +128,7 @@ pub(super) async fn status(extract::State(app): extract::State<App>, Query(detai
 
 impl Status {
     pub(super) fn of(node: &mut NodeView, with_members: bool) -> Status {
+        let collisions = Registry::of(&mut node.peer).collisions().len();
         let (count, losses) = (node.peer.report_count(), node.peer.losses().count());
         let (reports, dropped) = (count.all, count.dropped);
         let reports_digest = format!("{:016x}", count.digest);
@@ -169,6 +173,7 @@ impl Status {
             reports_digest,
             reorderings: count.newest_reordering,
             losses,
+            collisions,
             dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {
                 left: health.behind,

@@ -23,6 +23,7 @@ pub enum Topic {
     LastCopy,
     ReadsWait,
     Reports,
+    Collisions,
 }
 
 impl Topic {
@@ -30,6 +31,7 @@ impl Topic {
     pub fn command(self) -> Option<&'static str> {
         match self {
             Topic::Losses => Some("driftline losses"),
+            Topic::Collisions => Some("driftline collisions"),
             Topic::Reports => Some("driftline reports"),
             Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::ReadsWait => None,
         }
@@ -63,6 +65,13 @@ pub(super) fn warnings(status: &Status, problems: &[String]) -> Vec<Warning> {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
              If nobody in contact can vouch for the text, it answers with what it has after four minutes.";
         warn(Topic::ReadsWait, text.into());
+    }
+    if status.collisions > 0 {
+        let documents = count(status.collisions, "document");
+        warn(
+            Topic::Collisions,
+            format!("A rename or a deletion has crossed with someone else's work, in {documents}."),
+        );
     }
     if status.dropped > 0 {
         let edits = count(status.dropped, "edit");

@@ -2,7 +2,7 @@
 
 use crate::api::Socket;
 use crate::disks::start_on_a_small_volume;
-use crate::station::{Station, fleet, until};
+use crate::station::{Station, fleet, found, until};
 use driftline::client::document_path;
 use driftline::http::documents::{Compared, Created, Listed, Progress, Saved};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -136,10 +136,10 @@ async fn an_instrument_that_ends_its_lines_with_a_carriage_return_is_saved_as_it
 
 #[tokio::test]
 async fn a_backup_restores_every_name_into_another_fleet() {
-    let ([ada], [bo]) = (fleet(["ada"], "one").await, fleet(["bo"], "o").await);
-    for name in ["dir/x", "dir", ".hidden", "Log", "CON", "../up", "a//b.", "%2E", &":".repeat(255)] {
-        write(&ada, name, &format!("text of {name}")).await;
-    }
+    let names = ["log", "dir/x", "dir", ".hidden", "Log", "CON", "../up", "a//b.", "%2E", &":".repeat(255)];
+    let [mut ada] = found(["ada"], names.map(|name| (name.into(), format!("text of {name}"))).into());
+    ada.start().await;
+    let [bo] = fleet(["bo"], "t").await;
     ada.says("export out");
     bo.says(&format!("import {}", ada.path("out").display()));
     assert_eq!(everything(&bo).await, everything(&ada).await);

@@ -92,7 +92,7 @@ async fn malformed_requests_get_a_clear_error_and_change_nothing() {
         ("PUT /v1/docs/%00", "".into(), "bad-name"),
         ("PUT /v1/docs/%ff", "".into(), "malformed"),
         (&format!("PUT /v1/docs/{}", "x".repeat(300)), "".into(), "bad-name"),
-        ("DELETE /v1/docs/log", "".into(), "method-not-allowed"),
+        ("PATCH /v1/docs/log", "".into(), "method-not-allowed"),
         ("GET /v1/docs/log/live", "".into(), "malformed"),
         ("GET /v1/docs/log/reach?ids=1", "".into(), "malformed"),
         ("GET /v1/search", "".into(), "malformed"),

@@ -187,22 +187,8 @@ async fn a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_s
 #[tokio::test]
 async fn a_give_up_goes_on_past_a_document_that_needs_none() {
     let ada = alone_and_damaged().await;
-    ada.client().post::<Value>("/v1/docs/log/give-up", &()).await.unwrap();
     write(&ada, "ice", "3/10").await;
     ada.refuses("give-up ice log", "cannot give up ice");
-    ada.shows("Day 1. ").await;
-}
-
-/// Without `keep` it is left as by an agreement that comes too late.
-#[tokio::test]
-async fn a_give_up_that_was_cut_short_is_finished_by_running_it_again_even_after_a_restart() {
-    let mut ada = alone_and_damaged().await;
-    ada.client().post::<Value>("/v1/docs/log/give-up", &()).await.unwrap();
-    ada.stop();
-    ada.start().await;
-    ada.shows("").await;
-    assert!(ada.says("give-up log").contains("begins anew"));
-    ada.refuses("give-up log", "not damaged");
     ada.shows("Day 1. ").await;
 }
 

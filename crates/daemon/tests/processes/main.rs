@@ -15,6 +15,7 @@ mod guide;
 mod hostile;
 mod losses;
 mod mistakes;
+mod names;
 mod paths;
 mod privacy;
 mod retries;

@@ -6,7 +6,7 @@ use super::supervisor::Supervisor;
 use crate::ids::{Ids, RevisionTag, RunTag};
 use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
-use driftline_protocol::api::{Reply, Request, RequestId};
+use driftline_protocol::api::{Known, Reply, Request, RequestId};
 use driftline_protocol::ledger::{Denial, Motion};
 use driftline_protocol::time::Time;
 use rustc_hash::FxHashMap;
@@ -57,7 +57,7 @@ impl Clients {
 
     pub fn submit(&mut self, supervisor: &mut Supervisor, now: Time, motion: Motion, answer: Answer<()>) {
         let id = self.next_id();
-        match supervisor.ready_for(&motion) {
+        match supervisor.working() {
             Ok(peer) => {
                 self.restorations.extend(matches!(motion, Motion::Restore { .. }).then_some(id));
                 peer.submit(now, id, motion);
@@ -92,13 +92,15 @@ impl Clients {
             return;
         }
         let editor = |id: &String| Waiter::Editor { subscriber, doc: doc.clone(), id: id.clone() };
+        // A socket goes on with the document that it watches, whatever that is called by now.
+        let watched = self.subscribers.identity_of(subscriber, &doc).unwrap_or_else(|| doc.clone());
         let (waiter, request) = match request {
             LiveRequest::Watch { open, runs, expects } => {
                 // Asked before the text is read, so that whatever is not named here has had its effect on that text.
                 let mut lacks = expects.unwrap_or_default();
-                lacks.retain(|ids| !supervisor.shows(&doc, ids.0));
+                lacks.retain(|ids| !supervisor.shows(&watched, ids.0));
                 let options = WatchOptions { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
-                let watch = Request::Watch { doc: doc.clone(), open: options.open };
+                let watch = Request::Watch { doc: watched, open: options.open };
                 (Waiter::Watcher { subscriber, doc, options, lacks, _done: done }, watch)
             }
             LiveRequest::Unwatch => {
@@ -108,14 +110,16 @@ impl Clients {
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
             LiveRequest::Edit { id, base, run, patches } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
-                (editor(&id), Request::Edit { doc, id, base, patches }.in_run(run.map(|run| run.0)))
+                (editor(&id), Request::Edit { doc: watched, id, base, patches }.in_run(run.map(|run| run.0)))
             }
             LiveRequest::Append { id, run, text } => {
-                (editor(&id), Request::Append { doc, id, text }.in_run(run.map(|run| run.0)))
+                (editor(&id), Request::Append { doc: watched, id, text }.in_run(run.map(|run| run.0)))
             }
-            LiveRequest::Recall { id, run } => (editor(&id), Request::Recall { doc, id }.in_run(run.map(|run| run.0))),
+            LiveRequest::Recall { id, run } => {
+                (editor(&id), Request::Recall { doc: watched, id }.in_run(run.map(|run| run.0)))
+            }
             LiveRequest::Await { ids, tag } => {
-                if let Err(problem) = self.subscribers.await_edit(subscriber, doc.clone(), ids.0, tag) {
+                if let Err(problem) = self.subscribers.await_edit(subscriber, watched, ids.0, tag) {
                     self.subscribers.tell(subscriber, &FromPeer::error(Some(doc), None, problem));
                 }
                 return;
@@ -130,15 +134,16 @@ impl Clients {
             (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
                 Some(Waiter::Watcher { subscriber, doc, options, lacks, .. }),
-                Ok(Reply::Text { text, revision, markers, confirmed, run, runs }),
+                Ok(Reply::Text { doc: Known { identity, .. }, text, revision, markers, confirmed, run, runs }),
             ) => {
-                let replaced = self.subscribers.watch(subscriber, doc.clone(), options);
+                let replaced = self.subscribers.watch(subscriber, doc.clone(), identity.clone(), options);
                 self.unwatch(supervisor, now, replaced);
                 let runs = options.runs.then(|| runs.into_iter().map(Ids).collect());
                 (
                     subscriber,
                     FromPeer::Text {
                         doc,
+                        identity,
                         text,
                         version: RevisionTag(revision),
                         confirmed,

@@ -379,17 +379,17 @@ impl Engine {
                 }
                 Output::Decided { id, result } => self.clients.decided(id, result),
                 Output::Changed { doc, revision, splices, runs, ids, edit_id } => {
-                    let change = FromPeer::Change {
-                        doc: doc.clone(),
+                    self.clients.subscribers.tell_watchers(&doc, |doc, wants_runs| FromPeer::Change {
+                        doc,
                         version: RevisionTag(revision),
-                        patches: splices.into_iter().map(Into::into).collect(),
+                        patches: splices.iter().cloned().map(Into::into).collect(),
                         ids: ids.map(Ids),
-                        id: edit_id,
+                        id: edit_id.clone(),
                         author: ids.and_then(|ids| self.directory.name(PeerId::author_of(ids.start.stream))),
-                        runs: Some(runs.into_iter().map(Ids).collect()),
-                    };
-                    self.clients.subscribers.tell_watchers(&doc, change);
+                        runs: wants_runs.then(|| runs.iter().copied().map(Ids).collect()),
+                    });
                 }
+                Output::Closed { doc } => self.clients.subscribers.dismiss_watchers(&doc),
                 Output::Observation(_) => {}
             }
         }

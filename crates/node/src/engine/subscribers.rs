@@ -5,11 +5,11 @@ use crate::problem::{Code, Problem};
 use crate::since_1970;
 use bytes::Bytes;
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Reach, Request};
+use driftline_protocol::api::Request;
+use driftline_protocol::naming::{MAX_IDENTITY_BYTES, pinned};
 use driftline_text::Span;
 use rustc_hash::FxHashMap;
-use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -70,7 +70,10 @@ impl Outbox {
 
 struct Subscriber {
     outbox: Outbox,
+    /// By what the client called each document, which is what its messages go on calling it.
     watches: HashMap<Arc<str>, Watch>,
+    /// The identity of each watch, with its key there.
+    by_identity: BTreeSet<(Arc<str>, Arc<str>)>,
     awaits: Vec<(Arc<str>, Span, u64)>,
 }
 
@@ -83,18 +86,26 @@ pub struct WatchOptions {
     pub runs: bool,
 }
 
-impl WatchOptions {
-    fn unwatch(self, doc: Arc<str>) -> Request {
-        Request::Unwatch { doc, open: self.open }
-    }
-}
-
 struct Watch {
+    identity: Arc<str>,
     options: WatchOptions,
     /// The newest of each stream. A retry or a recall may be of an older edit, and only within a stream can that be told.
     last_saved: Vec<Span>,
-    /// What it was last told: fresh, confirmed, and the reach of `last_saved`.
-    told: Option<(bool, bool, Option<Reach>)>,
+    /// What it was last told: a [`FromPeer::State`].
+    told: Option<FromPeer>,
+}
+
+impl Watch {
+    fn unwatch(self) -> Request {
+        Request::Unwatch { doc: self.identity, open: self.options.open }
+    }
+}
+
+impl Subscriber {
+    /// What it calls the document with this identity, if it watches that. `first` is the identity with an empty name.
+    fn names_for<'a>(&'a self, first: &'a (Arc<str>, Arc<str>)) -> impl Iterator<Item = &'a Arc<str>> {
+        self.by_identity.range(first..).take_while(|it| it.0 == first.0).map(|(_, doc)| doc)
+    }
 }
 
 /// Work that is put off until it may be done again.
@@ -121,7 +132,10 @@ pub struct Subscribers {
 impl Subscribers {
     pub fn add(&mut self, outbox: Outbox) -> SubscriberId {
         self.count += 1;
-        self.all.insert(SubscriberId(self.count), Subscriber { outbox, watches: HashMap::new(), awaits: Vec::new() });
+        self.all.insert(
+            SubscriberId(self.count),
+            Subscriber { outbox, watches: HashMap::new(), by_identity: BTreeSet::new(), awaits: Vec::new() },
+        );
         SubscriberId(self.count)
     }
 
@@ -136,31 +150,52 @@ impl Subscribers {
     /// Closes every socket. Returns what the peer must stop watching, unless it is gone.
     pub fn clear(&mut self) -> Vec<Request> {
         let gone = std::mem::replace(self, Subscribers { count: self.count, ..Subscribers::default() }).all;
-        gone.into_values().flat_map(|it| it.watches).map(|(doc, watch)| watch.options.unwatch(doc)).collect()
+        gone.into_values().flat_map(|it| it.watches.into_values()).map(Watch::unwatch).collect()
     }
 
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
     pub fn sweep(&mut self) -> Vec<Request> {
         let gone = self.all.extract_if(|_, subscriber| subscriber.outbox.is_closed());
-        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| watch.options.unwatch(doc)).collect()
+        gone.flat_map(|(_, it)| it.watches.into_values()).map(Watch::unwatch).collect()
     }
 
-    pub fn watch(&mut self, id: SubscriberId, doc: Arc<str>, options: WatchOptions) -> Option<Request> {
-        let Some(subscriber) = self.all.get_mut(&id) else { return Some(options.unwatch(doc)) };
-        let last_saved = subscriber.watches.get(&doc).map(|watch| watch.last_saved.clone()).unwrap_or_default();
-        let replaced = subscriber.watches.insert(doc.clone(), Watch { options, last_saved, told: None });
+    pub fn watch(
+        &mut self,
+        id: SubscriberId,
+        doc: Arc<str>,
+        identity: Arc<str>,
+        options: WatchOptions,
+    ) -> Option<Request> {
+        let mut watch = Watch { identity: identity.clone(), options, last_saved: Vec::new(), told: None };
+        let replaced = self.take(id, doc.clone());
+        let Some(subscriber) = self.all.get_mut(&id) else { return Some(watch.unwatch()) };
+        watch.last_saved.extend(replaced.iter().flat_map(|watch| &watch.last_saved));
+        subscriber.watches.insert(doc.clone(), watch);
+        subscriber.by_identity.insert((identity, doc));
         self.states.not_before = None;
-        replaced.map(|watch| watch.options.unwatch(doc))
+        replaced.map(Watch::unwatch)
     }
 
     pub fn unwatch(&mut self, id: SubscriberId, doc: Arc<str>) -> Option<Request> {
-        let watch = self.all.get_mut(&id)?.watches.remove(&doc)?;
-        Some(watch.options.unwatch(doc))
+        self.take(id, doc).map(Watch::unwatch)
+    }
+
+    fn take(&mut self, id: SubscriberId, doc: Arc<str>) -> Option<Watch> {
+        let subscriber = self.all.get_mut(&id)?;
+        subscriber
+            .watches
+            .remove(&doc)
+            .inspect(|watch| _ = subscriber.by_identity.remove(&(watch.identity.clone(), doc)))
+    }
+
+    /// That of the document which it watches under this name.
+    pub fn identity_of(&self, id: SubscriberId, doc: &str) -> Option<Arc<str>> {
+        Some(self.all.get(&id)?.watches.get(doc)?.identity.clone())
     }
 
     pub fn await_edit(&mut self, id: SubscriberId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
         match self.all.get_mut(&id) {
-            Some(subscriber) if subscriber.awaits.len() < MAX_AWAITS && doc.len() <= 255 => {
+            Some(subscriber) if subscriber.awaits.len() < MAX_AWAITS && doc.len() <= MAX_IDENTITY_BYTES => {
                 subscriber.awaits.push((doc, ids, tag));
                 Ok(())
             }
@@ -194,18 +229,23 @@ impl Subscribers {
         }
     }
 
-    pub fn tell_watchers(&self, doc: &str, mut change: FromPeer) {
-        self.tell_some_watchers(doc, &change, |options| options.runs);
-        if let FromPeer::Change { runs, .. } = &mut change {
-            *runs = None;
+    /// `change` makes the message, from what a watcher calls the document and whether it wants the ids of the characters.
+    pub fn tell_watchers(&self, identity: &str, change: impl Fn(Arc<str>, bool) -> FromPeer) {
+        let (first, mut encoded) = ((pinned(identity).into(), Arc::default()), FxHashMap::default());
+        for subscriber in self.all.values() {
+            for doc in subscriber.names_for(&first) {
+                let runs = subscriber.watches[doc].options.runs;
+                let text = encoded.entry((doc, runs)).or_insert_with(|| encode(&change(doc.clone(), runs)));
+                subscriber.outbox.push(text.clone());
+            }
         }
-        self.tell_some_watchers(doc, &change, |options| !options.runs);
     }
 
-    fn tell_some_watchers(&self, doc: &str, message: &FromPeer, is_meant: impl Fn(WatchOptions) -> bool) {
-        let text = LazyCell::new(|| encode(message));
-        let watchers = self.all.values().filter(|it| it.watches.get(doc).is_some_and(|watch| is_meant(watch.options)));
-        watchers.for_each(|it| it.outbox.push(text.clone()));
+    /// Closes the sockets that watch a document which is given up. Their clients get its successor when they come back.
+    pub fn dismiss_watchers(&self, identity: &str) {
+        let first = (pinned(identity).into(), Arc::default());
+        let watchers = self.all.values().filter(|subscriber| subscriber.names_for(&first).next().is_some());
+        watchers.for_each(|subscriber| subscriber.outbox.room.close());
     }
 
     /// Tells subscribers what they can only be told by looking. `stirred` says that anything may have changed.
@@ -231,9 +271,12 @@ impl Subscribers {
         let confirmed = peer.is_confirmed();
         for Subscriber { outbox, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
-                let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.iter().map(|&ids| peer.reach(ids)).min());
-                if watch.told.replace((fresh, confirmed, reach)) != watch.told {
-                    outbox.push(encode(&FromPeer::State { doc: doc.clone(), fresh, confirmed, reach }));
+                let reach = watch.last_saved.iter().map(|&ids| peer.reach(ids)).min();
+                let name = peer.known(&watch.identity).filter(|it| !it.is_trashed).map(|it| it.name);
+                let state =
+                    FromPeer::State { doc: doc.clone(), name, fresh: peer.is_fresh(&watch.identity), confirmed, reach };
+                if watch.told.as_ref() != Some(&state) {
+                    outbox.push(encode(watch.told.insert(state)));
                 }
             }
         }

@@ -13,7 +13,6 @@ use crate::{random, upgrade};
 use anyhow::Result;
 use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
-use driftline_protocol::ledger::Motion;
 use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
@@ -84,7 +83,11 @@ impl Supervisor {
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
         if matches!(
             request.without_run(),
-            Request::Edit { .. } | Request::LateEdit { .. } | Request::Append { .. } | Request::AppendLines { .. }
+            Request::Edit { .. }
+                | Request::LateEdit { .. }
+                | Request::Append { .. }
+                | Request::AppendLines { .. }
+                | Request::BeginAnew { .. }
         ) {
             self.require_room()?;
         }
@@ -96,14 +99,6 @@ impl Supervisor {
             _ => self.working()?.handle_request(now, id, request),
         }
         Ok(())
-    }
-
-    /// The peer, if it can take this motion. A document that is given up must be written anew, which takes room.
-    pub fn ready_for(&mut self, motion: &Motion) -> Result<&mut Peer, Problem> {
-        if matches!(motion, Motion::GiveUp { .. }) {
-            self.require_room()?;
-        }
-        self.working()
     }
 
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {

@@ -122,7 +122,6 @@ pub fn install_base(
     documents.progress.keep_cut(&mut env.store, purged);
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
-    documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
     replace_ground(env, documents, doc, base, at.index, |env, documents, base| {
         documents.replace_base(env, doc, base, at, purged.index);
         documents.previews.remove_up_to(&mut env.store, doc, at.index);
@@ -179,7 +178,6 @@ fn install_preview(
         }
     }
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
-    documents.catalog.note_fetched(&mut env.store, doc, documents.progress.read());
     documents.catalog.create(&mut env.store, doc);
     env.counts.bump("preview");
     show_preview(env, documents, doc, text, since, at);

@@ -34,16 +34,16 @@ impl Draft {
     }
 }
 
-/// Makes an empty document of a name that has none.
+/// Makes an empty document of an identity that has none.
 pub fn create(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
     recovery: &mut Recovery,
-    name: &str,
-) -> Result<Reply, Rejection> {
-    let doc = documents.catalog.intern(env, name);
-    recovery.issue(env, documents, reports, doc, Patches::default(), None).map(|_| Reply::Done)
+    identity: &str,
+) -> Result<DocId, Rejection> {
+    let doc = documents.catalog.intern(env, identity);
+    recovery.issue(env, documents, reports, doc, Patches::default(), None).map(|_| doc)
 }
 
 /// Unless its id is known, or it was meant for an earlier run.
@@ -72,7 +72,7 @@ pub fn save(
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let patches = patches_of(env, documents, doc, draft)?;
-    let ground = Ground { edition: documents.catalog[doc].edition(), doomed: None };
+    let ground = Ground::default();
     let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);

@@ -6,8 +6,9 @@ pub use crate::documents::look_at;
 use crate::documents::{Documents, Measurement, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::{Bookmark, Ledger, Position};
+use crate::ledger::{Bookmark, Closings, Ledger, Position};
 use driftline_text::{Document, Span};
+use std::sync::Arc;
 
 /// The number of a document that exists.
 pub fn existing(documents: &Documents, identity: &str) -> Result<DocId, Rejection> {
@@ -22,7 +23,7 @@ pub fn authors(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<V
 }
 
 /// Exact, so it loads a document that has changed since it was last listed.
-pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId) -> Listing {
+pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId, name: Arc<str>) -> Listing {
     let (meta, purged) = (&documents.catalog[doc], documents.purge_level(doc).index);
     let (revision, of_base) = (meta.revision, (meta.base.live_bytes, meta.base.markers));
     let (live_bytes, markers) = match meta.measured {
@@ -37,7 +38,7 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId) -> Listing 
             (live_bytes, markers)
         }
     };
-    Listing { name: documents.name(doc).clone(), live_bytes, markers, changed: documents.catalog[doc].edited }
+    Listing { name, identity: documents.name(doc).clone(), live_bytes, markers, changed: documents.catalog[doc].edited }
 }
 
 /// The text, and what it misses of the `earlier` one.
@@ -45,6 +46,7 @@ pub fn compare(
     env: &mut Env,
     documents: &mut Documents,
     ledger: Option<&Ledger>,
+    closings: &Closings,
     doc: DocId,
     earlier: Option<&Edition>,
 ) -> Result<Comparison, Rejection> {
@@ -60,8 +62,7 @@ pub fn compare(
             !last_ids.iter().any(|last| last.stream == first.stream && last.counter >= first.counter)
         };
         // After either of these, the ids stay held though their text has gone.
-        let mut claims = ledger.into_iter().flat_map(|ledger| ledger.claims_after(earlier.read));
-        let is_given_up = claims.any(|(_, claim)| claim.given_up.as_deref() == Some(documents.name(doc)));
+        let is_given_up = closings.forebears(documents.name(doc)).any(|(_, closing)| closing.at > earlier.read);
         let has_written_off = !documents.progress.write_offs(earlier.held, read).is_empty();
         discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
         lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));

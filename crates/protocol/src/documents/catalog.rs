@@ -83,8 +83,6 @@ pub struct Metadata {
     pub base: BaseInfo,
     /// A checkpoint that base and journal together hold, by a neighbour's word. A start forgets it.
     pub told_level: Index,
-    /// Where the ledger last gave it up, or zero. Saved with the name.
-    pub given_up: Index,
     /// Worked out from the journal at each start.
     pub journal: Journal,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
@@ -103,11 +101,6 @@ impl Metadata {
     /// Whether `base` was given out in the present run. Each run's revisions count up from a random 63-bit number.
     pub fn is_of_this_run(&self, base: Revision) -> bool {
         self.revision.0.wrapping_sub(base.0) <= u32::MAX.into()
-    }
-
-    /// Its text is from after every give-up up to this place in the ledger.
-    pub fn edition(&self) -> Index {
-        self.given_up.max(self.base.at)
     }
 
     /// Only the [`Catalog`] changes it.
@@ -146,7 +139,6 @@ impl Metadata {
         store::encode(&StoredMetadata {
             name: self.name.clone(),
             base: self.base,
-            given_up: self.given_up,
             is_incomplete,
             was_unreadable: self.condition == Condition::Damaged,
             edited: self.edited,
@@ -159,7 +151,6 @@ impl Metadata {
 pub struct StoredMetadata {
     name: Arc<str>,
     base: BaseInfo,
-    given_up: Index,
     is_incomplete: bool,
     was_unreadable: bool,
     edited: Wall,
@@ -172,6 +163,8 @@ pub struct Catalog {
     by_name: FxHashMap<Arc<str>, DocId>,
     /// Those that have been damaged since the start. Every poll asks, and there are seldom any.
     once_damaged: BTreeSet<DocId>,
+    /// Those that have come to exist or ceased to, since the names last asked.
+    come_or_gone: Vec<DocId>,
 }
 
 impl Catalog {
@@ -198,10 +191,11 @@ impl Catalog {
             self.push(env, "".into());
         }
         self.by_name.insert(stored.name.clone(), doc);
+        self.come_or_gone.push(doc);
         self.once_damaged.extend((stored.is_incomplete || stored.was_unreadable).then_some(doc));
         let meta = &mut self[doc];
         meta.condition = if stored.is_incomplete { Condition::Incomplete } else { Condition::Sound };
-        (meta.name, meta.base, meta.given_up) = (stored.name, stored.base, stored.given_up);
+        (meta.name, meta.base) = (stored.name, stored.base);
         (meta.edited, meta.edited_on_disk) = (stored.edited, stored.edited);
     }
 
@@ -222,7 +216,6 @@ impl Catalog {
             fetch: Fetch::Difference,
             base: BaseInfo::default(),
             told_level: Index(0),
-            given_up: Index(0),
             journal: Journal::default(),
             revision: Revision(env.rng.random::<u64>() >> 1),
             edited: Wall::default(),
@@ -235,6 +228,16 @@ impl Catalog {
     /// The number of this name, if it has one. The document may still be [`Condition::Absent`].
     pub fn find(&self, name: &str) -> Option<DocId> {
         self.by_name.get(name).copied()
+    }
+
+    /// Whether a document with this identity exists.
+    pub fn has(&self, identity: &str) -> bool {
+        self.find(identity).is_some_and(|doc| self[doc].exists())
+    }
+
+    /// The documents that have come to exist, or ceased to, since the last call.
+    pub fn take_come_or_gone(&mut self) -> Vec<DocId> {
+        std::mem::take(&mut self.come_or_gone)
     }
 
     /// Takes any number, such as one read from a damaged disk.
@@ -281,17 +284,9 @@ impl Catalog {
 
     /// For a document whose base has just been replaced or emptied.
     pub fn save_as_sound(&mut self, store: &mut Store, doc: DocId) {
+        self.come_or_gone.extend((!self[doc].exists()).then_some(doc));
         self[doc].condition = Condition::Sound;
         self.save(store, doc);
-    }
-
-    /// The document gets a neighbour's text. If this peer has lost its ledger, and is not back at the give-up yet, that
-    /// is the old text, which must be given up again.
-    pub fn note_fetched(&mut self, store: &mut Store, doc: DocId, read: Index) {
-        if read < self[doc].given_up {
-            self[doc].given_up = Index(0);
-            self.save(store, doc);
-        }
     }
 
     /// Its base cannot be read, so the neighbours are asked for one.
@@ -311,6 +306,7 @@ impl Catalog {
 
     /// From now on nobody is sent the journal as though it began before `level`, and nobody reads it by itself.
     pub fn mark_incomplete(&mut self, store: &mut Store, doc: DocId, level: Index) {
+        self.come_or_gone.extend((!self[doc].exists()).then_some(doc));
         self.once_damaged.insert(doc);
         let meta = &mut self[doc];
         (meta.condition, meta.base.changed) = (Condition::Incomplete, meta.base.changed.max(level));
@@ -322,6 +318,7 @@ impl Catalog {
         let meta = &mut self[doc];
         assert!(meta.base.at == Index(0) && meta.journal.is_empty(), "only an empty document ceases to exist");
         meta.condition = Condition::Absent;
+        self.come_or_gone.push(doc);
     }
 
     fn save(&self, store: &mut Store, doc: DocId) {

@@ -49,7 +49,7 @@ pub mod stranded;
 mod streams;
 mod view;
 
-pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
+pub use catalog::{BaseInfo, Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
 pub use display::{look_at, renew_revisions};
 pub use history::Shift;

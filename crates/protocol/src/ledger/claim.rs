@@ -34,8 +34,8 @@ pub struct Claim {
     pub renamed: Version,
     /// Empty in new claims. See [`Spared`].
     pub(crate) spared: Box<[Spared]>,
-    /// An operator has given up this document, and every earlier edit to it counts for nothing.
-    pub given_up: Option<String>,
+    /// See [`Claim::closes`]. Its two parts share a string, since claims are hashed, and so can gain no field.
+    pub(crate) given_up: Option<String>,
 }
 
 /// Nothing reads this. Claims of store format 16 have it, and a claim must keep its bytes, since the ledger's marks are
@@ -48,6 +48,17 @@ impl Claim {
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
         let (ids, moved, gone, renamed, spared, given_up) = Default::default();
         Claim { by, nonce, read, ids, moved, gone, renamed, spared, given_up }
+    }
+
+    /// The barrier by which the council closes a document.
+    pub(super) fn closing(self, doc: &str, successor: &str) -> Claim {
+        Claim { given_up: Some(format!("{doc}\n{successor}")), ..self }
+    }
+
+    /// The document that an operator has given up, and its successor. Builds before identities named none.
+    pub(super) fn closes(&self) -> Option<(&str, Option<&str>)> {
+        let mut parts = self.given_up.as_ref()?.split('\n');
+        Some((parts.next()?, parts.next()))
     }
 
     /// How the `renamed` ids change. Their new streams belong to the same authors.

@@ -1,6 +1,7 @@
 //! What each motion does to the ledger, once `permission` has let it pass.
 
 use super::claim::Claim;
+use super::closings::Closings;
 use super::epoch::EpochKind;
 use super::motion::{Decision, Denial, Motion};
 use super::roster::Standing;
@@ -28,8 +29,10 @@ impl Transition<'_> {
             let motion = &signed.motion;
             let checked = self.ledger.check(batch.from, signed.on_behalf_of, motion);
             let must_wait = motion.expels().iter().any(|peer| self.ledger.voters().contains(peer))
-                || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. } | Motion::GiveUp { .. })
-                    && self.ledger.newest_claim() == index);
+                || (matches!(
+                    motion,
+                    Motion::Claim(_) | Motion::Revoke { .. } | Motion::GiveUp { .. } | Motion::Close { .. }
+                ) && self.ledger.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }
@@ -74,6 +77,16 @@ impl Transition<'_> {
                     return Err(Denial::GivenUpSince);
                 }
                 self.record_claim(Claim { given_up: Some(doc), ..Claim::of_nothing(from, index.0, self.follows) })
+            }
+            Motion::Close { doc, successor } => {
+                let mut closings = Closings::default();
+                closings.read(self.ledger);
+                if closings.current(&doc) == closings.current(&successor) {
+                    return Ok(());
+                } else if closings.is_closed(&doc) || closings.is_closed(&successor) {
+                    return Err(Denial::GivenUpSince);
+                }
+                self.record_claim(Claim::of_nothing(from, index.0, self.follows).closing(&doc, &successor))
             }
             Motion::Restore { .. } => return Err(Denial::CouncilAlive),
         }

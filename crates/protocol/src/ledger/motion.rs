@@ -69,7 +69,7 @@ pub enum Motion {
     SetPolicy(Policy),
     /// Asks for leave to issue stranded edits again.
     Claim(Claim),
-    /// Operators only: empties a document that nobody can supply, on every peer.
+    /// [`Motion::Close`], as builds before identities asked for it. A voter's log may still have one.
     GiveUp {
         /// Its name.
         doc: String,
@@ -82,6 +82,13 @@ pub enum Motion {
     Restore {
         /// For the history.
         reason: String,
+    },
+    /// Operators only: ends a document that nobody can supply, on every peer and for ever.
+    Close {
+        /// Its identity.
+        doc: String,
+        /// That of the document which takes its name. [`Request::BeginAnew`](crate::api::Request::BeginAnew) makes it.
+        successor: String,
     },
 }
 

@@ -9,6 +9,7 @@ use super::state::Ledger;
 use super::warrant::{MotionBatch, SignedMotion};
 use crate::change::is_valid_name;
 use crate::identity::{PeerId, Profile, looks_like_a_key, misspelt_site};
+use crate::naming::{is_hidden, is_valid_identity};
 
 const MAX_NAME_BYTES: usize = 255;
 pub(super) const MAX_REASON_BYTES: usize = 1024;
@@ -58,6 +59,10 @@ impl Ledger {
                 Denial::Invalid,
             ),
             Motion::GiveUp { doc, .. } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
+            Motion::Close { doc, successor } => {
+                let are_valid = is_valid_identity(doc) && is_valid_identity(successor);
+                operator.and(require(are_valid && is_hidden(doc) == is_hidden(successor), Denial::Invalid))
+            }
             Motion::Restore { reason } => operator.and(require(reason.len() <= MAX_REASON_BYTES, Denial::Invalid)),
         }
     }

@@ -2,15 +2,38 @@
 
 use super::Peer;
 use crate::api::Rejection;
-use crate::change::{DocId, Index, is_valid_name};
+use crate::change::{DocId, Index};
 use crate::clients::read;
+use crate::naming::unpinned;
 use std::sync::Arc;
 
 const MAX_AWAITED: usize = 32;
 
-/// The identity of the document that a client means.
-pub(super) fn resolve(_peer: &Peer, name: &str) -> Result<Arc<str>, Rejection> {
-    is_valid_name(name).then(|| name.into()).ok_or(Rejection::BadName)
+/// What a client is about to do with a document.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Use {
+    Read,
+    EditOrWatch,
+}
+
+/// The identity that a client means. A name means nothing yet if this peer is new, or its disk is old, and the names are on
+/// their way. It then has them sent first, with the document that the name seems to mean.
+pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Arc<str>, Rejection> {
+    let identity = peer.replica.names.resolve(&peer.replica.documents.catalog, doc)?;
+    if !peer.currency.is_settled(&peer.situation()) && unpinned(doc).is_none() {
+        await_names(peer, purpose).inspect_err(|_| _ = await_fresh(peer, &identity))?;
+    }
+    Ok(identity)
+}
+
+/// Fails while a neighbour may be bringing names that this peer cannot do without.
+pub(super) fn await_names(peer: &mut Peer, purpose: Use) -> Result<(), Rejection> {
+    let names = peer.replica.names.identity();
+    let gate = if purpose == Use::Read { readable } else { present };
+    match peer.links.freshness(&peer.network).is_some().then(|| gate(peer, &names)) {
+        Some(Err(Rejection::Joining)) => Err(Rejection::Joining),
+        _ => Ok(()),
+    }
 }
 
 /// While joining, a document can be used as soon as it has come in full. If contact is then lost, it still can.
@@ -32,7 +55,13 @@ pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejecti
             return Err(Rejection::Joining);
         }
     }
-    present(peer, identity)
+    match present(peer, identity) {
+        // The ledger that names a successor comes ahead of its text.
+        Err(Rejection::NoSuchDocument) if peer.replica.names.closings().forebears(identity).next().is_some() => {
+            await_fresh(peer, identity).and(Err(Rejection::NoSuchDocument))
+        }
+        found => found,
+    }
 }
 
 /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.

@@ -1,12 +1,13 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
 use super::replica::Replica;
-use crate::api::{Lost, Outcome, Report, passages};
+use crate::api::{Known, Lost, Outcome, Report, passages};
 use crate::change::DocId;
 use crate::config::Config;
 use crate::documents::{DOCUMENT_SLOTS, stranded};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
+use crate::ledger::SavedLedger;
 use crate::naming::is_hidden;
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
@@ -78,19 +79,28 @@ impl Examination {
             instance: Default::default(),
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
-        let replica = Replica::open(&mut env, &config, None);
+        let mut replica = Replica::open(&mut env, &config, None);
+        SavedLedger::open(&mut env.store).1.iter().for_each(|ledger| replica.names.read_ledger(ledger));
+        replica.names.refresh(&mut env, &mut replica.documents);
+        let raw =
+            remains.iter_mut().filter_map(|it| if let Salvaged::Raw { name, .. } = it { Some(name) } else { None });
+        for name in damaged.iter_mut().filter_map(|(_, name)| name.as_mut()).chain(raw) {
+            *name = replica.names.name_of(name).into();
+        }
         Ok(Examination { loss, damaged, remains, env, replica })
     }
 
     /// How many there are.
     pub fn documents(&self) -> usize {
-        self.replica.documents.catalog.ordinary_docs().count()
+        self.replica.names.listed(&self.replica.documents.catalog).count()
     }
 
     /// The documents that still lack what earlier damage took, though a start has left all their slots sound.
     pub fn incomplete(&self) -> impl Iterator<Item = &str> {
         let names = self.replica.documents.catalog.iter().filter(|(_, meta)| meta.is_damaged() && self.loss.is_none());
-        names.map(|(_, meta)| &*meta.name).filter(|&name| self.damaged.iter().all(|it| it.1.as_deref() != Some(name)))
+        names
+            .map(|(_, meta)| self.replica.names.name_of(&meta.name))
+            .filter(|&name| self.damaged.iter().all(|it| it.1.as_deref() != Some(name)))
     }
 
     /// One document at a time, so that they need not fit in memory together.
@@ -102,7 +112,15 @@ impl Examination {
 
     fn texts_of(&mut self, doc: DocId) -> Vec<Salvaged> {
         let (env, documents) = (&mut self.env, &mut self.replica.documents);
-        let name = documents.name(doc).to_string();
+        let name = match self.replica.names.known(documents.name(doc)) {
+            _ if self.replica.names.closings().is_closed(documents.name(doc)) => return Vec::new(),
+            Known { name, is_trashed: true, .. } => {
+                let text = readable_text(&mut env.store, doc, Vec::new());
+                let name = format!("{name}.trashed-{}", doc.0);
+                return Vec::from_iter((!text.is_empty()).then_some(Salvaged::Loose { name, text }));
+            }
+            Known { name, .. } => name.to_string(),
+        };
         let own = documents.stranded.contains(doc).then(|| match stranded::saved_old_copy(&mut env.store, doc) {
             Some(_) => stranded::old_copy(&mut env.store, doc).text(),
             None => readable_text(&mut env.store, doc, Vec::new()),
@@ -119,7 +137,7 @@ impl Examination {
 
     /// The text that is in reports alone.
     fn reported_texts(&mut self) -> Vec<Salvaged> {
-        let Replica { documents, reports, .. } = &mut self.replica;
+        let Replica { documents, reports, names, .. } = &mut self.replica;
         let mut all = reports.all(&mut self.env.store, documents);
         all.retain(|report| report.outcome == Outcome::Refused && !is_hidden(&report.doc));
         let author = |report: &Report| PeerId::author_of(report.ids.start.stream);
@@ -129,14 +147,15 @@ impl Examination {
             let passages = passages(edits.iter().flat_map(|edit| &edit.remains));
             passages.into_iter().map(|text| (edits[0].doc.clone(), text))
         });
-        let lost = reports.losses.iter(documents).filter_map(|loss| match &loss.what {
+        let lost = reports.losses.iter(documents).filter(|loss| !loss.doc.as_deref().is_some_and(is_hidden));
+        let lost = lost.filter_map(|loss| match &loss.what {
             Lost::Text(text) | Lost::GivenUp(text) => {
                 Some((loss.doc.clone().unwrap_or("nameless".into()), text.clone()))
             }
             _ => None,
         });
         let mut by_name = BTreeMap::<String, Vec<String>>::new();
-        refused.chain(lost).for_each(|(name, text)| by_name.entry(name).or_default().push(text));
+        refused.chain(lost).for_each(|(name, text)| by_name.entry(names.name_of(&name).into()).or_default().push(text));
         let file = |(name, texts): (_, Vec<_>)| Salvaged::Loose {
             name: format!("{name}.reported"),
             text: texts.join("\n…\n"),

@@ -1,16 +1,18 @@
 //! Looking at a peer between polls.
 
-use super::{Peer, access};
+use super::Peer;
+use super::lookup::Lookup;
+use super::replica::Replica;
 use crate::api::{
     Comparison, Edition, Health, Listing, Loss, Reach, Rejection, Reordering, Report, Revision, RunId, State,
 };
-use crate::change::{DocId, Index};
+use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
-use crate::naming::is_hidden;
+use crate::naming::{is_hidden, sealed_by};
 use crate::network::Network;
 use crate::reports::ReportCount;
 use crate::store::DiskError;
@@ -20,13 +22,6 @@ use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
 pub struct Inspector<'a>(pub(super) &'a mut Peer, Lookup);
-
-/// What the documents that an [`Inspector`] is asked about, and lists, are known by.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lookup {
-    ByName,
-    ByIdentity,
-}
 
 impl Peer {
     /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
@@ -45,21 +40,6 @@ impl Inspector<'_> {
     /// As a client sees the peer, which is how [`Peer::inspect`] begins.
     pub fn by_name(&mut self) -> Inspector<'_> {
         Inspector(self.0, Lookup::ByName)
-    }
-
-    fn readable(&mut self, doc: &str) -> Result<DocId, Rejection> {
-        match self.1 {
-            Lookup::ByName => self.0.readable(doc),
-            Lookup::ByIdentity => access::readable(self.0, doc),
-        }
-    }
-
-    fn listed(&self) -> Vec<DocId> {
-        let catalog = &self.0.replica.documents.catalog;
-        match self.1 {
-            Lookup::ByName => catalog.ordinary_docs().collect(),
-            Lookup::ByIdentity => catalog.docs().collect(),
-        }
     }
 
     /// `None` until a peer that is joining has been sent one.
@@ -136,11 +116,14 @@ impl Inspector<'_> {
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
         let ours = documents.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
+        let damaged = BTreeSet::from_iter(
+            documents.catalog.docs_where(Metadata::is_damaged).map(|doc| self.1.label(self.0, doc)),
+        );
         Health {
             state: self.state(),
             confirmed: self.is_confirmed(),
             held: self.held(),
-            documents: self.listed().len(),
+            documents: self.1.listed(self.0).len(),
             markers: read::markers(documents),
             memory_bytes: store.memory_bytes()
                 + documents.views.iter().map(|(_, view)| view.heap_bytes()).sum::<usize>(),
@@ -149,11 +132,7 @@ impl Inspector<'_> {
             stranded: documents.stranded.count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
-            damaged: documents
-                .catalog
-                .docs_where(Metadata::is_damaged)
-                .map(|doc| documents.name(doc).clone())
-                .collect(),
+            damaged: Vec::from_iter(damaged),
             counts: self.counts().collect(),
         }
     }
@@ -163,8 +142,9 @@ impl Inspector<'_> {
         if self.0.is_joining() {
             return Err(Rejection::Joining);
         }
-        let (listed, env, documents) = (self.listed(), &mut self.0.env, &mut self.0.replica.documents);
-        Ok(listed.into_iter().map(|doc| read::listing(env, documents, doc)).collect())
+        let listed = Vec::from_iter(self.1.listed(self.0).into_iter().map(|doc| (doc, self.1.label(self.0, doc))));
+        let (env, documents) = (&mut self.0.env, &mut self.0.replica.documents);
+        Ok(listed.into_iter().map(|(doc, name)| read::listing(env, documents, doc, name)).collect())
     }
 
     /// Their live bytes in all, up to two hours out of date, and without loading any.
@@ -174,49 +154,44 @@ impl Inspector<'_> {
 
     /// One of [`Inspector::documents`].
     pub fn listing(&mut self, doc: &str) -> Result<Listing, Rejection> {
-        let doc = self.readable(doc)?;
-        Ok(read::listing(&mut self.0.env, &mut self.0.replica.documents, doc))
+        let doc = self.1.readable(self.0, doc)?;
+        let name = self.1.label(self.0, doc);
+        Ok(read::listing(&mut self.0.env, &mut self.0.replica.documents, doc, name))
     }
 
     /// The names of [`Inspector::documents`], at no cost.
     pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
-        let documents = &self.0.replica.documents;
-        self.may_list().map(|()| self.listed().into_iter().map(|doc| documents.name(doc).clone()).collect())
+        self.may_list().map(|()| self.1.listed(self.0).into_iter().map(|doc| self.1.label(self.0, doc)).collect())
     }
 
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
         let is_early = self.0.is_joining() || self.0.currency.holds_back_the_list(self.0.env.now, &self.0.situation());
-        if is_early { Err(Rejection::Joining) } else { Ok(()) }
+        if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
     /// The text, without keeping a view.
     pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
-        let doc = self.readable(doc)?;
+        let doc = self.1.readable(self.0, doc)?;
         read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, Document::text)
-    }
-
-    /// Whether it has had no text since it began, or began anew. Its clock tells, which no delete or purge sets back.
-    pub fn is_unwritten(&mut self, doc: &str) -> Result<bool, Rejection> {
-        let doc = self.readable(doc)?;
-        read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |document| document.clock() == 0)
     }
 
     /// Like [`Inspector::peek`], but leaves most of the work to the caller.
     pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
-        let doc = self.readable(doc)?;
+        let doc = self.1.readable(self.0, doc)?;
         Transcript::of(&mut self.0.env, &mut self.0.replica.documents, doc)
     }
 
     /// The text, and what it misses of an earlier one, which may have been another peer's.
     pub fn compare(&mut self, doc: &str, earlier: Option<&Edition>) -> Result<Comparison, Rejection> {
-        let doc = self.readable(doc)?;
-        read::compare(&mut self.0.env, &mut self.0.replica.documents, self.0.council.ledger(), doc, earlier)
+        let doc = self.1.readable(self.0, doc)?;
+        let Replica { documents, names, .. } = &mut self.0.replica;
+        read::compare(&mut self.0.env, documents, self.0.council.ledger(), names.closings(), doc, earlier)
     }
 
     /// Who wrote the text, stretch by stretch.
     pub fn authors(&mut self, doc: &str) -> Result<(Revision, Vec<(PeerId, usize)>), Rejection> {
-        let doc = self.readable(doc)?;
+        let doc = self.1.readable(self.0, doc)?;
         Ok((
             self.0.replica.documents.catalog[doc].revision,
             read::authors(&mut self.0.env, &mut self.0.replica.documents, doc)?,
@@ -242,29 +217,24 @@ impl Inspector<'_> {
     }
 
     fn viewed(&mut self, name: &str) -> Option<&Document> {
-        let documents = &mut self.0.replica.documents;
-        let doc = read::existing(documents, name).ok()?;
+        let (doc, documents) = (self.1.find(self.0, name)?, &mut self.0.replica.documents);
+        documents.catalog[doc].exists().then_some(())?;
         Some(&documents.view(&mut self.0.env, doc).ok()?.document)
     }
 
     /// Whether a read would now include this edit.
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
-        self.0.shows(doc, ids)
+        self.1.find(self.0, doc).is_some_and(|doc| read::shows(&self.0.replica.documents, doc, ids))
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
     pub fn shown(&self, doc: &str) -> Option<Version> {
-        self.0.replica.documents.catalog.find(doc).map(|doc| self.0.replica.documents.shown_ids(doc))
+        self.1.find(self.0, doc).map(|doc| self.0.replica.documents.shown_ids(doc))
     }
 
     /// Whether the document's text has come ahead of its markers.
     pub fn is_preview(&self, doc: &str) -> bool {
-        self.0
-            .replica
-            .documents
-            .catalog
-            .find(doc)
-            .is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
+        self.1.find(self.0, doc).is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
     }
 
     /// Never more than this peer knows for sure.
@@ -331,7 +301,7 @@ impl Inspector<'_> {
         let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.demand.is_wanted(doc), &peer.network);
         let is_withheld = |doc| peer.links.withhold(Some(doc), &peer.network);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc) && !is_withheld(doc);
-        self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
+        self.1.find(self.0, doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }
 
     /// The fleet has members at other sites, and none of them is in contact, unless it has moved here since.
@@ -359,7 +329,7 @@ impl Inspector<'_> {
     pub fn reports(&mut self) -> Vec<Report> {
         let mut reports = self.all_reports();
         reports.retain(|report| {
-            !is_hidden(&report.doc) && !self.0.replica.reports.is_quiet(&mut self.0.env.store, report)
+            report.is_for_clients() && !self.0.replica.reports.is_quiet(&mut self.0.env.store, report)
         });
         reports
     }
@@ -376,7 +346,7 @@ impl Inspector<'_> {
 
     /// What damage has cost it, until that is dismissed.
     pub fn losses(&self) -> impl Iterator<Item = &Loss> {
-        let is_told = |loss: &&Loss| self.1 == Lookup::ByIdentity || !loss.doc.as_deref().is_some_and(is_hidden);
+        let is_told = |loss: &&Loss| self.1 == Lookup::ByIdentity || loss.doc.as_deref().and_then(sealed_by).is_none();
         self.0.replica.reports.losses.iter(&self.0.replica.documents).filter(is_told)
     }
 
@@ -389,7 +359,7 @@ impl Inspector<'_> {
     pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
         let documents = &self.0.replica.documents;
         let views = documents.views.iter().filter(|&(doc, _)| !is_hidden(documents.name(doc)));
-        views.map(|(doc, view)| (documents.name(doc).clone(), view.heap_bytes(), view.document.live_bytes())).collect()
+        views.map(|(doc, view)| (self.1.label(self.0, doc), view.heap_bytes(), view.document.live_bytes())).collect()
     }
 }
 

@@ -7,12 +7,15 @@ mod access;
 mod currency;
 mod events;
 mod examination;
+mod filing;
 mod forks;
 mod founding;
 pub(crate) mod fuzzing;
 mod inspector;
+mod lookup;
 mod poll;
 mod profile;
+mod registry;
 mod replica;
 mod requests;
 mod sleep;
@@ -26,6 +29,7 @@ mod waits;
 pub use examination::{Examination, Salvaged};
 pub use founding::{Founding, found};
 pub use inspector::Inspector;
+pub use registry::Registry;
 pub use space::Space;
 
 use crate::api::{Observation, Output};
@@ -137,8 +141,7 @@ impl Peer {
 
     /// Whether the answer to a read that is asked for now will include this edit.
     pub fn shows(&self, doc: &str, ids: driftline_text::Span) -> bool {
-        let documents = &self.replica.documents;
-        documents.catalog.find(doc).is_some_and(|doc| read::shows(documents, doc, ids))
+        self.replica.find(doc).is_some_and(|doc| read::shows(&self.replica.documents, doc, ids))
     }
 
     /// Panics if the peer's state contradicts itself. It is slow, reads no disk, and is meant for tests to call after a poll.
@@ -151,6 +154,7 @@ impl Peer {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        self.replica.names.refresh(&mut self.env, &mut self.replica.documents);
         if let Some(sink) = &mut self.observation_sink {
             for output in self.env.effects.outputs() {
                 let Output::Observation(observation) = output else { continue };

@@ -12,6 +12,9 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
+use crate::names::Names;
+use crate::names::trash::Sweeper;
+use crate::naming::seals_of;
 use crate::recovery::{ParentLocation, Recovery};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
@@ -27,6 +30,8 @@ pub(super) struct Replica {
     pub(super) documents: Documents,
     pub(super) reports: Reports,
     pub(super) recovery: Recovery,
+    pub(super) names: Names,
+    pub(super) sweeper: Sweeper,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
 }
@@ -44,12 +49,18 @@ impl Replica {
                 documents.read_base(env, doc, |_| Some(()));
             }
         }
-        Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
+        let (names, sweeper) = Default::default();
+        Replica { documents, reports, recovery, names, sweeper, cleanup: Cleanup::new(env.now), net_changes }
     }
 
     /// As much of it as a link may touch.
     pub(super) fn access<'a>(&'a mut self, env: &'a mut Env) -> DocAccess<'a> {
         DocAccess::new(env, &mut self.documents, &mut self.reports, &mut self.net_changes)
+    }
+
+    /// The number of the document that a client means, if it has one.
+    pub(super) fn find(&self, doc: &str) -> Option<DocId> {
+        self.documents.catalog.find(&self.names.resolve(&self.documents.catalog, doc).ok()?)
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -62,7 +73,7 @@ impl Replica {
         let read_in_full = self.documents.read_in_full();
         self.documents.begin_reading(env, ledger, me);
         self.reports.outcomes.read(ledger, me);
-        self.read_give_ups(env, ledger);
+        self.read_closings(env, ledger);
         self.net_changes.read_ledger(env, ledger);
 
         let Replica { documents, reports, recovery, cleanup, .. } = self;
@@ -81,15 +92,17 @@ impl Replica {
         documents.stranded.disturb_all();
     }
 
-    fn read_give_ups(&mut self, env: &mut Env, ledger: &Ledger) {
-        for (index, claim) in ledger.claims_after(self.documents.progress.read()) {
-            let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
-            self.net_changes.note_given_up(env, doc, self.documents.name(doc));
-            // Only a peer that has lost its place in the ledger reads one again, and may have the new text by then.
-            if self.documents.catalog[doc].edition() < index {
-                repair::give_up(env, &mut self.documents, &mut self.reports, ledger, doc, index);
-                self.cleanup.acknowledger.renew_row();
+    fn read_closings(&mut self, env: &mut Env, ledger: &Ledger) {
+        let Replica { documents, reports, names, net_changes, cleanup, .. } = self;
+        names.read_ledger(ledger);
+        let read = documents.progress.read();
+        for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at > read) {
+            for identity in [closed, &*seals_of(closed)] {
+                let doc = documents.catalog.intern(env, identity);
+                net_changes.note_given_up(env, doc, identity);
+                repair::close(env, documents, reports, ledger, doc);
             }
+            cleanup.acknowledger.renew_row();
         }
     }
 
@@ -190,7 +203,7 @@ impl Replica {
     pub(super) fn maintain(&mut self, env: &mut Env, standing: Option<Standing>) {
         env.store.is_typed_on = self.documents.streams.last_used().is_some_and(|at| env.now < at + TYPING_PAUSE);
         self.mend_scrubbed(env);
-        let Replica { documents, reports, recovery, cleanup, net_changes } = self;
+        let Replica { documents, reports, recovery, cleanup, net_changes, .. } = self;
         let is_member = standing == Some(Standing::Member);
         if is_member {
             recovery.finish_deletes(env, documents, reports);
@@ -223,6 +236,7 @@ impl Replica {
 
     pub(super) fn check_invariants(&self) {
         self.documents.check_invariants();
+        self.names.check_invariants(&self.documents.catalog);
         self.recovery.check_invariants(&self.documents);
         self.cleanup.check_invariants(&self.documents);
     }

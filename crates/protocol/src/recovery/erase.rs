@@ -12,10 +12,9 @@ pub fn erase(store: &mut Store, reports: &mut Reports, doc: DocId) {
 }
 
 /// A document exists by its changes. If a revoked peer made them all, it goes with them, as the fleet never had it.
-/// One that was given up stays, to remember that.
 pub fn erase_if_unwritten(store: &mut Store, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
     let meta = &documents.catalog[doc];
-    if meta.base.at == Index(0) && meta.journal.is_empty() && documents.is_whole(doc) && meta.given_up == Index(0) {
+    if meta.base.at == Index(0) && meta.journal.is_empty() && documents.is_whole(doc) {
         documents.catalog.mark_absent(doc);
         erase(store, reports, doc);
     }

@@ -1,52 +1,102 @@
 //! Giving up a document that nobody can supply.
 //!
-//! Cuts name its edits for ever, so a new text under the same name must not be mixed with any copy of the old one that
-//! turns up later. An operator's motion therefore goes into the ledger as a claim. Whoever reads it takes every edit to
-//! that document which it holds to have done nothing, and gets the text that it had as a report. As with any claim, no
-//! change passes and no vote counts between peers until both have read it.
+//! An operator's peer first makes a *successor*: a new document, with the text that it can read. The council then closes the
+//! old one, by a claim. Whoever reads that takes every edit to the old document to have done nothing, and gets the text that it
+//! had as a loss. As with any claim, no change passes and no vote counts between peers until both have read it. A change names
+//! its document's identity, so no copy of the old text that turns up later can be mixed with the new.
 
 use super::salvage::readable_copy;
-use crate::api::{Lost, Observation};
+use crate::api::{Lost, Observation, Output, Rejection};
 use crate::change::{Change, DocId, Index};
 use crate::documents::journal::{self, Journal};
-use crate::documents::{BaseInfo, Documents, Fetch};
+use crate::documents::{BaseInfo, Documents, Fetch, Patches, look_at};
 use crate::env::{DocEvent, Env};
+use crate::hidden;
 use crate::ledger::Ledger;
-use crate::recovery::erase;
+use crate::names::Names;
+use crate::naming::{has_the_names, identity_of, is_successor, parts_of};
+use crate::recovery::{Recovery, erase};
 use crate::reports::{Losses, Reports};
-use driftline_text::{Document, Version};
+use driftline_text::{Document, Splice, Version};
+use rand::Rng;
 
-/// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
-pub fn give_up(
+/// Well within what one change may insert.
+const MAX_PIECE_BYTES: usize = 1 << 20;
+
+/// What the user of this peer sees of a document, or else all that its damaged slots still have.
+pub fn remains_of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Document {
+    documents.visible_copy(env, doc).unwrap_or_else(|| readable_copy(&mut env.store, doc, Vec::new()))
+}
+
+/// Makes the document that is to take the place of `doc`, with this text. It is listed with a suffix until the council agrees.
+pub fn make_successor(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
-    ledger: &Ledger,
+    recovery: &mut Recovery,
+    names: &Names,
     doc: DocId,
-    at: Index,
-) {
-    if documents.catalog[doc].exists() {
-        env.counts.bump("document given up");
-        let seen = documents.visible_copy(env, doc).unwrap_or_else(|| readable_copy(&mut env.store, doc, Vec::new()));
-        report_texts(env, documents, &mut reports.losses, doc, &seen);
-        reports.report_given_up(env, documents, ledger, doc, &seen);
+    text: &str,
+) -> Result<DocId, Rejection> {
+    let old = documents.name(doc).clone();
+    if has_the_names(&old) {
+        // Every peer must be able to find it. Lines that two operators both put there agree, and so count once.
+        let (next, lines) = (documents.catalog.intern(env, &names.next_identity()), text.lines().map(String::from));
+        recovery.issue(env, documents, reports, next, Patches::default(), None)?;
+        return hidden::rewrite(env, documents, reports, recovery, next, |_| true, &Vec::from_iter(lines))
+            .map(|_| next);
+    }
+    let name = names.name_of(&old);
+    let is_left_over = |identity: &str| {
+        parts_of(identity).0 == name && is_successor(identity) && *identity != *old && names.is_untouched(identity)
+    };
+    // An earlier try may have made one, and then never have reached the council.
+    for earlier in Vec::from_iter(documents.catalog.docs_where(|meta| meta.exists() && is_left_over(&meta.name))) {
+        if documents.is_whole(earlier) && look_at(env, documents, earlier, |it| it.text() == text) == Ok(true) {
+            return Ok(earlier);
+        }
+    }
+    let identity = identity_of(name, env.rng.random_range(1 << 62..1 << 63));
+    let successor = documents.catalog.intern(env, &identity);
+    let piece_bytes = MAX_PIECE_BYTES.min(env.thresholds.limits.unpacked_batch_bytes as usize / 2);
+    let (start, mut position) = (|piece: usize| text.floor_char_boundary(piece * piece_bytes), 0);
+    // At least one, since it takes a change for a document to exist.
+    for piece in (0..=text.len() / piece_bytes).map(|piece| &text[start(piece)..start(piece + 1)]) {
+        let splice = Splice { position, deleted: 0, inserted: piece.into() };
+        recovery.issue(env, documents, reports, successor, vec![splice].into(), None)?;
+        position += piece.chars().count();
+    }
+    Ok(successor)
+}
+
+/// Leaves a document that the ledger has closed empty and sound. It keeps its number, by which receipts name it.
+/// It must come before anything else in a reading of the ledger acts on it.
+pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, ledger: &Ledger, doc: DocId) {
+    let meta = &documents.catalog[doc];
+    // A peer that has lost its place in the ledger reads of the closing again, and may have nothing more to lose.
+    let is_bare = meta.base.at == Index(0) && meta.journal.is_empty() && documents.is_whole(doc);
+    if is_bare && !documents.stranded.contains(doc) {
+        return;
+    }
+    env.counts.bump("document given up");
+    let seen = remains_of(env, documents, doc);
+    report_texts(env, documents, &mut reports.losses, doc, &seen);
+    reports.report_given_up(env, documents, ledger, doc, &seen);
+    if documents.views.is_watched(doc) {
+        env.effects.emit(Output::Closed { doc: documents.name(doc).clone() });
     }
     let cut = &documents.progress.newest().cut;
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
     let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
     let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
-    // A peer that has lost its place in the ledger may be reading this again, and have receipts and stubs for the new text.
-    reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void, at);
-    if documents.progress.read() > Index(0) {
-        reports.stubs.cancel(&mut env.store, documents.name(doc), &void);
-    }
+    reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
     documents.inventory.remove(&ids);
     documents.stranded.remove(&mut env.store, doc);
     documents.previews.remove(&mut env.store, doc);
     erase(&mut env.store, reports, doc);
     let meta = &mut documents.catalog[doc];
     (meta.base, meta.journal) = (BaseInfo::default(), Journal::default());
-    (meta.fetch, meta.edited, meta.given_up) = (Fetch::Difference, env.wall, at);
+    meta.fetch = Fetch::Difference;
     documents.catalog.save_as_sound(&mut env.store, doc);
     // Compactions are not in the log, and a crash must not bring one back.
     env.store.want_flush();

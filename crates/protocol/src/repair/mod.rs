@@ -10,7 +10,7 @@ mod salvage;
 mod startup;
 pub mod write_off;
 
-pub use give_up::give_up;
+pub use give_up::{close, make_successor, remains_of};
 pub use piece_together::{complete, piece_together};
 pub use salvage::{readable_changes, readable_reports, readable_text};
 pub use startup::load;

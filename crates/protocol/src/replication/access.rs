@@ -256,7 +256,7 @@ impl DocAccess<'_> {
 
     /// Those in a neighbour's copy at this `level`, if a purge has passed that.
     pub(super) fn kept_ids(&mut self, to: PeerId, doc: DocId, level: Index) -> Option<Version> {
-        let is_passed = self.catalog[doc].given_up < level && level < self.purge_level(doc).index;
+        let is_passed = level < self.purge_level(doc).index;
         is_passed.then(|| self.net_changes.kept.ids(&mut self.env.store, to, self.documents.name(doc), level))?
     }
 
@@ -264,8 +264,7 @@ impl DocAccess<'_> {
     pub(super) fn kept_base(&mut self, to: PeerId, doc: DocId, suits: impl Fn(&NetChange) -> bool) -> Option<Shipment> {
         let (meta, progress) = (&self.documents.catalog[doc], &self.documents.progress);
         let stands = |at: &Checkpoint| {
-            meta.given_up < at.index
-                && at.index <= progress.newest().index
+            at.index <= progress.newest().index
                 && progress.newest().cut.includes(&at.cut)
                 && progress.write_offs(at.index, progress.read()).is_empty()
         };

@@ -5,7 +5,6 @@ use super::receipts::Receipts;
 use crate::api::{Outcome, Report};
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
-use crate::naming::is_hidden;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -109,7 +108,7 @@ impl ReportLog {
             report.outcome = Outcome::Unchecked;
         }
         self.inexact = corrected;
-        let ordinary = reports.iter().filter(|report| !is_hidden(&report.doc));
+        let ordinary = reports.iter().filter(|report| report.is_for_clients());
         let dropped = ordinary.clone().filter(|report| !documents.is_ours(report.ids)).count();
         let quiet = self.quiet(store);
         let told = ordinary.filter(|report| !quiet.covers(report.ids));

@@ -193,9 +193,9 @@ impl Losses {
         self.save(&mut env.store);
     }
 
-    /// No disk is to blame for this document's edits among these first ids, if they were made before the give-up `at`.
-    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version, at: Index) {
-        let is_void = |receipt: &Receipt| receipt.doc == doc && receipt.ground.edition < at;
+    /// No disk is to blame for this document's edits among these first ids. It has been given up.
+    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version) {
+        let is_void = |receipt: &Receipt| receipt.doc == doc;
         self.given_up.extend(receipts.of(store, ids).into_iter().filter(is_void).map(|it| it.ids));
         self.save(store);
     }

@@ -7,7 +7,7 @@ use super::survival::Fates;
 use super::write_off::{self, lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
-use driftline_protocol::naming::is_hidden;
+use driftline_protocol::naming::{is_hidden, is_successor};
 use driftline_text::{Edit, Span, Version};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -134,6 +134,7 @@ impl Case<'_> {
             let asks = waiting
                 .entry(author)
                 .or_insert_with(|| record.asked.values().filter(|ask| *ask.doc == *self.doc).collect());
+            let only_deletes = entry.edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }));
             let does_nothing =
                 entry.edits.iter().all(|edit| matches!(edit, Edit::Delete { targets, .. } if targets.is_empty()));
             // An edit with a base fits more changes than one without, so it is used last.
@@ -141,6 +142,9 @@ impl Case<'_> {
                 .filter(|&ask| asks[ask].is_met_by(&entry.edits))
                 .min_by_key(|&ask| (asks[ask].has_base, asks[ask].deleted))
             {
+                // An operator's peer begins a successor with the text that it could read.
+                _ if is_successor(self.doc) && record.was_asked_to_begin_anew => {}
+                _ if self.evidence.fleet_record.is_emptied(self.doc) && only_deletes => {}
                 _ if does_nothing || self.finishes_a_delete(author, *ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),

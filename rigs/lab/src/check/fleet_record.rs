@@ -32,8 +32,10 @@ pub(super) struct Agreed {
     pub retired: BTreeSet<usize>,
     pub revoked: BTreeSet<usize>,
     pub write_offs: BTreeMap<Index, WriteOff>,
-    /// For each document that was given up, where in the ledger, and the edits of all who had not read that far.
-    pub give_ups: BTreeMap<Arc<str>, BTreeMap<Index, Version>>,
+    /// For each document that was given up, where in the ledger, and all its edits.
+    pub give_ups: BTreeMap<Arc<str>, (Index, Version)>,
+    /// The documents that the trash may have been emptied of.
+    emptied: BTreeSet<Arc<str>>,
     disagreements: BTreeSet<String>,
 }
 
@@ -111,9 +113,23 @@ impl FleetRecord {
         void_in(doc, checkpoint, &self.agreed()).covers(ids)
     }
 
-    /// The ledger gives this document up `at` that index, and these edits were made by peers that had not read it.
-    pub fn give_up(&self, doc: &Arc<str>, at: Index, ids: Version) {
-        self.agreed().give_ups.entry(doc.clone()).or_default().insert(at, ids);
+    /// The ledger closes this document `at` that index, and these are among its edits.
+    pub fn give_up(&self, doc: &Arc<str>, at: Index, ids: impl IntoIterator<Item = Span>) {
+        self.agreed().give_ups.entry(doc.clone()).or_insert((at, Version::default())).1.extend(ids);
+    }
+
+    /// Where the ledger closes this document, if any peer has read that it does.
+    pub fn closed_at(&self, doc: &str) -> Option<Index> {
+        self.agreed().give_ups.get(doc).map(|&(at, _)| at)
+    }
+
+    /// An operator has asked to empty a trash that had this document.
+    pub fn empty(&self, doc: &str) {
+        self.agreed().emptied.insert(doc.into());
+    }
+
+    pub fn is_emptied(&self, doc: &str) -> bool {
+        self.agreed().emptied.contains(doc)
     }
 
     pub(super) fn is_given_up(&self, doc: &str) -> bool {

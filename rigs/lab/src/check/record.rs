@@ -90,6 +90,8 @@ pub struct Record {
     pub(super) removals_agreed: Vec<String>,
     pub(super) removals_asked: Vec<String>,
     pub was_asked_to_restore: bool,
+    /// Or to give a document up, and keep its text.
+    pub was_asked_to_begin_anew: bool,
     /// It has stood for the checkpoint of a write-off.
     pub has_written_off: bool,
     /// Both rise.
@@ -145,6 +147,7 @@ impl Record {
             removals_agreed: Vec::new(),
             removals_asked: Vec::new(),
             was_asked_to_restore: false,
+            was_asked_to_begin_anew: false,
             has_written_off: false,
             acknowledged: Vec::new(),
             may_discard: Index(0),

@@ -18,7 +18,7 @@ pub struct WriteOff {
 /// The ids that do nothing in `doc` as of this place in the ledger. Those of other documents are among them.
 pub fn void_in(doc: &str, at: Index, agreed: &Agreed) -> Version {
     let mut void = written_off(doc, at, &agreed.write_offs);
-    let given_up = agreed.give_ups.get(doc).and_then(|all| all.range(..=at).next_back());
+    let given_up = agreed.give_ups.get(doc).filter(|(closed_at, _)| *closed_at <= at);
     given_up.into_iter().for_each(|(_, ids)| void.merge(ids));
     void
 }
@@ -61,7 +61,7 @@ pub fn void(evidence: &Evidence) -> Version {
 
 /// The part of those that went with a document which an operator gave up.
 pub fn given_up(agreed: &Agreed) -> Version {
-    agreed.give_ups.values().flat_map(BTreeMap::values).flat_map(Version::spans).collect()
+    agreed.give_ups.values().flat_map(|(_, ids)| ids.spans()).collect()
 }
 
 /// Each character that was given up is in a report of every peer that had it then, unless somebody deleted it.

@@ -49,6 +49,14 @@ impl Fleet {
                 } else {
                     inspector.is_fresh(doc).then_some("fresh")?
                 };
+                // A cut brings the ids of a closed document to a peer that never had it.
+                let is_closed = self
+                    .setup
+                    .fleet_record
+                    .closed_at(doc)
+                    .zip(inspector.ledger())
+                    .is_some_and(|(at, it)| at <= it.index());
+                (!is_closed).then_some(())?;
                 let unseen = changes.iter().find(|&&ids| inspector.have().covers(ids) && !inspector.shows(doc, ids))?;
                 Some((word, doc, unseen))
             })
@@ -198,10 +206,10 @@ impl Fleet {
                     // A retired peer withdraws its own living edits. A damaged base leaves it no copy to show them in, and
                     // nor does a give-up that it has read in the same poll.
                     let (is_damaged, before) = (self.machines[peer].is_damaged, self.machines[peer].host.record.read());
+                    let closed_at = self.setup.fleet_record.closed_at(doc).filter(|&at| at > before);
                     let is_excused = self.machines[peer].host.inspect(|it| {
-                        let mut claims = it.ledger().into_iter().flat_map(|ledger| ledger.claims_after(before));
-                        it.state() == State::Retired
-                            && (is_damaged || claims.any(|(_, claim)| claim.given_up.as_deref() == Some(&**doc)))
+                        let has_read = |at| it.ledger().is_some_and(|ledger| at <= ledger.index());
+                        it.state() == State::Retired && (is_damaged || closed_at.is_some_and(has_read))
                     }) == Some(true);
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());

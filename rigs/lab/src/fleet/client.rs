@@ -3,8 +3,9 @@
 use super::{Fleet, Machine, Plan};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision, RunId};
+use driftline_protocol::api::{Known, Output, Rejection, Reply, Request, RequestId, Revision, RunId};
 use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
+use driftline_protocol::naming::{pinned, unpinned};
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ const RETRIES_AFTER_HARM: usize = 8;
 /// A document as a client read it.
 #[derive(Clone, Debug)]
 pub struct Reading {
+    /// Its identity.
     pub doc: Arc<str>,
     pub text: String,
     pub revision: Revision,
@@ -37,8 +39,7 @@ struct Sent {
     tries: Vec<(Arc<str>, Span)>,
     /// The disk that has its receipt has been lost or damaged since.
     may_be_forgotten: bool,
-    /// Its document, and how far the peer had read when it was first sent.
-    made_on: (Arc<str>, Index),
+    doc: Arc<str>,
 }
 
 impl Sent {
@@ -94,11 +95,12 @@ impl Client {
             },
             Output::Reply { id, result } => {
                 match (self.reads.remove(id), result) {
-                    (Some(Request::Watch { doc, open }), Ok(Reply::Text { text, .. })) => {
-                        self.watched.insert(doc, (Mirror::new(text), open));
+                    (Some(Request::Watch { open, .. }), Ok(Reply::Text { doc, text, .. })) => {
+                        self.watched.insert(identity_of(doc), (Mirror::new(text), open));
                     }
                     (Some(Request::Unwatch { doc, .. }), _) => _ = self.watched.remove(&doc),
-                    (Some(Request::Read { doc }), Ok(Reply::Text { text, .. })) => {
+                    (Some(Request::Read { .. }), Ok(Reply::Text { doc, text, .. })) => {
+                        let doc = identity_of(doc);
                         let told = self.watched.get(&doc).map(|(mirror, _)| mirror.text());
                         if let Some(told) = told.filter(|told| told.as_ref() != Some(text)) {
                             record.fail(now, format!("reads {text:?} in {doc}, where its changes made {told:?}"));
@@ -134,7 +136,7 @@ impl Fleet {
         self.is_awake(peer).then_some(())?;
         let ids = requests.map(|request| {
             let Machine { host, client, .. } = &mut self.machines[peer];
-            let id = host.request(self.now, request);
+            let id = host.request(self.now, &by_identity(request));
             client.reads.insert(id, request.clone());
             id
         });
@@ -156,8 +158,10 @@ impl Fleet {
             self.poll(peer);
         }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
-            [Ok(Reply::Text { text, revision, markers, confirmed, .. })] => {
-                Some(Reading { doc: doc.into(), text, revision, markers, confirmed })
+            // A lone voter can close it in the very poll that lets the answer out.
+            [Ok(Reply::Text { doc: read, .. })] if self.has_given_up(peer, &identity_of(&read)) => None,
+            [Ok(Reply::Text { doc, text, revision, markers, confirmed, .. })] => {
+                Some(Reading { doc: identity_of(&doc), text, revision, markers, confirmed })
             }
             [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
             [Err(Rejection::Damaged)] if self.machines[peer].is_damaged => None,
@@ -197,7 +201,7 @@ impl Fleet {
 
     /// Edits the text of an earlier reading. The check needs every character of the document to be different.
     pub fn edit_from(&mut self, peer: usize, base: &Reading, patch: Splice) -> bool {
-        let Some(before) = self.read(peer, &base.doc) else { return false };
+        let Some(before) = self.read(peer, &base.doc).filter(|it| it.doc == base.doc) else { return false };
         let doomed: Vec<char> = base.text.chars().skip(patch.position).take(patch.deleted).collect();
         let rest = before.text.replace(&doomed[..], "");
         let neighbour = base.text.chars().take(patch.position).last().filter(|&left| rest.contains(left));
@@ -228,7 +232,7 @@ impl Fleet {
         is_right: impl Fn(&str) -> bool,
     ) -> bool {
         let (doc, read) = (ask.doc.clone(), Request::Read { doc: ask.doc.clone() });
-        let made_on = (doc.clone(), self.machines[peer].host.record.read());
+        let made_on = doc.clone();
         let number = self.machines[peer].host.record.ask(ask);
         let request = request(edit_id(number));
         let run = self.inspect(peer, |it| it.run()).filter(|_| number.is_multiple_of(3));
@@ -253,7 +257,7 @@ impl Fleet {
             saved_as: None,
             tries: Vec::new(),
             may_be_forgotten: false,
-            made_on,
+            doc: made_on,
         };
         sent.note_tries(&host.record, &lookalikes);
         match replies {
@@ -291,8 +295,8 @@ impl Fleet {
         self.poll_for_input(peer);
         let mut all = std::mem::take(&mut self.machines[peer].client.sent);
         // With no receipt, a retry of an edit to a text that has been given up is a new edit.
-        all.retain(|Sent { made_on: (doc, read), saved_as, may_be_forgotten, .. }| {
-            saved_as.is_some() && !may_be_forgotten || !self.has_given_up(peer, doc, *read)
+        all.retain(|Sent { doc, saved_as, may_be_forgotten, .. }| {
+            saved_as.is_some() && !may_be_forgotten || !self.has_given_up(peer, doc)
         });
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
         all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
@@ -311,7 +315,7 @@ impl Fleet {
             let Some([reply]) = replies else { return true };
             let has_first_try =
                 self.inspect(peer, |it| sent.tries.iter().any(|(doc, ids)| it.shows(doc, *ids))) == Some(true);
-            let doc = &sent.made_on.0;
+            let doc = &sent.doc;
             let is_in_doubt = match sent.saved_as {
                 Some(ids) => self.may_be_written_off(peer, doc, ids),
                 None => sent.tries.iter().any(|(doc, ids)| self.may_be_written_off(peer, doc, *ids)),
@@ -401,6 +405,31 @@ impl Fleet {
         sent.drain(..sent.len().saturating_sub(RETRIES_AFTER_HARM));
         sent.iter_mut().for_each(|sent| sent.may_be_forgotten = true);
     }
+}
+
+/// These clients hold on to identities, so their edits follow a document through renames, the trash and give-ups.
+fn by_identity(request: &Request) -> Request {
+    use Request::{Append, AppendLines, Edit, LateEdit, Read, Recall, Unwatch, Watch};
+    if let Request::InRun { run, request } = request {
+        return by_identity(request).in_run(Some(*run));
+    }
+    let mut request = request.clone();
+    if let Read { doc }
+    | Edit { doc, .. }
+    | LateEdit { doc, .. }
+    | Append { doc, .. }
+    | AppendLines { doc, .. }
+    | Recall { doc, .. }
+    | Watch { doc, .. }
+    | Unwatch { doc, .. } = &mut request
+    {
+        *doc = pinned(doc).into();
+    }
+    request
+}
+
+pub(super) fn identity_of(doc: &Known) -> Arc<str> {
+    unpinned(&doc.identity).expect("clients are given pinned identities").into()
 }
 
 /// Whether the peer has read of a write-off that has these ids, and shows no text of theirs.

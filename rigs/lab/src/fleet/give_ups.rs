@@ -4,59 +4,48 @@ use super::Fleet;
 use crate::host::FleetSetup;
 use driftline_protocol::api::{Observation, Output};
 use driftline_protocol::change::Index;
-use driftline_protocol::ledger::EpochKind;
+use driftline_protocol::ledger::{Closings, EpochKind};
+use driftline_protocol::naming::seals_of;
 use driftline_text::{Span, Version};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-#[derive(Default)]
-pub(super) struct GiveUps {
-    /// The document of each, by its place in the ledger.
-    docs: BTreeMap<Index, Arc<str>>,
-    /// Every change, with how far its author had read.
-    issued: Vec<(Arc<str>, Index, Span)>,
-}
-
 impl Fleet {
-    /// Whether the peer has read of a give-up of this document after `since`.
-    pub(super) fn has_given_up(&self, peer: usize, doc: &str, since: Index) -> bool {
-        let read = self.machines[peer].host.record.read();
-        self.give_ups.docs.iter().any(|(&at, name)| since < at && at <= read && **name == *doc)
+    /// Whether the peer has read that this document is given up.
+    pub(super) fn has_given_up(&self, peer: usize, doc: &str) -> bool {
+        self.setup.fleet_record.closed_at(doc).is_some_and(|at| at <= self.machines[peer].host.record.read())
     }
 
     /// Comes before anything else notes what the poll has brought.
     pub(super) fn note_give_ups(&mut self, peer: usize, outputs: &[Output]) {
-        let (before, mut is_news) = (self.machines[peer].host.record.read(), false);
+        let before = self.machines[peer].host.record.read();
+        let news = self.machines[peer].host.inspect(|inspector| {
+            let (ledger, mut closings) =
+                (inspector.ledger().filter(|it| it.newest_claim() > before)?, Closings::default());
+            closings.read(ledger);
+            let new = closings.iter().filter(|(_, it)| it.at > before).map(|(doc, it)| (doc.clone(), it.at));
+            let has_written_off = ledger.history().iter().any(|it| it.event == EpochKind::Lost && it.index > before);
+            Some((Vec::from_iter(new), has_written_off))
+        });
+        let ((closed, has_written_off), setup) = (news.flatten().unwrap_or_default(), self.setup.clone());
+        if has_written_off || !closed.is_empty() {
+            let text = self.text_held(before, &self.machines[peer].host.record.answers_for());
+            self.machines[peer].host.record.at_stake.merge(&text);
+        }
+        for (doc, at) in closed.into_iter().flat_map(|(doc, at)| [(seals_of(&doc).into(), at), (doc, at)]) {
+            let first = setup.fleet_record.founding_edits().filter(|(name, _)| **name == doc).map(|(_, it)| it.span());
+            setup.fleet_record.give_up(&doc, at, self.changes.get(&doc).into_iter().flatten().copied().chain(first));
+        }
         for output in outputs {
             match output {
-                Output::Observation(Observation::Issued { doc, change, read, .. }) => {
-                    self.give_ups.issued.push((doc.clone(), *read, change.span()));
-                    is_news = true;
+                Output::Observation(Observation::Issued { doc, change, .. }) => {
+                    let closed_at = setup.fleet_record.closed_at(doc);
+                    closed_at.into_iter().for_each(|at| setup.fleet_record.give_up(doc, at, [change.span()]));
                 }
                 Output::Observation(Observation::WrittenOff { checkpoint, cut, .. }) => {
                     self.check_write_off(peer, *checkpoint, cut);
                 }
                 _ => {}
             }
-        }
-        let news = self.machines[peer].host.inspect(|inspector| {
-            let ledger = inspector.ledger().filter(|ledger| ledger.newest_claim() > before)?;
-            let give_ups = ledger.claims_after(before).filter_map(|(at, claim)| Some((at, Arc::from(claim.given_up?))));
-            let has_written_off = ledger.history().iter().any(|it| it.event == EpochKind::Lost && it.index > before);
-            Some((Vec::from_iter(give_ups), has_written_off))
-        });
-        let (give_ups, has_written_off) = news.flatten().unwrap_or_default();
-        if has_written_off || !give_ups.is_empty() {
-            let text = self.text_held(before, &self.machines[peer].host.record.answers_for());
-            self.machines[peer].host.record.at_stake.merge(&text);
-            self.give_ups.docs.extend(give_ups);
-            is_news = true;
-        }
-        for (&at, doc) in self.give_ups.docs.iter().filter(|_| is_news) {
-            let earlier = self.give_ups.issued.iter().filter(|(name, read, _)| name == doc && *read < at);
-            let first = self.setup.fleet_record.founding_edits().filter(|(name, _)| *name == doc);
-            let ids = earlier.map(|&(.., ids)| ids).chain(first.map(|(_, edit)| edit.span())).collect();
-            self.setup.fleet_record.give_up(doc, at, ids);
         }
     }
 

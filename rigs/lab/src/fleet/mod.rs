@@ -10,6 +10,7 @@ mod faults;
 mod give_ups;
 mod issues;
 mod modems;
+mod names;
 mod orders;
 mod settings;
 mod trace;
@@ -22,6 +23,7 @@ pub(crate) use issues::{Issue, IssueKind};
 pub use client::Reading;
 pub use faults::{Crash, Weather};
 pub use modems::Crowding;
+pub use names::Shelves;
 pub use waits::{LONG_WAIT, Stated};
 
 use crate::chance::generator;
@@ -136,7 +138,7 @@ pub struct Fleet {
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
     vanished: Version,
-    give_ups: give_ups::GiveUps,
+
     /// Each peer and document in which damage has left changes with no true old copy.
     pub loosened: BTreeSet<(usize, Arc<str>)>,
     /// What those peers have issued again there.
@@ -208,7 +210,6 @@ impl Fleet {
             polls: 0,
             epochs_read: 0,
             vanished: Version::default(),
-            give_ups: Default::default(),
             loosened: BTreeSet::new(),
             issues: Vec::new(),
             ever_withdrawn: Version::default(),

@@ -16,10 +16,10 @@ use std::time::Duration;
 const OLD_DISKS_WAIT: Duration = Duration::from_secs(240);
 
 impl Fleet {
-    /// None unless the peer is awake.
+    /// None unless the peer is awake. It knows documents by their identities.
     pub fn inspect<T: Clone>(&mut self, peer: usize, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
         self.poll_for_input(peer);
-        let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(|it| look(&mut it.by_name())));
+        let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(look));
         self.notice_crash(peer);
         seen?
     }
@@ -195,6 +195,7 @@ impl Fleet {
         };
         let unclaimed = members.first().and_then(|&peer| self.inspect(peer, unclaimed)?);
         let flickered = self.vanished.intersection(&unclaimed.unwrap_or_default());
+        let misnamed = if came_to_rest && !self.has_failed() { self.faults_of_names(&members) } else { Vec::new() };
         let look = |machine: &mut super::Machine| {
             let island = members.contains(&machine.host.number).then_some(0);
             (machine.host.last_look(now, island), std::mem::replace(&mut machine.host.record, Record::new(0, "", "")))
@@ -217,6 +218,7 @@ impl Fleet {
         if let Some(ids) = flickered.spans().next() {
             report.fail(format!("{ids:?} left a peer's text, and came back without being issued again"));
         }
+        misnamed.into_iter().for_each(|why| report.fail(why));
         if !came_to_rest {
             report.fail("the fleet did not come to rest in an hour of full contact".to_owned());
         }

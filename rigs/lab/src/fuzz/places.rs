@@ -8,6 +8,7 @@ use crate::fleet::Fleet;
 use driftline_protocol::api::{Outcome, Report};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Ledger;
+use driftline_protocol::naming::is_hidden;
 use driftline_text::{Splice, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
@@ -90,7 +91,7 @@ impl Places {
         let mut moved = Vec::from_iter(members.iter().flat_map(|&peer| fleet.reports(peer)));
         moved.retain(|report| report.outcome == Outcome::Moved);
         excused.extend(moved.iter().flat_map(|report| report.text.chars()));
-        let docs = Vec::from_iter(fleet.texts.keys().cloned());
+        let docs = Vec::from_iter(fleet.texts.keys().filter(|doc| !is_hidden(doc)).cloned());
         let readings = docs.iter().filter_map(|doc| fleet.read(*members.first()?, doc));
         let places: FxHashMap<char, usize> =
             readings.flat_map(|reading| Vec::from_iter(reading.text.chars().zip(0..))).collect();

@@ -1,8 +1,9 @@
 //! The operator at one machine, who keeps asking until the council agrees.
 
 use super::{FleetSetup, Host};
-use driftline_protocol::api::RequestId;
+use driftline_protocol::api::{Rejection, Reply, Request, RequestId};
 use driftline_protocol::ledger::{Ledger, Motion, Policy};
+use driftline_protocol::naming::{NAMES_LABEL, has_the_names, pinned, sealed_by};
 use driftline_protocol::time::Time;
 use std::time::Duration;
 
@@ -18,20 +19,28 @@ pub enum Order {
     SetVoters(Vec<usize>),
     SetPolicy(Policy),
     RestoreCouncil,
+    /// The document with this identity, or its last successor, begins anew and empty.
     GiveUp(String),
+    /// The same, with the text that can be read.
+    BeginAnew(String),
 }
 
 impl Order {
     pub fn removes(&self) -> &[usize] {
         match self {
             Order::Remove(peers) | Order::Retire(peers) | Order::Revoke(peers) => peers,
-            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil | Order::GiveUp(_) => {
-                &[]
-            }
+            _ => &[],
         }
     }
 
-    /// None while the ledger lacks someone that it names.
+    /// What must come before its motion.
+    fn beginning(&self) -> Option<Request> {
+        let (Order::GiveUp(doc) | Order::BeginAnew(doc)) = self else { return None };
+        let doc = if has_the_names(doc) { NAMES_LABEL.into() } else { pinned(sealed_by(doc).unwrap_or(doc)).into() };
+        Some(Request::BeginAnew { doc, keep: matches!(self, Order::BeginAnew(_)) })
+    }
+
+    /// None while the ledger lacks someone that it names, and for a give-up, whose motion the peer makes.
     fn motion(&self, setup: &FleetSetup, ledger: &Ledger) -> Option<Motion> {
         let id = |&peer: &usize| Some(ledger.roster().by_key(&setup.profiles[peer].key)?.id);
         let ids = |peers: &[usize]| peers.iter().map(id).collect::<Option<Vec<_>>>();
@@ -42,7 +51,7 @@ impl Order {
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
-            Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone(), read: ledger.index() },
+            Order::GiveUp(_) | Order::BeginAnew(_) => return None,
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite {
@@ -62,13 +71,17 @@ pub(super) struct PendingOrder {
     /// Set while the peer has the motion.
     pub request: Option<RequestId>,
     pub due: Time,
+    /// For a give-up: the request for a successor, and then the motion that it was answered with.
+    beginning: Option<RequestId>,
+    closing: Option<Motion>,
 }
 
 impl Host {
     pub fn order(&mut self, now: Time, order: Order) {
         order.removes().iter().for_each(|&peer| self.record.removal_asked(&self.setup.profiles[peer].name));
         self.record.was_asked_to_restore |= matches!(order, Order::RestoreCouncil);
-        self.pending_orders.push(PendingOrder { order, request: None, due: now });
+        self.record.was_asked_to_begin_anew |= matches!(order, Order::BeginAnew(_));
+        self.pending_orders.push(PendingOrder { order, request: None, due: now, beginning: None, closing: None });
         self.wake_by(now);
     }
 
@@ -96,16 +109,37 @@ impl Host {
 
     pub(super) fn submit_orders(&mut self, now: Time) {
         for number in 0..self.pending_orders.len() {
-            let PendingOrder { order, request: None, due } = &self.pending_orders[number] else { continue };
+            let PendingOrder { order, request: None, due, closing, .. } = &self.pending_orders[number] else {
+                continue;
+            };
             if *due <= now {
-                let (order, setup) = (order.clone(), self.setup.clone());
-                let motion = self.inspect(|inspector| order.motion(&setup, inspector.ledger()?)).flatten();
+                let (order, closing, setup) = (order.clone(), closing.clone(), self.setup.clone());
+                let begin = order.beginning().filter(|_| closing.is_none());
+                let motion =
+                    self.inspect(|it| closing.clone().or_else(|| order.motion(&setup, it.ledger()?))).flatten();
                 let (id, local) = (self.next_request(), self.local(now));
                 let request =
                     motion.and_then(|motion| self.call(|peer| peer.submit(local, id, motion.clone()))).map(|()| id);
-                self.pending_orders[number] = PendingOrder { order, request, due: now + ASK_AGAIN_AFTER };
+                let beginning = begin
+                    .and_then(|begin| self.call(|peer| peer.handle_request(local, id, begin.clone())))
+                    .map(|()| id);
+                self.pending_orders[number] =
+                    PendingOrder { order, request, due: now + ASK_AGAIN_AFTER, beginning, closing };
             }
         }
+    }
+
+    /// Says whether this reply is the operator's.
+    pub(super) fn begun(&mut self, id: RequestId, reply: &Result<Reply, Rejection>) -> bool {
+        let Some(pending) = self.pending_orders.iter_mut().find(|it| it.beginning == Some(id)) else { return false };
+        match reply {
+            Ok(Reply::Begun(closing)) => {
+                (pending.closing, pending.due) = (Some(Motion::clone(closing)), Time::default())
+            }
+            Err(Rejection::NoSuchDocument) => self.pending_orders.retain(|it| it.beginning != Some(id)),
+            _ => {}
+        }
+        true
     }
 
     pub(super) fn decided(&mut self, now: Time, id: RequestId, agreed: bool) {
@@ -114,7 +148,13 @@ impl Host {
         if agreed {
             order.removes().iter().for_each(|&peer| self.record.removal_agreed(&self.setup.profiles[peer].name));
         } else {
-            self.pending_orders.push(PendingOrder { order, request: None, due: now + ASK_AGAIN_AFTER });
+            self.pending_orders.push(PendingOrder {
+                order,
+                request: None,
+                due: now + ASK_AGAIN_AFTER,
+                beginning: None,
+                closing: None,
+            });
         }
     }
 }

@@ -44,7 +44,7 @@ fn give_up_a_large_log(is_cut_short: bool) {
     call_only(&mut fleet, ship, hut);
     fleet.run_to_the_moment(|fleet| !fleet.losses(ship).is_empty());
     call_only(&mut fleet, ship, base);
-    fleet.run_to_the_moment(|fleet| !fleet.text(ship).is_empty());
+    fleet.run_to_the_moment(|fleet| fleet.read(ship, Fleet::LOG).is_some_and(|it| !it.text.is_empty()));
     fleet.isolate(&[ship]);
     fleet.settle();
     let came_back = fleet.text(ship).contains("south");
@@ -145,26 +145,13 @@ fn old_text_that_a_peer_fetches_after_losing_its_ledger_gives_way_to_the_new() {
 }
 
 #[test]
-#[should_panic(expected = "it is only in a report")]
-fn known_issue_an_unsent_edit_to_the_new_text_is_given_up_with_the_old_text_that_was_fetched() {
+fn an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched() {
     let mut fleet = join_again_from_before_a_give_up(|fleet| {
         fleet.isolate(&[SHIP, MATE]);
         fleet.append(SHIP, "Anew.");
     });
-    assert_eq!(fleet.text(SHIP), fleet.text(SHORE[0]));
-    assert!(fleet.losses(SHIP).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(text) if text.contains("Anew."))));
-    assert_eq!(fleet.text(SHIP), "Anew.", "it is only in a report");
-}
-
-/// Damage leaves the ship's edit loose. The ledger that it then gets from its mate ends before the give-up.
-#[test]
-#[should_panic(expected = "it is refused")]
-fn known_issue_an_edit_to_the_new_text_is_refused_when_a_give_up_is_read_again() {
-    let mut fleet = join_again_from_before_a_give_up(|fleet| {
-        fleet.isolate(&[SHIP, MATE]);
-        fleet.append(SHIP, "Anew.");
-    });
-    assert!(fleet.reports(SHIP).iter().all(|report| report.outcome != Outcome::Refused), "it is refused");
+    assert_eq!([SHIP, SHORE[0]].map(|peer| fleet.text(peer)), ["Anew."; 2]);
+    assert!(fleet.reports(SHIP).iter().all(|report| report.outcome != Outcome::Refused));
     fleet.assert_promises_kept();
 }
 
@@ -258,17 +245,47 @@ fn markers_go_when_a_give_up_takes_back_the_only_uncut_edit() {
     assert_eq!(fleet.markers(ship), 0);
 }
 
+/// The operator's peer is killed before the council has heard, or before it has the answer, or after.
 #[test]
-#[should_panic = "nobody put the text back"]
-fn known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty() {
+fn the_name_never_reads_empty_whenever_a_give_up_is_cut_short() {
+    let mut were_agreed = Vec::new();
+    for millis in [0, 5, 30, 100, 400, 3000] {
+        let mut fleet = at_sea("Day 1.");
+        fleet.order(SHORE[1], Order::BeginAnew(Fleet::LOG.into()));
+        fleet.run_for(Duration::from_millis(millis));
+        fleet.give_up_errands(SHORE[1]);
+        fleet.crash(SHORE[1], Crash::Kill);
+        for step in 0..400 {
+            (step == 200).then(|| fleet.start(SHORE[1]));
+            fleet.run_for(Duration::from_millis(25));
+            assert!(SHORE.iter().filter_map(|&peer| fleet.read(peer, Fleet::LOG)).all(|it| it.text == "Day 1."));
+        }
+        fleet.settle();
+        were_agreed.push(!fleet.losses(SHORE[0]).is_empty());
+        if were_agreed.last() == Some(&false) {
+            fleet.agree(SHORE[1], Order::BeginAnew(Fleet::LOG.into()));
+            fleet.settle();
+        }
+        assert_eq!((fleet.text(SHORE[0]), fleet.shelves(SHORE[0]).unwrap().listed.len()), ("Day 1.".into(), 1));
+        fleet.assert_promises_kept();
+    }
+    assert!(were_agreed.contains(&true) && were_agreed.contains(&false));
+}
+
+#[test]
+fn two_operators_who_give_up_at_once_leave_two_documents_and_no_doubled_text() {
     let mut fleet = at_sea("Day 1.");
-    fleet.order(SHORE[1], Order::GiveUp(Fleet::LOG.into()));
-    fleet.run_for(Duration::from_millis(100));
-    fleet.give_up_errands(SHORE[1]);
-    fleet.crash(SHORE[1], Crash::Kill);
-    fleet.start(SHORE[1]);
+    fleet.append(SHIP, " Soundings.");
+    fleet.order(SHIP, Order::BeginAnew(Fleet::LOG.into()));
+    fleet.run_for(MOMENT);
+    fleet.give_up_errands(SHIP);
+    fleet.agree(SHORE[0], Order::BeginAnew(Fleet::LOG.into()));
+    fleet.heal();
     fleet.settle();
-    assert_eq!(fleet.text(SHORE[1]), "Day 1.", "nobody put the text back");
+    let shelves = fleet.shelves(SHORE[1]).unwrap();
+    let texts = ["log", "log (2)"].map(|name| fleet.read(SHORE[1], &shelves.listed[name]).unwrap().text);
+    assert_eq!((texts, shelves.collisions.len()), (["Day 1.", "Day 1. Soundings."].map(String::from), 1));
+    fleet.assert_promises_kept();
 }
 
 /// The answer never reached the client, and the operator has put the ship's text back meanwhile.

@@ -20,6 +20,7 @@ mod lost_council;
 mod lost_cut;
 mod memory;
 mod mending;
+mod names;
 mod newcomers;
 mod old_disks;
 mod priority;

@@ -496,7 +496,7 @@ fn a_listing_counts_the_markers_of_a_new_base_whose_text_is_the_same() {
     let mut shelf = Shelf::new();
     shelf.append(" floe");
     shelf.replica.documents.views.evict(LOG);
-    assert_eq!(read::listing(&mut shelf.env, &mut shelf.replica.documents, LOG).markers, 0);
+    assert_eq!(read::listing(&mut shelf.env, &mut shelf.replica.documents, LOG, "log".into()).markers, 0);
     shelf.view();
 
     let (mut base, theirs) = (text_by(PeerId(0), "ice"), Id { stream: OTHER.stream(0), counter: 0 });
@@ -505,7 +505,7 @@ fn a_listing_counts_the_markers_of_a_new_base_whose_text_is_the_same() {
     shelf.read_ledger();
     let ((since, purged), at) = (Default::default(), shelf.ledger.newest().clone());
     shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: base.snapshot_fast().into() }).unwrap();
-    assert_eq!(read::listing(&mut shelf.env, &mut shelf.replica.documents, LOG).markers, 2);
+    assert_eq!(read::listing(&mut shelf.env, &mut shelf.replica.documents, LOG, "log".into()).markers, 2);
 }
 
 #[test]
@@ -578,7 +578,8 @@ fn an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks(
     shelf.append(" drift");
     shelf.save("delete", Draft::Patches(None, vec![Splice { position: 3, deleted: 6, inserted: "".into() }])).unwrap();
     let exported_ids = |shelf: &mut Shelf| {
-        let comparison = read::compare(&mut shelf.env, &mut shelf.replica.documents, None, LOG, None).unwrap();
+        let comparison =
+            read::compare(&mut shelf.env, &mut shelf.replica.documents, None, &Default::default(), LOG, None).unwrap();
         Version::from_iter(comparison.edition.ids)
     };
     let of_the_whole = exported_ids(&mut shelf);

@@ -12,6 +12,7 @@ mod expulsions;
 mod limits;
 mod links;
 mod lost_cut;
+mod names;
 
 use super::removal_races::RemovalRaces;
 use super::writing::Writers;
@@ -85,6 +86,8 @@ struct Storm {
     plan: Plan,
     documents: Vec<String>,
     writers: Writers,
+    /// That a move is followed by a rename or the like.
+    filing_chance: f64,
     /// Peers from this number on have not been started yet.
     invited: usize,
     adrift: Vec<usize>,
@@ -189,6 +192,7 @@ impl Storm {
             plan,
             documents,
             writers,
+            filing_chance: *[0.0, 0.0, 0.0, 0.05, 0.2].choose(&mut generator(seed, "filing", 0)).expect("not empty"),
             adrift: Vec::new(),
             backups: Vec::new(),
             lost_disks: LostDisks::default(),
@@ -214,6 +218,9 @@ impl Storm {
             let (name, .., make) = MOVES[weights.draw(&mut self.rng)];
             let peer = self.any_peer();
             *self.counts.entry(name).or_default() += u64::from(make(self, peer));
+            if self.filing_chance > 0.0 && self.rng.random_bool(self.filing_chance) {
+                self.refile(peer);
+            }
             if self.rng.random_bool(restart_chance) {
                 let peer = self.any_peer();
                 self.restart(peer);

@@ -6,8 +6,8 @@ use crate::cli::files::bases::{BASES, Bases};
 use crate::cli::files::saved::{require_whole, with_line_ends_of, with_mark_of};
 use crate::cli::files::{Outcome, compare, note, warn};
 use crate::cli::losses::give_up_if_hopeless;
-use crate::client::document_path;
-use crate::http::documents::{Compared, Created, Edition};
+use crate::cli::names::create;
+use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::problem::{Code, Problem};
 use std::path::Path;
@@ -55,7 +55,7 @@ impl Importer<'_> {
         let held = match found {
             Ok(held) if held.fresh => held,
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
-                peer.put::<Created>(&document_path(self.name), &()).await?;
+                create(peer, self.name, self.was_exported()).await?;
                 compare(peer, self.name, base.as_ref()).await?
             }
             Err(error) if Problem::code_of(&error) != Some(Code::Damaged) => return Err(error),
@@ -201,8 +201,12 @@ impl Importer<'_> {
         self.bases?.get(self.file).ok()?
     }
 
+    fn was_exported(&self) -> bool {
+        self.bases.is_some_and(Bases::is_salvage) || self.any_base().is_some()
+    }
+
     async fn read_or_create(&self) -> Result<Compared> {
-        self.destination.peer.put::<Created>(&document_path(self.name), &()).await?;
+        create(self.destination.peer, self.name, self.was_exported()).await?;
         compare(self.destination.peer, self.name, None).await
     }
 }

@@ -1,0 +1,206 @@
+//! Renaming and moving documents, the trash, and the collisions between those.
+
+use super::documents::Named;
+use super::{Answer, App, Body};
+use axum::Json;
+use axum::extract::{Path, State};
+use driftline_node::problem::Problem;
+use driftline_node::schema;
+use driftline_protocol::Registry;
+use driftline_protocol::api::{self, Collided, Filing, Known, Reply, Request};
+use driftline_protocol::identity::PeerId;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// A document that a request was about.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Filed {
+    /// What it is called now, or was when it went to the trash.
+    pub name: String,
+    pub identity: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Refiled {
+    /// For a retry, only those that nobody has moved again.
+    pub docs: Vec<Filed>,
+}
+
+pub(super) fn name_and_identity(Known { identity, name, is_trashed }: Known) -> (Option<String>, String) {
+    ((!is_trashed).then(|| name.to_string()), identity.to_string())
+}
+
+pub(super) async fn file(app: &App, request: Request) -> Result<Vec<Filed>, Problem> {
+    let filed = |it: Known| Filed { name: it.name.to_string(), identity: it.identity.to_string() };
+    match app.engine.request(request).await? {
+        Reply::Filed(docs) => Ok(docs.into_iter().map(filed).collect()),
+        other => unreachable!("a change of names was answered with {other:?}"),
+    }
+}
+
+async fn refile(app: &App, id: Option<String>, filing: Filing) -> Answer<Refiled> {
+    Ok(Json(Refiled { docs: file(app, Request::File { id, filing }).await? }))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Rename {
+    /// A retry with the same id within 24 hours takes effect once.
+    pub id: Option<String>,
+    pub to: String,
+}
+
+/// Rename a document, or move it to another folder. Answers once that is on disk
+#[utoipa::path(
+    post, path = "/v1/docs/{name}/rename", params(Named), request_body = Rename, responses((status = OK, body = Refiled))
+)]
+pub(super) async fn rename(
+    State(app): State<App>,
+    Path(named): Path<Named>,
+    Body(it): Body<Rename>,
+) -> Answer<Refiled> {
+    refile(&app, it.id, Filing::Rename { doc: named.name, to: it.to }).await
+}
+
+/// Move a document to the trash. Answers once that is on disk
+#[utoipa::path(delete, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Refiled)))]
+pub(super) async fn discard(State(app): State<App>, Path(named): Path<Named>) -> Answer<Refiled> {
+    refile(&app, None, Filing::Trash { doc: named.name }).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct InFolder {
+    /// The folder's name, percent-encoded.
+    folder: String,
+}
+
+/// Rename or move a folder, with all that is in it
+#[utoipa::path(
+    post, path = "/v1/folders/{folder}/rename", params(InFolder), request_body = Rename,
+    responses((status = OK, body = Refiled))
+)]
+pub(super) async fn rename_folder(
+    State(app): State<App>,
+    Path(InFolder { folder }): Path<InFolder>,
+    Body(Rename { id, to }): Body<Rename>,
+) -> Answer<Refiled> {
+    refile(&app, id, Filing::MoveFolder { folder, to }).await
+}
+
+/// Move all that is in a folder to the trash
+#[utoipa::path(delete, path = "/v1/folders/{folder}", params(InFolder), responses((status = OK, body = Refiled)))]
+pub(super) async fn discard_folder(
+    State(app): State<App>,
+    Path(InFolder { folder }): Path<InFolder>,
+) -> Answer<Refiled> {
+    refile(&app, None, Filing::TrashFolder { folder }).await
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Trashed {
+    pub name: String,
+    /// Tells it from another that had the same name, and reads it while it is in the trash.
+    pub identity: String,
+    /// The peer that put it there.
+    pub by: String,
+    /// When, on that peer's clock.
+    pub at: u64,
+    /// It has an edit that that peer had not seen, and stays until someone decides.
+    pub edited: bool,
+}
+
+/// List the trash, the last to be put there first
+#[utoipa::path(get, path = "/v1/trash", responses((status = OK, body = [Trashed])))]
+pub(super) async fn trash(State(app): State<App>) -> Answer<Vec<Trashed>> {
+    let trash = app.engine.inspect(|node| {
+        node.peer.may_list()?;
+        let all =
+            Registry::of(&mut node.peer).trash().into_iter().map(|api::Trashed { doc, by, at, is_edited }| Trashed {
+                name: doc.name.to_string(),
+                identity: doc.identity.to_string(),
+                by: node.name_of(by),
+                at: at.unix_seconds,
+                edited: is_edited,
+            });
+        Ok(all.collect())
+    });
+    trash.await.map(Json)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct TakeBack {
+    /// A retry with the same id within 24 hours takes effect once.
+    pub id: Option<String>,
+}
+
+/// Take a document out of the trash, or a folder if the name ends with a slash
+#[utoipa::path(
+    post, path = "/v1/trash/{name}/restore", params(Named), request_body = TakeBack,
+    responses((status = OK, body = Refiled))
+)]
+pub(super) async fn take_back(
+    State(app): State<App>,
+    Path(named): Path<Named>,
+    Body(TakeBack { id }): Body<TakeBack>,
+) -> Answer<Refiled> {
+    refile(&app, id, Filing::Restore { doc: named.name }).await
+}
+
+/// Delete what is in the trash for good, but for documents that were edited there
+#[utoipa::path(delete, path = "/v1/trash", responses((status = OK, body = Refiled)))]
+pub(super) async fn empty(State(app): State<App>) -> Answer<Refiled> {
+    refile(&app, None, Filing::Empty { doc: None }).await
+}
+
+/// Delete a document in the trash for good
+#[utoipa::path(delete, path = "/v1/trash/{name}", params(Named), responses((status = OK, body = Refiled)))]
+pub(super) async fn empty_one(State(app): State<App>, Path(named): Path<Named>) -> Answer<Refiled> {
+    refile(&app, None, Filing::Empty { doc: Some(named.name) }).await
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Collision {
+    pub name: String,
+    pub identity: String,
+    #[schema(schema_with = schema::one_of::<Collided>)]
+    pub kind: Collided,
+    /// The other names that it was given.
+    pub others: Vec<String>,
+    /// Who did what, in words.
+    pub detail: String,
+}
+
+impl Collision {
+    fn of(
+        api::Collision { doc, what, wanted, deeds }: api::Collision,
+        name_of: impl Fn(PeerId) -> String,
+    ) -> Collision {
+        let done = deeds.iter().map(|deed| match &deed.name {
+            Some(name) => format!("{} called it {name}", name_of(deed.by)),
+            None => format!("{} deleted it", name_of(deed.by)),
+        });
+        let done = Vec::from_iter(done).join(", and ");
+        let detail = match what {
+            Collided::RenamedTwice => format!("While they were apart, {done}."),
+            Collided::TrashedAndKept => format!("While they were apart, {done}. It has been kept."),
+            Collided::SameName => format!("Another document is called {wanted} too, so this one has a number."),
+            Collided::EditedInTrash => format!("It is in the trash, with edits that had not been seen when {done}."),
+        };
+        let others = deeds.iter().filter_map(|deed| deed.name.as_deref()).filter(|&name| *name != *wanted);
+        let (name, identity) = (doc.name.to_string(), doc.identity.to_string());
+        Collision { name, identity, kind: what, others: others.map(String::from).collect(), detail }
+    }
+}
+
+/// Renames and deletions that have crossed. Renaming the document, even to its own name, settles one
+#[utoipa::path(get, path = "/v1/collisions", responses((status = OK, body = [Collision])))]
+pub(super) async fn collisions(State(app): State<App>) -> Answer<Vec<Collision>> {
+    let collisions = app.engine.inspect(|node| {
+        Ok(Registry::of(&mut node.peer)
+            .collisions()
+            .into_iter()
+            .map(|it| Collision::of(it, |peer| node.name_of(peer)))
+            .collect())
+    });
+    collisions.await.map(Json)
+}

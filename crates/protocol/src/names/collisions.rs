@@ -1,0 +1,35 @@
+//! What people who were apart have done to names, and someone should look at. Any new line for the document settles it.
+
+use super::entry::State;
+use super::state::Names;
+use super::trash;
+use crate::api::{Collided, Collision, Deed};
+use crate::documents::Documents;
+use crate::env::Env;
+
+/// The same on every peer that has the same edits.
+pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<Collision> {
+    let edited = trash::list(env, documents, names, |_| true).into_iter().filter(|(_, it)| it.is_edited);
+    let mut all = Vec::from_iter(edited.map(|(doc, _)| (documents.name(doc), Collided::EditedInTrash)));
+    let live = names.table.places.iter().filter(|(_, place)| place.state() == State::Live);
+    for (identity, place) in live.filter(|(identity, _)| documents.catalog.has(identity)) {
+        if place.entries.iter().any(|(_, entry)| entry.state != State::Live) {
+            all.push((identity, Collided::TrashedAndKept));
+        } else if place.entries.iter().any(|(_, entry)| entry.name != place.wanted) {
+            all.push((identity, Collided::RenamedTwice));
+        }
+        if place.name != place.wanted {
+            all.push((identity, Collided::SameName));
+        }
+    }
+    let collisions = all.into_iter().filter_map(|(identity, what)| {
+        let place = names.place(identity)?;
+        let deeds = place.entries.iter().map(|(_, entry)| Deed {
+            by: entry.by,
+            at: entry.at,
+            name: (entry.state == State::Live).then(|| entry.name.clone()),
+        });
+        Some(Collision { doc: names.known(identity), what, wanted: place.wanted.clone(), deeds: deeds.collect() })
+    });
+    collisions.collect()
+}

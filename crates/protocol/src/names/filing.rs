@@ -1,0 +1,156 @@
+//! What a rename, a trashing, a restoration or an emptying does to the lines. Each is one change, however many documents it moves.
+
+use super::entry::{Entry, State, TextHash};
+use super::spelling::{composed, with_suffix};
+use super::state::Names;
+use super::trash;
+use crate::api::{Filing, Known, Rejection};
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::hidden::{self, Line};
+use crate::naming::unpinned;
+use driftline_text::{Id, Span, Splice};
+use rustc_hash::FxHashSet;
+use std::sync::Arc;
+
+/// A change to the names that has passed every check, and is yet to be saved.
+pub struct Plan {
+    /// To the visible text of the names. None if all is as it should be already.
+    pub splices: Vec<Splice>,
+    /// The documents that it is about.
+    pub docs: Vec<DocId>,
+}
+
+/// Documents, each with the name that it is to have.
+type Moves = Vec<(DocId, Arc<str>)>;
+
+/// Checks what a client asks, and works out its lines. `source` is the document that has them.
+pub fn plan(
+    env: &mut Env,
+    documents: &mut Documents,
+    names: &mut Names,
+    source: DocId,
+    filing: &Filing,
+) -> Result<Plan, Rejection> {
+    names.require_readable()?;
+    let (state, mut moves) = match filing {
+        Filing::Rename { doc, to } => {
+            let moves = vec![(live(documents, names, doc)?.0, composed(to).into())];
+            (State::Live, checked(documents, names, moves)?)
+        }
+        Filing::MoveFolder { folder, to } => {
+            let (mut moves, to) = (in_folder(documents, names, folder)?, prefix_of(to));
+            let kept = prefix_of(folder).len()..;
+            moves.iter_mut().for_each(|(_, name)| *name = format!("{to}{}", &composed(name)[kept.clone()]).into());
+            (State::Live, checked(documents, names, moves)?)
+        }
+        Filing::Trash { doc } => (State::Trashed, vec![existing(documents, names, doc)?]),
+        Filing::TrashFolder { folder } => (State::Trashed, in_folder(documents, names, folder)?),
+        Filing::Restore { doc } => {
+            let moves = restorable(env, documents, names, doc)?;
+            (State::Live, under_free_names(documents, names, moves))
+        }
+        Filing::Empty { doc } => {
+            let mut doomed = trash::list(env, documents, names, |it| doc.as_ref().is_none_or(|doc| is_meant(doc, it)));
+            // What was written after the deletion goes only if the operator names its document.
+            doomed.retain(|(_, it)| doc.as_ref().is_some_and(|doc| !doc.ends_with('/')) || !it.is_edited);
+            (doc.is_none() || !doomed.is_empty()).then_some(()).ok_or(Rejection::NotInTrash)?;
+            (State::Emptying, doomed.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect())
+        }
+    };
+    let docs = moves.iter().map(|&(doc, _)| doc).collect();
+    // To trash it a second time would pass over what has been written in it since.
+    moves.retain(|&(doc, _)| state != State::Trashed || names.state(documents.name(doc)) == State::Live);
+
+    let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
+    let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.name(doc).clone()));
+    for (doc, name) in moves {
+        let text = if state == State::Live { TextHash::default() } else { names.hash_of(env, documents, doc)? };
+        let (identity, former) = (documents.name(doc).clone(), names.name_of(documents.name(doc)).into());
+        lines.push(Entry { state, identity, name, former, by, at: env.wall, text, arrived: None }.to_string());
+    }
+    let is_replaced = |line: &Line| {
+        Entry::parse(&line.text).is_some_and(|entry| identities.contains(names.closings().current(&entry.identity)))
+    };
+    Ok(Plan { splices: hidden::splices_for(env, documents, source, is_replaced, &lines)?, docs })
+}
+
+/// The identities that still have a line from the change with these ids.
+pub fn filed_by(names: &Names, ids: Span) -> impl Iterator<Item = &Arc<str>> {
+    let is_among = move |id: Id| id.stream == ids.start.stream && ids.counters().contains(&id.counter);
+    let places = names.table.places.iter();
+    places.filter(move |(_, place)| place.entries.iter().any(|&(id, _)| is_among(id))).map(|(identity, _)| identity)
+}
+
+fn existing(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, Arc<str>), Rejection> {
+    let identity = names.resolve(&documents.catalog, doc)?;
+    let doc = documents.catalog.find(&identity).filter(|&doc| documents.catalog[doc].exists());
+    Ok((doc.ok_or(Rejection::NoSuchDocument)?, names.name_of(&identity).into()))
+}
+
+fn live(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, Arc<str>), Rejection> {
+    let found = existing(documents, names, doc)?;
+    (names.state(documents.name(found.0)) == State::Live).then_some(found).ok_or(Rejection::NoSuchDocument)
+}
+
+/// What the names in a folder begin with. The top has no name.
+fn prefix_of(folder: &str) -> String {
+    let folder = composed(folder.strip_suffix('/').unwrap_or(folder));
+    if folder.is_empty() { String::new() } else { format!("{folder}/") }
+}
+
+fn in_folder(documents: &Documents, names: &Names, folder: &str) -> Result<Moves, Rejection> {
+    let prefix = prefix_of(folder);
+    let all = names.listed(&documents.catalog).map(|doc| (doc, names.name_of(documents.name(doc))));
+    let inside = all.filter(|(_, name)| !prefix.is_empty() && composed(name).starts_with(&prefix));
+    let moves = Moves::from_iter(inside.map(|(doc, name)| (doc, name.into())));
+    (!moves.is_empty()).then_some(moves).ok_or(Rejection::NoSuchFolder)
+}
+
+/// A document may keep its name, however odd: that is how someone settles two renames of it.
+fn checked(documents: &Documents, names: &mut Names, moves: Moves) -> Result<Moves, Rejection> {
+    let (moving, mut given) = (FxHashSet::from_iter(moves.iter().map(|&(doc, _)| doc)), FxHashSet::default());
+    for (doc, name) in &moves {
+        if !given.insert(name) {
+            return Err(Rejection::NameTaken(name.to_string()));
+        } else if names.name_of(documents.name(*doc)) != &**name {
+            names.check_new(&documents.catalog, name, |other| !moving.contains(&other))?;
+        }
+    }
+    Ok(moves)
+}
+
+/// By its identity, by its name, or by a folder with a slash at the end.
+fn is_meant(doc: &str, it: &Known) -> bool {
+    let (meant, name) = (composed(doc), composed(&it.name));
+    *it.identity == *doc || name == meant || meant.ends_with('/') && name.starts_with(&*meant)
+}
+
+/// Of several that had one name, the last to be trashed.
+fn restorable(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: &str) -> Result<Moves, Rejection> {
+    let mut found = trash::list(env, documents, names, |it| is_meant(doc, it));
+    found.sort_by_key(|(_, it)| it.doc.name.clone());
+    found.dedup_by_key(|(_, it)| it.doc.name.clone());
+    match unpinned(doc) {
+        Some(identity) if found.is_empty() && !names.is_emptied(identity) => Ok(vec![existing(documents, names, doc)?]),
+        _ if found.is_empty() => Err(Rejection::NotInTrash),
+        _ => Ok(found.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect()),
+    }
+}
+
+/// A document whose name has been used again comes back with a suffix.
+fn under_free_names(documents: &Documents, names: &mut Names, mut moves: Moves) -> Moves {
+    let mut is_free = |name: &str| {
+        !matches!(
+            names.check_new(&documents.catalog, name, |_| true),
+            Err(Rejection::NameTaken(_) | Rejection::LooksLike(_))
+        )
+    };
+    for (_, name) in &mut moves {
+        if !is_free(name) {
+            *name = with_suffix(name, &mut is_free).into();
+        }
+    }
+    moves
+}

@@ -1,0 +1,227 @@
+//! The table of names, kept in step with the documents and the ledger. Nothing here is saved.
+
+use super::entry::{Entry, State, TextHash};
+use super::spelling::{check_form, composed, looks};
+use super::table::{Place, Table};
+use crate::api::{Known, Rejection, Revision};
+use crate::change::{DocId, is_valid_name};
+use crate::documents::{Catalog, Documents, look_at};
+use crate::env::Env;
+use crate::hidden;
+use crate::ledger::{Closings, Ledger};
+use crate::naming::{NAMES, NAMES_LABEL, has_the_names, identity_of, is_hidden, parts_of, pinned, sealed_by, unpinned};
+use driftline_text::Id;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+/// A retry by name is looked for among so many documents that had the name. A log that is put aside daily has thousands.
+const FORMER_BEARERS: usize = 8;
+
+/// What every document is called.
+#[derive(Default)]
+pub struct Names {
+    closings: Closings,
+    /// Of the hidden document that has the lines. It rises each time that is given up.
+    generation: u64,
+    /// That document, if it exists, and how it stood when it was read: its revision, and whether it was damaged.
+    source: Option<(DocId, Revision, bool)>,
+    is_unreadable: bool,
+    pub(super) entries: Vec<(Id, Entry)>,
+    pub(super) table: Table,
+    is_stale: bool,
+    /// The live documents, by the hashes of how their names look. It is made when a new name is first checked.
+    by_look: Option<BTreeSet<(u32, DocId)>>,
+    /// Of the documents in the trash, each as of a revision.
+    hashes: FxHashMap<DocId, (Revision, TextHash)>,
+}
+
+fn hashes_of(looks: &[String; 2]) -> [u32; 2] {
+    looks.each_ref().map(|look| FxBuildHasher.hash_one(look) as u32)
+}
+
+impl Names {
+    /// The documents that have been given up.
+    pub fn closings(&self) -> &Closings {
+        &self.closings
+    }
+
+    /// Takes in the ledger's closings.
+    pub fn read_ledger(&mut self, ledger: &Ledger) {
+        self.is_stale |= self.closings.read(ledger);
+    }
+
+    /// Must come between any change to the documents and the next question. It costs next to nothing if no name has changed.
+    pub fn refresh(&mut self, env: &mut Env, documents: &mut Documents) {
+        for doc in documents.catalog.take_come_or_gone() {
+            let (catalog, identity) = (&documents.catalog, documents.name(doc));
+            self.is_stale = self.is_stale
+                || has_the_names(identity)
+                || !(catalog[doc].exists() && self.table.admit(identity, catalog, &self.closings));
+            if let Some(mut by_look) = self.by_look.take() {
+                by_look.extend(hashes_of(&looks(self.name_of(identity))).map(|hash| (hash, doc)));
+                self.by_look = Some(by_look);
+            }
+        }
+        let as_it_is = |doc: DocId| (doc, documents.catalog[doc].revision, documents.catalog[doc].is_damaged());
+        if !std::mem::take(&mut self.is_stale) && self.source.is_none_or(|source| source == as_it_is(source.0)) {
+            return;
+        }
+        let is_past = |generation| self.closings.is_closed(&identity_of(NAMES, generation));
+        self.generation = (0..).find(|&generation| !is_past(generation)).expect("not all are closed");
+        let source =
+            documents.catalog.find(&self.identity()).filter(|&doc| documents.catalog[doc].exists()).map(as_it_is);
+        if std::mem::replace(&mut self.source, source) != source || source.is_none() {
+            let lines = match source {
+                Some((doc, ..)) => hidden::lines(env, documents, doc),
+                None if self.generation == 0 => Ok(Vec::new()),
+                None => Err(Rejection::Damaged),
+            };
+            self.is_unreadable = lines.is_err();
+            if let Ok(lines) = lines {
+                self.entries = lines.iter().filter_map(|line| Some((line.id, Entry::parse(&line.text)?))).collect();
+            }
+        }
+        (self.table, self.by_look) = (Table::of(&self.entries, &documents.catalog, &self.closings), None);
+    }
+
+    /// That of the hidden document which has the lines.
+    pub fn identity(&self) -> String {
+        identity_of(NAMES, self.generation)
+    }
+
+    /// That of its successor, if it is given up.
+    pub fn next_identity(&self) -> String {
+        identity_of(NAMES, self.generation + 1)
+    }
+
+    /// While the lines cannot be read, any name may be another document's.
+    pub fn require_readable(&self) -> Result<(), Rejection> {
+        if self.is_unreadable { Err(Rejection::NamesDamaged) } else { Ok(()) }
+    }
+
+    /// The identity that a client means by a name or a [pinned] identity. For a free name, the one that a new document gets.
+    pub fn resolve(&self, catalog: &Catalog, doc: &str) -> Result<Arc<str>, Rejection> {
+        if let Some(identity) = unpinned(doc) {
+            return Ok(self.closings.current(identity).into());
+        } else if !is_valid_name(doc) {
+            return Err(Rejection::BadName);
+        }
+        self.require_readable()?;
+        Ok(self.bearer(catalog, doc).cloned().unwrap_or_else(|| {
+            let is_used = |it: &str| catalog.has(it) || self.place(it).is_some() || self.closings.is_closed(it);
+            let mut identities = (0..).map(|generation| identity_of(&composed(doc), generation));
+            identities.find(|identity| !is_used(identity)).expect("not all are used").into()
+        }))
+    }
+
+    fn bearer<'a>(&'a self, catalog: &'a Catalog, name: &str) -> Option<&'a Arc<str>> {
+        let bearer = |name: &str| self.table.bearer(name, catalog, &self.closings);
+        bearer(name).or_else(|| bearer(&composed(name)))
+    }
+
+    /// The other documents that an earlier try of a request for `doc` may have reached.
+    pub fn meant_before(&self, catalog: &Catalog, doc: &str) -> Vec<DocId> {
+        let mut identities = Vec::from_iter(self.table.former_bearers(&composed(doc)).iter().take(FORMER_BEARERS));
+        let now = self.resolve(catalog, doc).ok();
+        identities.extend(now.iter().flat_map(|now| self.closings.forebears(now)).map(|(closed, _)| closed));
+        identities.into_iter().filter(|&it| Some(it) != now.as_ref()).filter_map(|it| catalog.find(it)).collect()
+    }
+
+    pub(super) fn place(&self, identity: &str) -> Option<&Place> {
+        self.table.places.get(identity)
+    }
+
+    pub(super) fn state(&self, identity: &str) -> State {
+        self.place(identity).map_or(State::Live, Place::state)
+    }
+
+    /// Whether a line or a closing tells of it, though it may not have arrived.
+    pub fn is_expected(&self, identity: &str) -> bool {
+        self.place(identity).is_some()
+    }
+
+    /// Whether the trash is being emptied of it, or has been.
+    pub fn is_emptied(&self, identity: &str) -> bool {
+        self.state(identity) == State::Emptying
+    }
+
+    /// What to call any document before a person. One in the trash has its last name, and a closed one its successor's.
+    pub fn name_of<'a>(&'a self, identity: &'a str) -> &'a str {
+        let identity = self.closings.current(sealed_by(identity).unwrap_or(identity));
+        if has_the_names(identity) {
+            NAMES_LABEL
+        } else {
+            self.place(identity).map_or(parts_of(identity).0, |place| &place.name)
+        }
+    }
+
+    /// For a client to hold on to.
+    pub fn known(&self, identity: &str) -> Known {
+        let is_trashed = self.state(self.closings.current(identity)) != State::Live;
+        Known { identity: pinned(identity).into(), name: self.name_of(identity).into(), is_trashed }
+    }
+
+    /// The documents that lists show, in order of their numbers.
+    pub fn listed<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DocId> + 'a {
+        catalog.ordinary_docs().filter(|&doc| self.is_live(&catalog[doc].name))
+    }
+
+    fn is_live(&self, identity: &str) -> bool {
+        self.state(identity) == State::Live && !self.closings.is_closed(identity) && !is_hidden(identity)
+    }
+
+    /// For a successor: whether it has taken no other's place, and nobody has renamed, trashed or closed it.
+    pub fn is_untouched(&self, identity: &str) -> bool {
+        self.place(identity).is_some_and(|place| place.entries.is_empty())
+            && self.closings.forebears(identity).next().is_none()
+    }
+
+    /// Refuses a new name that is odd, or that is or looks like that of a document which `stays`.
+    pub fn check_new(&mut self, catalog: &Catalog, name: &str, stays: impl Fn(DocId) -> bool) -> Result<(), Rejection> {
+        check_form(name)?;
+        let by_look = self.by_look.take().unwrap_or_else(|| {
+            let both = |doc: DocId| hashes_of(&looks(self.name_of(&catalog[doc].name))).map(|hash| (hash, doc));
+            self.listed(catalog).flat_map(both).collect()
+        });
+        let new = looks(name);
+        let likely =
+            hashes_of(&new).into_iter().flat_map(|hash| by_look.range((hash, DocId(0))..=(hash, DocId(u32::MAX))));
+        let likely = likely.filter(|&&(_, doc)| stays(doc) && self.is_live(&catalog[doc].name));
+        let mut others = likely.map(|&(_, doc)| self.name_of(&catalog[doc].name));
+        let result = match others.find(|other| looks(other).iter().zip(&new).any(|(one, other)| one == other)) {
+            Some(other) if composed(other) == name => Err(Rejection::NameTaken(other.into())),
+            Some(other) => Err(Rejection::LooksLike(other.into())),
+            None => Ok(()),
+        };
+        self.by_look = Some(by_look);
+        result
+    }
+
+    /// Of the text that is visible now.
+    pub(super) fn hash_of(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+    ) -> Result<TextHash, Rejection> {
+        let revision = documents.catalog[doc].revision;
+        if let Some(&(_, hash)) = self.hashes.get(&doc).filter(|known| known.0 == revision) {
+            return Ok(hash);
+        }
+        let hash = look_at(env, documents, doc, |document| TextHash::of(&document.text()))?;
+        self.hashes.insert(doc, (revision, hash));
+        Ok(hash)
+    }
+
+    /// Panics if the table is not what it would be if it were made again. It is slow.
+    pub fn check_invariants(&self, catalog: &Catalog) {
+        let anew = Table::of(&self.entries, catalog, &self.closings);
+        for identity in self.listed(catalog).map(|doc| &catalog[doc].name) {
+            let name = anew.places.get(identity).map_or(identity, |place| &place.name);
+            assert_eq!(self.name_of(identity), &**name, "a name depends on the order in which things arrived");
+            assert_eq!(self.bearer(catalog, name), Some(identity), "a listed name leads to another document");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What is in the trash, and how its text goes in the end.
+//!
+//! A trash line has the hash of the text that its author saw. A document with any other text has been *edited* since, and is
+//! never emptied unasked. Emptying takes two steps. First an operator, or the leader after a month, writes a line that says so,
+//! and peers that have the line refuse to edit or restore. Once every member has acknowledged it, whatever any of them did
+//! before has reached the leader. If that was nothing, the leader deletes the text by an ordinary edit.
+
+use super::entry::{Entry, State, TextHash};
+use super::state::Names;
+use crate::api::{Known, Rejection, Trashed};
+use crate::change::{DocId, Index, TARGET_BYTES};
+use crate::documents::{Documents, look_at};
+use crate::env::Env;
+use crate::hidden::{self, Line};
+use crate::ledger::Ledger;
+use crate::naming::seals_of;
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use driftline_text::{Document, Splice};
+use rustc_hash::FxHashSet;
+use std::time::Duration;
+
+/// By the fleet's age, from when the fleet got the line. So neither a wrong clock nor a long voyage shortens it.
+const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
+/// How many documents lose their text at one checkpoint, so that other work gets its turn.
+const STEP_DOCS: usize = 500;
+
+/// Those documents in the trash that are `wanted`, the last to be put there first.
+pub fn list(
+    env: &mut Env,
+    documents: &mut Documents,
+    names: &mut Names,
+    wanted: impl Fn(&Known) -> bool,
+) -> Vec<(DocId, Trashed)> {
+    let mut all = Vec::new();
+    for (doc, entry) in entries(documents, names) {
+        let known = names.known(documents.name(doc));
+        if !wanted(&known) {
+            continue;
+        }
+        let is_edited = names.hash_of(env, documents, doc).is_ok_and(|text| {
+            let mut lines = names.place(documents.name(doc)).into_iter().flat_map(|place| &place.entries);
+            lines.all(|(_, it)| it.text != text) && (entry.state != State::Emptying || text != TextHash::of(""))
+        });
+        if is_edited || entry.state == State::Trashed {
+            all.push((doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
+        }
+    }
+    all
+}
+
+/// The line that counts for each document that is not live, newest first.
+fn entries(documents: &Documents, names: &Names) -> Vec<(DocId, Entry)> {
+    let not_live = names.entries.iter().rev().filter(|(_, entry)| entry.state != State::Live);
+    let counting = not_live.filter_map(|(id, entry)| {
+        let identity = names.closings().current(&entry.identity);
+        let doc = documents.catalog.find(identity).filter(|&doc| documents.catalog[doc].exists())?;
+        (names.place(identity)?.entries.first()?.0 == *id).then(|| (doc, entry.clone()))
+    });
+    counting.collect()
+}
+
+/// The leader's part. Two peers that both take themselves for the leader only do it twice.
+#[derive(Default)]
+pub struct Sweeper {
+    /// How far the ledger was read, and which checkpoints were held and purged, at the last sweep.
+    swept: [Index; 3],
+}
+
+impl Sweeper {
+    /// Dates new trash lines, begins to empty what is old, and deletes the texts that nobody can be using.
+    pub fn sweep(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        recovery: &mut Recovery,
+        names: &mut Names,
+        ledger: &Ledger,
+    ) {
+        let now = [ledger.index(), documents.progress.held().index, documents.progress.purged().index];
+        if std::mem::replace(&mut self.swept, now) == now {
+            return;
+        }
+        names.refresh(env, documents);
+        let is_sound = |documents: &Documents, doc| documents.is_current(doc) && !documents.stranded.contains(doc);
+        let Some(source) = documents.catalog.find(&names.identity()).filter(|&doc| is_sound(documents, doc)) else {
+            return;
+        };
+        let (mut lines, mut replaced, mut emptied) = (Vec::new(), FxHashSet::default(), 0);
+        for (doc, entry) in entries(documents, names) {
+            let place = names.place(documents.name(doc)).expect("it has a line");
+            let (id, arrived) = (place.entries[0].0, place.arrived);
+            let is_due = match entry.state {
+                State::Emptying => documents.progress.purged().cut.contains(id) && entry.text != TextHash::of(""),
+                _ => arrived.is_some_and(|at| ledger.age().since(at) >= KEPT_FOR),
+            };
+            if entry.state == State::Trashed && arrived.is_none() && ledger.newest().cut.contains(id) {
+                lines.push(Entry { arrived: Some(ledger.age()), ..entry }.to_string());
+            } else if !is_due || !is_sound(documents, doc) || names.hash_of(env, documents, doc) != Ok(entry.text) {
+                continue;
+            } else if entry.state == State::Trashed {
+                replaced.insert(documents.name(doc).clone());
+                lines.push(Entry { state: State::Emptying, ..entry }.to_string());
+            } else {
+                env.counts.bump("trashed document emptied");
+                emptied += 1;
+                for doc in [Some(doc), documents.catalog.find(&seals_of(documents.name(doc)))].into_iter().flatten() {
+                    let _damaged = delete_text(env, documents, reports, recovery, doc);
+                }
+            }
+            if lines.len() + emptied >= STEP_DOCS {
+                break;
+            }
+        }
+        if !lines.is_empty() {
+            let is_replaced = |line: &Line| {
+                Entry::parse(&line.text).is_some_and(|it| replaced.contains(names.closings().current(&it.identity)))
+            };
+            let _tried_again = hidden::rewrite(env, documents, reports, recovery, source, is_replaced, &lines);
+        }
+    }
+}
+
+/// In changes that any peer will take.
+fn delete_text(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    recovery: &mut Recovery,
+    doc: DocId,
+) -> Result<(), Rejection> {
+    let most = (env.thresholds.limits.unpacked_batch_bytes / TARGET_BYTES) as usize;
+    let len = look_at(env, documents, doc, Document::len)?;
+    (0..len).step_by(most).try_for_each(|done| {
+        let splice = Splice { position: 0, deleted: most.min(len - done), inserted: "".into() };
+        recovery.issue(env, documents, reports, doc, vec![splice].into(), None).map(drop)
+    })
+}

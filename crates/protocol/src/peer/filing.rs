@@ -1,0 +1,98 @@
+//! Answering the requests that make documents and change their names.
+
+use super::Peer;
+use super::access::{self, Use};
+use super::replica::Replica;
+use crate::api::{Filing, Rejection, Reply};
+use crate::change::{DocId, MAX_NAME_BYTES};
+use crate::clients::edit::{self, Draft};
+use crate::clients::retry::{self, Attempt};
+use crate::ledger::Motion;
+use crate::names::filing::{self, Plan};
+use crate::naming::{NAMES_LABEL, parts_of, unpinned};
+use crate::{repair, store};
+use rand::Rng;
+
+fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> {
+    match peer.me() {
+        Some(me) if me.standing.is_final() => Err(Rejection::Revoked),
+        Some(me) if needs_operator && !me.operator => Err(Rejection::NotOperator),
+        _ => Ok(()),
+    }
+}
+
+fn filed(peer: &mut Peer, docs: &[DocId]) -> Reply {
+    let Replica { documents, names, .. } = &mut peer.replica;
+    names.refresh(&mut peer.env, documents);
+    Reply::Filed(docs.iter().map(|&doc| names.known(documents.name(doc))).collect())
+}
+
+/// Unless the name, or the identity, is a document's already.
+pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
+    require_standing(peer, false)?;
+    let identity = access::resolve(peer, name, Use::EditOrWatch)?;
+    match access::present(peer, &identity) {
+        Err(Rejection::NoSuchDocument) => {}
+        found => return found.map(|doc| filed(peer, &[doc])),
+    }
+    let Replica { documents, reports, recovery, names, .. } = &mut peer.replica;
+    // A document that a client, a line or the ledger knows by its identity is not new. This disk only lacks it.
+    if unpinned(name).is_none() && !names.is_expected(&identity) {
+        names.check_new(&documents.catalog, parts_of(&identity).0, |_| true)?;
+    }
+    let doc = edit::create(&mut peer.env, documents, reports, recovery, &identity)?;
+    Ok(filed(peer, &[doc]))
+}
+
+/// It is saved as an edit to the names, so it has a receipt, and a report if it is ever refused.
+pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Result<Reply, Rejection> {
+    let id = match id {
+        Some(id) if !(1..=MAX_NAME_BYTES).contains(&id.len()) => return Err(Rejection::BadId),
+        // A client's ids need only differ within one document, and all filings are edits to the same one.
+        Some(id) => format!("{:.48} #{:.16}", id, blake3::hash(&store::encode(&(&id, filing))).to_hex().as_str()),
+        None => format!("#{:016x}", peer.env.rng.random::<u64>()),
+    };
+    let Replica { documents, reports, names, .. } = &mut peer.replica;
+    let source = documents.catalog.intern(&mut peer.env, &names.identity());
+    if let Some(receipt) = reports.receipts.find(&mut peer.env.store, source, &id) {
+        let docs = filing::filed_by(names, documents.renames.current(receipt.ids)).map(|it| names.known(it)).collect();
+        return retry::recall(&mut peer.env, documents, reports, source, Attempt { id, run: None })
+            .map(|_| Reply::Filed(docs));
+    }
+    require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
+    // Until it has every document it cannot know which names are free, or what a folder holds.
+    if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
+        return Err(Rejection::Joining);
+    }
+    let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
+    let Plan { splices, docs } = filing::plan(env, documents, names, source, filing)?;
+    if !splices.is_empty() {
+        let draft = Draft::Patches(Some(documents.catalog[source].revision), splices);
+        edit::save(env, documents, reports, recovery, source, Attempt { id, run: None }, draft)?;
+    }
+    Ok(filed(peer, &docs))
+}
+
+/// The first half of giving a document up. The reply has the motion for the second.
+pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Reply, Rejection> {
+    require_standing(peer, true)?;
+    let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
+    let identity = match names.resolve(&documents.catalog, name) {
+        Ok(identity) if documents.catalog.has(&identity) => identity,
+        _ if name == NAMES_LABEL => names.identity().into(),
+        other => return other.and(Err(Rejection::NoSuchDocument)),
+    };
+    let doc = documents.catalog.intern(env, &identity);
+    let remains = if keep { repair::remains_of(env, documents, doc) } else { Default::default() };
+    let successor = repair::make_successor(env, documents, reports, recovery, names, doc, &remains.text())?;
+    let [doc, successor] = [doc, successor].map(|doc| documents.name(doc).to_string());
+    Ok(Reply::Begun(Box::new(Motion::Close { doc, successor })))
+}
+
+/// Only the leader does it, so that a fleet makes each of these edits once.
+pub(super) fn sweep_the_trash(peer: &mut Peer) {
+    let Replica { documents, reports, recovery, names, sweeper, .. } = &mut peer.replica;
+    if let Some(ledger) = peer.council.ledger().filter(|it| it.leader().is_some() && it.leader() == documents.me()) {
+        sweeper.sweep(&mut peer.env, documents, reports, recovery, names, ledger);
+    }
+}

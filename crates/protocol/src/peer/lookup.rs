@@ -1,0 +1,44 @@
+//! What the documents that an [`Inspector`](super::Inspector) is asked about, and lists, are known by.
+
+use super::{Peer, access};
+use crate::api::Rejection;
+use crate::change::DocId;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lookup {
+    /// As clients know them.
+    ByName,
+    /// As peers do. Hidden, trashed and closed ones are among them.
+    ByIdentity,
+}
+
+impl Lookup {
+    pub(super) fn readable(self, peer: &mut Peer, doc: &str) -> Result<DocId, Rejection> {
+        match self {
+            Lookup::ByName => peer.readable(doc),
+            Lookup::ByIdentity => access::readable(peer, doc),
+        }
+    }
+
+    pub(super) fn find(self, peer: &Peer, doc: &str) -> Option<DocId> {
+        match self {
+            Lookup::ByName => peer.replica.find(doc),
+            Lookup::ByIdentity => peer.replica.documents.catalog.find(doc),
+        }
+    }
+
+    pub(super) fn label(self, peer: &Peer, doc: DocId) -> Arc<str> {
+        let identity = peer.replica.documents.name(doc);
+        let name = peer.replica.names.name_of(identity);
+        if self == Lookup::ByIdentity || *name == **identity { identity.clone() } else { name.into() }
+    }
+
+    pub(super) fn listed(self, peer: &Peer) -> Vec<DocId> {
+        let catalog = &peer.replica.documents.catalog;
+        match self {
+            Lookup::ByName => peer.replica.names.listed(catalog).collect(),
+            Lookup::ByIdentity => catalog.docs().collect(),
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Questions about names and the trash.
+
+use super::Peer;
+use super::inspector::Inspector;
+use super::replica::Replica;
+use crate::api::{Collision, Known, Trashed};
+use crate::documents::look_at;
+use crate::names::{collisions, trash};
+use crate::naming::{NAMES_LABEL, seals_of};
+
+impl Inspector<'_> {
+    /// The document that a name or an identity leads to now.
+    pub fn known(&self, doc: &str) -> Option<Known> {
+        let replica = &self.0.replica;
+        Some(replica.names.known(replica.documents.name(replica.find(doc)?)))
+    }
+
+    /// What to call the document of a report or a loss before a person.
+    pub fn name_of(&self, identity: &str) -> String {
+        self.0.replica.names.name_of(identity).into()
+    }
+}
+
+/// The part of an [`Inspector`] that tells of the trash, of collisions, and of what may be given up.
+pub struct Registry<'a>(&'a mut Peer);
+
+impl<'a> Registry<'a> {
+    /// It shows nothing that is not on disk, like the inspector itself.
+    pub fn of(inspector: &'a mut Inspector) -> Registry<'a> {
+        Registry(inspector.0)
+    }
+
+    /// The last to be put there first. It loads each document that has changed since the last call.
+    pub fn trash(&mut self) -> Vec<Trashed> {
+        let Replica { documents, names, .. } = &mut self.0.replica;
+        trash::list(&mut self.0.env, documents, names, |_| true).into_iter().map(|(_, it)| it).collect()
+    }
+
+    /// What people who were apart have done to names, until someone settles it.
+    pub fn collisions(&mut self) -> Vec<Collision> {
+        let Replica { documents, names, .. } = &mut self.0.replica;
+        collisions::list(&mut self.0.env, documents, names)
+    }
+
+    /// Whether the document or its seals are damaged here. It reads both, since damage is only known then.
+    pub fn is_damaged(&mut self, doc: &str) -> bool {
+        let found = self.0.replica.find(doc);
+        let Replica { documents, names, .. } = &mut self.0.replica;
+        let hidden = match found {
+            Some(found) if documents.catalog[found].exists() => seals_of(documents.name(found)),
+            _ if doc != NAMES_LABEL => return false,
+            _ if names.require_readable().is_err() => return true,
+            _ => names.identity(),
+        };
+        found
+            .into_iter()
+            .chain(documents.catalog.find(&hidden))
+            .any(|doc| look_at(&mut self.0.env, documents, doc, |_| ()).is_err() || documents.catalog[doc].is_damaged())
+    }
+}

@@ -31,6 +31,8 @@ pub struct Env {
     pub now: Time,
     /// The wall clock, as of the last poll.
     pub wall: Wall,
+    /// How much later than in a sound fleet this peer or a neighbour runs, as of the last poll.
+    pub lag: Duration,
     /// Seeded by the driver, so the order of draws is part of what a seed replays.
     pub rng: SmallRng,
     /// From the configuration.
@@ -47,7 +49,7 @@ impl Env {
     pub fn new(store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Env {
         let effects = Effects { is_observed: config.is_observed, ..Effects::default() };
         let (rng, thresholds) = (SmallRng::seed_from_u64(seed), config.thresholds);
-        Env { store, now, wall, rng, thresholds, counts: Counts::default(), effects, started: now }
+        Env { store, now, wall, lag: Duration::ZERO, rng, thresholds, counts: Counts::default(), effects, started: now }
     }
 
     /// Whether it is too soon after the start to say that no neighbour has what was lost here.

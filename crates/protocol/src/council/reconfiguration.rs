@@ -1,6 +1,8 @@
 //! Who should vote, and the next step towards that.
 //!
 //! The voters change one at a time, and only if those that are known to answer still make a majority afterwards.
+//! A full council gives up a seat before it fills it again. A sixth would raise the majority, so that three sites of five
+//! could no longer decide.
 
 use super::presence::Presence;
 use super::turn::{Turn, majority};
@@ -38,17 +40,21 @@ impl Reconfiguration<'_> {
         let (voters, candidates) = (self.turn.ledger.voters(), self.candidates());
         let wanted = self.wanted(&candidates);
         let incoming = wanted.iter().copied().find(|&peer| candidates.contains(peer));
+        let is_full = voters.len() >= COUNCIL_SIZE.max(wanted.len());
         let mut outgoing: Vec<PeerId> = voters.iter().copied().filter(|voter| !wanted.contains(voter)).collect();
         // The leader goes last, because its going takes an election.
         outgoing.sort_by_key(|&voter| (voter == self.turn.me, self.able.contains(&voter)));
         // A named voter keeps its seat while it is away, unless that leaves no majority for another's removal.
-        if self.is_settled && incoming.is_none() && voters.iter().any(|voter| self.leaving.contains(voter)) {
+        if self.is_settled && (incoming.is_none() || is_full) && voters.iter().any(|voter| self.leaving.contains(voter))
+        {
             outgoing.extend(voters.iter().filter(|&&voter| wanted.contains(&voter) && self.is_absent(voter)));
         }
 
         let mut next = voters.to_vec();
         if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming)) {
             next.retain(|&other| other != voter);
+        } else if is_full {
+            return None;
         } else {
             let is_excused = |voter| !self.turn.reaches(voter) || self.presence.is_kept_waiting(self.turn, voter);
             let all_answer = voters.iter().all(|&voter| self.able.contains(&voter) || is_excused(voter));
@@ -73,7 +79,8 @@ impl Reconfiguration<'_> {
             // the last laptops to be shut.
             seats > 2 && (successor.is_some() || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {
-            self.is_settled && !self.may_lack_a_motion && seats > wanted
+            let makes_room = successor.is_some() && seats >= COUNCIL_SIZE.max(wanted);
+            self.is_settled && !self.may_lack_a_motion && (seats > wanted || makes_room)
         };
         let has_handed_over = self.is_absent(voter) || self.turn.ledger.can_spare(voter);
         let can_go_on = |&&other: &&PeerId| other != voter && (seats > 2 || self.presence.is_named(self.turn, other));

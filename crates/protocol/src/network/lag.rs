@@ -20,11 +20,13 @@ pub struct Lag {
     longest_turn: Duration,
     doubled_at: Time,
     halves_at: Time,
+    /// When the last gap ended that was long enough for a sleep.
+    woke_at: Option<Time>,
 }
 
 impl Lag {
     pub fn new(now: Time) -> Lag {
-        Lag { due_at: Time::NEVER, longest_turn: USUAL_TURN, doubled_at: now, halves_at: now }
+        Lag { due_at: Time::NEVER, longest_turn: USUAL_TURN, doubled_at: now, halves_at: now, woke_at: None }
     }
 
     /// There has been something to do since then.
@@ -36,7 +38,7 @@ impl Lag {
     pub fn end_turn(&mut self, now: Time) -> Duration {
         let due_at = std::mem::replace(&mut self.due_at, Time::NEVER);
         let turn = now - due_at.max(self.doubled_at);
-        if is_sleep(turn, self.allowance()) {
+        if is_sleep(turn, self.allowance()) && !self.is_starved(due_at, now) {
             return turn;
         } else if turn > self.longest_turn {
             (self.longest_turn, self.doubled_at) = ((2 * self.longest_turn).min(LONGEST_LAG), now);
@@ -50,8 +52,37 @@ impl Lag {
         turn
     }
 
+    /// For a gap that is long enough for a sleep. It is taken for a slow turn if it began almost as soon as the last such
+    /// gap ended, and some lag would allow for it. Otherwise a peer that is always that slow would never learn its lag.
+    fn is_starved(&mut self, from: Time, to: Time) -> bool {
+        let follows_another = self.woke_at.replace(to).is_some_and(|woke_at| from - woke_at < (to - from) / 4);
+        follows_another && !is_sleep(to - from, LONGEST_LAG)
+    }
+
     /// How much later than a sound peer this one may answer. It changes rarely.
     pub fn allowance(&self) -> Duration {
         self.longest_turn.saturating_sub(2 * USUAL_TURN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allowance_after_gaps(gap_seconds: u64, awake_seconds: u64) -> Duration {
+        let (mut lag, mut now) = (Lag::new(Time::default()), Time::default());
+        for _ in 0..20 {
+            lag.note_due(now);
+            now = now + Duration::from_secs(gap_seconds);
+            lag.end_turn(now);
+            now = now + Duration::from_secs(awake_seconds);
+        }
+        lag.allowance()
+    }
+
+    #[test]
+    fn gaps_in_a_row_are_lag_and_sleeps_are_not() {
+        assert!(allowance_after_gaps(120, 1) > Duration::from_secs(120));
+        assert_eq!([allowance_after_gaps(120, 600), allowance_after_gaps(3600, 1)], [Duration::ZERO; 2]);
     }
 }

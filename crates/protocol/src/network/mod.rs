@@ -13,6 +13,7 @@
 //! A session's *stream* is those bytes, and has nothing to do with a stream of edits. A peer's *lag* is how late it runs
 //! because it is overloaded. Its *mates* are the other members at its site, and its *uplink* is that site's link.
 
+mod aside;
 mod crew;
 mod event;
 mod gauge;
@@ -44,6 +45,7 @@ use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
 use crate::ledger::{Bookmark, Credentials, Roster, Tickets, Trail};
 use crate::time::Time;
+use aside::Aside;
 use lag::Lag;
 use neighbours::Neighbours;
 use session::{Lane, ReadAccess, Reader, TurnLength};
@@ -60,6 +62,7 @@ pub struct Network {
     upkeep: Upkeep,
     watch: Watch,
     lag: Lag,
+    aside: Aside,
     turn: TurnLength,
 }
 
@@ -71,6 +74,7 @@ impl Network {
             upkeep: Upkeep::new(config, seed, now),
             watch: Watch::default(),
             lag: Lag::new(now),
+            aside: Aside::default(),
             turn: TurnLength::default(),
         }
     }
@@ -120,9 +124,10 @@ impl Network {
         self.upkeep.handshake.guests.take_newcomer()
     }
 
-    /// A peer that is catching up is a poor parent, and says so to those that ask.
-    pub fn set_catch_up(&mut self, catch_up: CatchUp) {
-        self.neighbours.is_behind = catch_up == CatchUp::FarBehind;
+    /// A peer that is catching up, or cannot, is a poor parent, and says so to those that ask.
+    pub fn set_catch_up(&mut self, now: Time, catch_up: CatchUp) {
+        self.aside.review(now, catch_up == CatchUp::NoRoom, &mut self.neighbours);
+        self.neighbours.is_behind = catch_up != CatchUp::Done;
     }
 
     /// Takes a packet that the transport has proved to be from that key.

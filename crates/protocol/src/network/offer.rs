@@ -54,6 +54,8 @@ pub struct Offer {
     pub is_settled: bool,
     /// Edits would wait at it, until it has caught up.
     pub is_behind: bool,
+    /// Its disk is full, so edits would wait at it for a checkpoint.
+    pub stands_aside: bool,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.

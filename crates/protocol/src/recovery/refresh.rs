@@ -65,7 +65,8 @@ impl Refresher {
             *work += cost;
             refresh(env, documents, reports, claims, doc);
         }
-        self.not_before = env.now + EVERY;
+        // On an overloaded voter, this work could be what keeps the council silent.
+        self.not_before = env.now + EVERY.max(2 * env.lag);
         Some(self.not_before)
     }
 }

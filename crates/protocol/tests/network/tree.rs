@@ -151,12 +151,12 @@ fn a_hub_that_returns_is_a_leaf_until_it_has_caught_up() {
     fleet.run(secs(180));
     for peer in 0..5 {
         fleet.start(peer);
-        fleet.node_mut(peer).network.set_catch_up(CatchUp::FarBehind);
+        fleet.node_mut(peer).network.set_catch_up(Default::default(), CatchUp::FarBehind);
     }
     fleet.run_until(secs(3), Fleet::is_one_tree);
     fleet.run(secs(180));
     assert_eq!(children_of(&fleet, 0), 0);
-    (0..5).for_each(|peer| fleet.node_mut(peer).network.set_catch_up(CatchUp::Done));
+    (0..5).for_each(|peer| fleet.node_mut(peer).network.set_catch_up(Default::default(), CatchUp::Done));
     fleet.run_until(secs(120), |fleet| children_of(fleet, 0) == 4);
 }
 

@@ -416,12 +416,16 @@ fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat(
     fleet.assert_promises_kept();
 }
 
-fn goes_on_without_one_of_two_as_a_third_is_seated(is_the_leader: bool) -> bool {
+/// The new voter cannot know that it never had its seat before, so it needs both others until it is confirmed.
+fn cut_off_one_of_two(is_the_leader: bool, after_the_third_is_seated: Duration) {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
     fleet.agree(base, Order::SetVoters(vec![base, camp]));
     fleet.settle();
     fleet.order(base, Order::SetVoters(vec![base, camp, ship]));
     fleet.run_to_the_moment(|fleet| fleet.voters(ship).is_some_and(|voters| voters.len() == 3));
+    if !after_the_third_is_seated.is_zero() {
+        fleet.run_for(after_the_third_is_seated);
+    }
     let leads = fleet.inspect(base, |it| it.council().status().leader == it.me()).unwrap();
     let [stays, goes] = if leads == is_the_leader { [camp, base] } else { [base, camp] };
     fleet.isolate(&[goes]);
@@ -430,17 +434,37 @@ fn goes_on_without_one_of_two_as_a_third_is_seated(is_the_leader: bool) -> bool 
     fleet.append(stays, " 40 kn");
     fleet.run_for(Duration::from_secs(1800));
     assert_eq!(fleet.text(ship), "wind 40 kn");
-    has_read(&mut fleet, stays) > read
+    if after_the_third_is_seated.is_zero() {
+        assert_eq!(has_read(&mut fleet, stays), read);
+        assert_eq!(fleet.waits(ship, Work::Council), [(Cause::Unconfirmed, vec![goes])]);
+        fleet.heal();
+        fleet.settle();
+    }
+    assert!(has_read(&mut fleet, stays) > read);
 }
 
 #[test]
-#[should_panic = "two of three voters decide nothing"]
-fn known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated() {
-    assert!(goes_on_without_one_of_two_as_a_third_is_seated(false), "two of three voters decide nothing");
+fn a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for() {
+    [false, true].into_iter().for_each(|is_the_leader| cut_off_one_of_two(is_the_leader, Duration::ZERO));
 }
 
 #[test]
-#[should_panic = "two of three voters decide nothing"]
-fn known_issue_a_third_voter_is_of_no_use_if_the_leader_goes_as_it_is_seated() {
-    assert!(goes_on_without_one_of_two_as_a_third_is_seated(true), "two of three voters decide nothing");
+fn five_seconds_after_a_third_voter_is_seated_any_two_decide() {
+    [false, true].into_iter().for_each(|is_the_leader| cut_off_one_of_two(is_the_leader, Duration::from_secs(5)));
+}
+
+/// A second peer of one site has stood in for the ship. Whenever both those sites go, three sites of five are left.
+#[test]
+fn a_council_never_has_six_seats_and_so_outlives_two_sites_as_a_ship_takes_its_seat_back() {
+    let (mut fleet, [a, b, c, d1, d2, ship]) = Fleet::with_text([0, 1, 2, 3, 3, 4], "wind");
+    fleet.settle();
+    assert!(fleet.voters(a).unwrap().contains(&ship));
+    fleet.stop(ship);
+    assert!(fleet.run_until(|fleet| [a, b, c, d1, d2].iter().all(|it| fleet.voters(a).unwrap().contains(it))));
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.voters(a).unwrap().contains(&ship));
+    assert_eq!(fleet.voters(a).unwrap().len(), 5);
+    fleet.run_for(Duration::from_secs(10));
+    [d1, d2, ship].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(a, Order::Remove(vec![d1, d2, ship]));
 }

@@ -231,7 +231,6 @@ fn voters_that_are_starved_of_processor_time_decide_within_twenty_turns() {
 }
 
 #[test]
-#[should_panic(expected = "they decide in the end")]
-fn known_issue_voters_that_get_a_turn_only_every_two_minutes_decide_nothing() {
+fn voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end() {
     assert!(time_to_decide_with_a_turn_every(120) < 120 * MINUTE, "they decide in the end");
 }

@@ -12,6 +12,7 @@ mod elections;
 mod evidence;
 mod figures;
 mod forks;
+mod full_disks;
 mod fuzzer;
 mod giving_up;
 mod last_copies;

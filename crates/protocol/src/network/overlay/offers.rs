@@ -37,6 +37,8 @@ const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
 /// A parent that keeps running later than this is worth leaving for one that keeps time.
 const TOO_SLOW: Duration = Duration::from_secs(4);
 const FULL: Duration = Duration::from_secs(4);
+/// Long enough to search for every other parent, and too short for a voter to lose its seat.
+const STANDS_ASIDE: Duration = Duration::from_secs(45);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
 /// How long it stays with one of two such parents at its site that do not reach each other.
@@ -225,7 +227,10 @@ impl Offers {
         } else {
             return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
         };
-        Some(wait + self.flaws(place, heard))
+        Some(
+            wait + self.flaws(place, heard)
+                + flaw(heard.offer.stands_aside && !place.topology.stands_aside, STANDS_ASIDE),
+        )
     }
 
     /// A guest may be the only way between two trees at its site. It then visits them in turn, and carries their edits.
@@ -257,7 +262,7 @@ fn flaw(applies: bool, wait: Duration) -> Duration {
 /// from a slow parent.
 fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
     let topology = place.topology;
-    let parent = place.parent.filter(|_| place.is_gateway());
+    let parent = place.parent.filter(|_| place.is_gateway() && !offer.stands_aside);
     let (Some(parent), Some(member)) = (parent, topology.member(key)) else { return false };
     if topology.member(&parent.key).is_some_and(|parent| topology.is_mate(parent)) {
         // One of the two has moved, and the roster does not have it yet. By the plan this peer would only come back.

@@ -33,6 +33,8 @@ pub struct RankedMember {
 }
 
 pub struct Topology {
+    /// This peer is to relay only for those that have no other way.
+    pub stands_aside: bool,
     profile: Profile,
     contacts: Vec<Key>,
     /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
@@ -74,6 +76,7 @@ struct SiteMembers<'a> {
 impl Topology {
     pub fn new(config: &Config) -> Topology {
         Topology {
+            stands_aside: false,
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             recognised: Vec::new(),
@@ -232,7 +235,7 @@ impl Topology {
     }
 
     pub fn rank(&self) -> Rank {
-        self.me.map_or(Rank(u64::MAX), |me| me.rank)
+        self.me.map_or(Rank(u64::MAX), |me| Rank(me.rank.0 | u64::from(self.stands_aside) << 63))
     }
 
     pub fn has_address(&self) -> bool {

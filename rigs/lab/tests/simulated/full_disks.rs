@@ -1,0 +1,51 @@
+//! A peer whose disk others' edits have filled goes on voting, and holds up nobody who has another way.
+
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::store::Room;
+use std::time::Duration;
+
+/// With the only voter away there is no checkpoint, so no edit passes the full peer.
+#[test]
+fn the_others_sync_past_a_full_peer_wherever_it_was_in_the_tree() {
+    let (sites, voter) = ([0, 0, 1, 1, 2, 3, 3, 4], 7);
+    for (full, seed) in (0..voter).flat_map(|full| (0..3).map(move |seed| (full, seed))) {
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&sites, "") });
+        fleet.agree(0, Order::SetVoters(vec![voter]));
+        fleet.settle();
+        fleet.stop(voter);
+        fleet.set_room(full, Room::Spent);
+        let others = Vec::from_iter((0..voter).filter(|&peer| peer != full));
+        for (round, minutes) in [(1, 3), (2, 30)] {
+            fleet.run_for(Duration::from_secs(60 * minutes));
+            others.iter().for_each(|&peer| fleet.append(peer, &format!("{round}{peer}")));
+            fleet.run_for(Duration::from_secs(10));
+            for &peer in &others {
+                assert_eq!(fleet.text(peer).len(), 2 * round * others.len(), "{peer}, with {full} full, seed {seed}");
+            }
+            assert_eq!(fleet.inspect(full, |it| it.network().contact().len()), Some(voter));
+        }
+        assert_eq!(fleet.text(full), "");
+        fleet.start(voter);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn three_full_voters_clean_up_and_decide_for_members_that_reach_only_them() {
+    let (mut fleet, [ada, bo, cy, ship, camp]) = Fleet::with_text([0, 1, 2, 3, 4], "Day 1. Fog.");
+    fleet.agree(ada, Order::SetVoters(vec![ada, bo, cy]));
+    fleet.stop(camp);
+    fleet.delete(ship, " Fog.");
+    fleet.settle();
+    [ada, bo, cy].into_iter().for_each(|voter| fleet.set_room(voter, Room::Spent));
+    fleet.run_for(Duration::from_secs(300));
+    assert!(fleet.markers(ada) > 0);
+
+    fleet.cut(ship, camp);
+    fleet.cut(camp, ship);
+    fleet.start(camp);
+    assert!(fleet.run_until(|fleet| fleet.peers().all(|peer| fleet.markers(peer) == 0)));
+    fleet.stop(camp);
+    fleet.agree(ship, Order::Remove(vec![camp]));
+}

@@ -64,6 +64,8 @@ export class Session {
   private isLeft = false;
   /** The unanswered edit may have got to the peer before. */
   private isRetry = false;
+  /** The peer has said so, and not since when. */
+  private mayLackIds = false;
   /** Shared typing that has left the editor, and may come back with the next text. */
   private listed: Hunk[] = [];
 
@@ -228,7 +230,10 @@ export class Session {
         break;
       case "error":
         if (replica.idAfterDraft && message.id === replica.idAfterDraft.id) {
-          if (message.maybe_saved_before) this.answer = "forgotten";
+          // A draft of the first release names no run, so the peer's doubt need not be of its time.
+          const isVague = message.code === "no-such-edit" && !replica.idAfterDraft.run;
+          if (message.maybe_saved_before && isVague) this.mayLackIds = true;
+          else if (message.maybe_saved_before) this.answer = "forgotten";
           if (message.maybe_saved_before || message.code === "no-such-edit") break;
         }
         if (message.maybe_saved_before && (this.isRetry || replica.hasInheritedIds))
@@ -254,7 +259,7 @@ export class Session {
     if (typeof answer === "object") {
       // A tab that had only some of this typing may have used the id first.
       if (replica.isAnothers(text, answer.savedAs)) this.show(replica.giveUp(true), null, "unknown");
-    } else if (sharedSince !== undefined && !this.isRemembered(sharedSince)) {
+    } else if (sharedSince !== undefined && (this.mayLackIds || !this.isRemembered(sharedSince))) {
       // If another tab did send it, the peer would no longer notice the id. A draft that says that it was never sent
       // is believed, unless the text speaks against it.
       if (replica.unanswered || !areUntouched(Copy.of(text), replica.hunks())) answer = "forgotten";

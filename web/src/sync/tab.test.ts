@@ -317,24 +317,28 @@ test.each([1, 5000])("and though the storage has filled up since %i words were t
   expect(owner.listed().map(([reason]) => reason)).toEqual([words === 1 ? "taken-back" : "taken-back-in-part"]);
 });
 
-test.each([false, true])(
-  "a draft of the first release is saved, or listed if the peer is in doubt: %s",
-  async (doubt) => {
-    const store = new Profile();
-    store.setItem(
-      "driftline.draft.gone.0",
-      `{"hunks":[{"text":"Day 2.","before":"Log: ","deleted":"","after":"","left":{"stream":"a","counter":4,"length":1},"deletes":[]}],"nextId":"old-3","takeBacks":0,"at":${Date.now()},"doc":"log","peerKey":"ship"}`,
-    );
-    const heir = openTab(store);
-    await heir.tab.adoptDrafts();
-    const socket = heir.connect();
-    expect(socket.sent[0]).toMatchObject({ type: "recall", id: "old-3" });
-    socket.say({ type: "error", id: "old-3", code: "no-such-edit", status: 404, maybe_saved_before: doubt });
-    socket.tell("Log: ", "a:0:5");
-    expect(socket.edits.map(({ id, patches }) => [id, patches])).toEqual(doubt ? [] : [["old-3", [[5, 0, "Day 2."]]]]);
-    expect(heir.listed()).toEqual(doubt ? [["unknown", "Day 2."]] : []);
-  },
-);
+test.each([
+  ["this release", "not saved", "Log: ", true],
+  ["this release", "in doubt", "Log: ", false],
+  ["the first release", "in doubt", "Log: ", true],
+  ["the first release", "in doubt", "Log: Day 2.", false],
+])("a draft of %s whose next id is %s goes into %j: %s", async (release, answer, text, goesIn) => {
+  const store = new Profile();
+  const left = { stream: "a", counter: 4, length: 1 };
+  const hunks = [{ text: "Day 2.", before: "Log: ", deleted: "", after: "", left, deletes: [] }];
+  const run = release === "this release" ? { run: "1f" } : {};
+  const draft = { hunks, nextId: "old-3", takeBacks: 0, at: Date.now(), doc: "log", peerKey: "ship", ...run };
+  store.setItem("driftline.draft.gone.0", JSON.stringify(draft));
+  const heir = openTab(store);
+  await heir.tab.adoptDrafts();
+  const socket = heir.connect();
+  expect(socket.sent[0]).toMatchObject({ type: "recall", id: "old-3", ...run });
+  const maybe_saved_before = answer === "in doubt";
+  socket.say({ type: "error", id: "old-3", code: "no-such-edit", status: 404, maybe_saved_before });
+  socket.tell(text, `a:0:${text.length}`);
+  expect(socket.edits.map(({ id, patches }) => [id, patches])).toEqual(goesIn ? [["old-3", [[5, 0, "Day 2."]]]] : []);
+  expect(heir.listed()).toEqual(goesIn ? [] : [["unknown", "Day 2."]]);
+});
 
 test.each([
   ["all of it", "Log: Day 2.", "Log: Day 2.!"],

@@ -53,6 +53,8 @@ pub(super) struct Situation<'a> {
     pub network: &'a Network,
     pub links: &'a Replication,
     pub replica: &'a Replica,
+    /// Its disk takes no edits for now, so none is on its way.
+    pub is_sated: bool,
 }
 
 impl Currency {
@@ -126,7 +128,7 @@ impl Currency {
             && !(awaits_more && self.is_kept_from(now, doc, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
-        is_arriving || !is_current && is_patient
+        is_arriving && !it.is_sated || !is_current && is_patient
     }
 
     /// A neighbour shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.

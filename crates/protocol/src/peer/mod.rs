@@ -184,7 +184,14 @@ impl Peer {
     }
 
     fn situation(&self) -> Situation<'_> {
-        Situation { council: &self.council, network: &self.network, links: &self.links, replica: &self.replica }
+        let is_sated = self.replica.documents.progress.is_sated(self.env.store.room);
+        Situation {
+            council: &self.council,
+            network: &self.network,
+            links: &self.links,
+            replica: &self.replica,
+            is_sated,
+        }
     }
 
     fn is_joining(&self) -> bool {

@@ -22,11 +22,6 @@ impl<'a> Space<'a> {
         }
     }
 
-    /// Whether it takes no documents for lack of room. It then holds up every peer that reaches the fleet through it.
-    pub fn refuses_documents(&self) -> bool {
-        self.replica.documents.progress.is_sated(self.env.store.room)
-    }
-
     /// What the logs and the table take.
     pub fn disk_bytes(&self) -> u64 {
         self.env.store.disk_bytes()

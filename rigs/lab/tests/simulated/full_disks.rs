@@ -49,3 +49,19 @@ fn three_full_voters_clean_up_and_decide_for_members_that_reach_only_them() {
     fleet.stop(camp);
     fleet.agree(ship, Order::Remove(vec![camp]));
 }
+
+#[test]
+fn a_copied_disk_that_has_no_room_to_catch_up_answers_as_unconfirmed() {
+    let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(voter, Order::SetVoters(vec![voter]));
+    fleet.settle();
+    fleet.stop(voter);
+    let backup = fleet.backup(small);
+    fleet.restore_copy(small, &backup);
+    fleet.append(ada, " Fog.");
+    fleet.start(small);
+    fleet.set_room(small, Room::Spent);
+    fleet.run_for(Duration::from_secs(360));
+    let reading = fleet.read(small, Fleet::LOG).expect("its reads wait");
+    assert_eq!((reading.text.as_str(), reading.confirmed), ("Day 1.", false));
+}

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Patch } from "../src/peer/types";
-import { docLink } from "../src/route";
+import { docLink, previewLink } from "../src/route";
 import { formatSpan, parseSpan, Runs } from "../src/sync/runs";
 import { becomesSaved, newProfile, visit } from "./support/browser";
 import { Chance } from "./support/chance";
@@ -122,6 +122,21 @@ test("a 1 MB document opens in under a second, and takes typing within a frame",
     show("  from key to paint, with the wait for the next frame", toPaint);
     await page.close();
   }
+});
+
+test("the preview of a 1 MB checklist shows a change before it would be called out of date", async () => {
+  const peer = await lonePeer();
+  const item = (index: number) => `- [ ] Valve ${index}: ${Array.from({ length: 11 }, word).join(" ")}\n`;
+  await peer.create(DOC, Array.from({ length: 10_000 }, (_, index) => item(index)).join(""));
+  const page = await visit(peer, previewLink(DOC));
+  show("open the preview", [await drawnAt(page, ".preview input")]);
+  const delays = [];
+  for (let round = 0; round < 5; round++) {
+    const start = await page.evaluate(() => performance.now());
+    await peer.edit(DOC, [0, 0, `- [ ] Pump ${round}\n`]);
+    delays.push((await drawnAt(page, `[aria-label="Pump ${round}"]`)) - start);
+  }
+  expect.soft(show("show a change in the preview", delays)).toBeLessThan(2000);
 });
 
 test("a 1 MB document that has been edited all over opens in under a second too", async () => {

@@ -167,7 +167,15 @@ test("600 members, made up from a real peer's answer", async () => {
       const number = Math.floor(index / 5);
       const [site, in_contact] = [`${number % 3 ? "station" : "ship"}-${number}`, number % 15 > 0 && index % 23 > 0];
       const voter = index % 100 === 7;
-      return { ...fleet.members[0], name: `${site}.${index % 5}`, site, voter, in_contact, last_contact: since };
+      return {
+        ...fleet.members[0],
+        name: `${site}.${index % 5}`,
+        key: `${index}`,
+        site,
+        voter,
+        in_contact,
+        last_contact: since,
+      };
     });
     const late = fleet.members.filter(({ in_contact }, index) => !in_contact && index % 150 < 5);
     fleet.blockers = late.map(({ name, key, site }) => ({

@@ -38,14 +38,14 @@ export function DocumentsPage() {
 
   return (
     <div class="page documents" onKeyDown={stepThroughRows}>
-      <h1 class="unseen">Documents</h1>
+      <h1 class="unseen">Documents{words.trim() ? ` with ${words}` : folder && ` in ${folder}/`}</h1>
       <div class="search-bar">
         <label class="search">
           <input
             id="search"
             type="search"
             aria-label="Search"
-            placeholder={listings ? `Search ${count(listings.length, "document")}` : "Search"}
+            placeholder={listings?.length ? `Search ${count(listings.length, "document")}` : "Search"}
             autocomplete="off"
             value={words}
             onKeyDown={openBestResult}

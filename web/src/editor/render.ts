@@ -10,6 +10,8 @@ import { hideUsedDefinitions, showDefinitions } from "./definitions";
 import { frontMatter } from "./front-matter";
 import { isOutside, linkWithin } from "./links";
 
+const PROSE_LENGTH = 30;
+
 /** For a text that is too slow to parse in one go. */
 const PIECE_LENGTH = 8000;
 
@@ -73,12 +75,16 @@ function renderPiece(text: string, name: string, offset: number, slugger: Slugge
   ruler.push("definitions", hideUsedDefinitions);
   ruler.push("links", (state) => directLinks(state, name));
   ruler.push("anchors", (state) => addAnchors(state, name, slugger));
-  ruler.push("tables", letKeysScrollTables);
+  ruler.push("tables", prepareTables);
   return toBlocks(parser.parse(text, {}), parser, lineStarts);
 }
 
-function letKeysScrollTables({ tokens }: StateCore): void {
-  for (const token of tokens) if (token.type === "table_open") token.attrSet("tabindex", "0");
+/** A wide table scrolls, by the keyboard too, and does not squeeze its sentences to a word a line. */
+function prepareTables({ tokens }: StateCore): void {
+  tokens.forEach((token, index) => {
+    if (token.type === "table_open") token.attrSet("tabindex", "0");
+    if (token.type === "td_open" && tokens[index + 1].content.length > PROSE_LENGTH) token.attrSet("class", "prose");
+  });
 }
 
 function addCheckboxes({ tokens, Token }: StateCore, boxOn: (line: number) => number): void {

@@ -2,7 +2,7 @@
 
 import { redo, undo } from "@codemirror/commands";
 import { openSearchPanel } from "@codemirror/search";
-import type { EditorView } from "@codemirror/view";
+import type { Command, EditorView } from "@codemirror/view";
 import type { ComponentChildren } from "preact";
 
 /** A click on one leaves the cursor in the text. */
@@ -17,10 +17,10 @@ export function Tools({ children }: { children: ComponentChildren }) {
 
 /** For a screen that has no Ctrl key. */
 export function TouchTools({ view, isReadOnly }: { view: EditorView; isReadOnly: boolean }) {
-  const commands = { Find: openSearchPanel, ...(isReadOnly ? {} : { Undo: undo, Redo: redo }) };
-  return Object.entries(commands).map(([label, run]) => (
-    <button class="quiet touch-only" onClick={() => run(view)}>
-      {label}
+  const button = (label: string, run: Command, symbol = label) => (
+    <button class="quiet touch-only" aria-label={label} onClick={() => run(view)}>
+      {symbol}
     </button>
-  ));
+  );
+  return [!isReadOnly && [button("Undo", undo), button("Redo", redo, "↷")], button("Find", openSearchPanel)];
 }

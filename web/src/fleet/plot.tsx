@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { duration, utc } from "../format";
+import { status } from "../peer/status";
 import type { Sample } from "../peer/types";
 
 interface Props {
@@ -16,10 +17,10 @@ export function Plot({ title, about, samples, of, format }: Props) {
   const last = samples.at(-1);
   const start = samples[0]?.at ?? 0;
   const seconds = Math.max(1, (last?.at ?? 0) - start);
-  const peak = Math.max(0, ...samples.map((sample) => sample[of]));
+  const peak = Math.max(status.value![of], ...samples.map((sample) => sample[of]));
   const x = (sample: Sample) => (100 * (sample.at - start)) / seconds;
   const line = samples.map((sample) => `${x(sample)},${100 - (94 * sample[of]) / Math.max(1, peak)}`).join(" ");
-  const shown = pointed ?? last;
+  const shown = pointed ?? status.value!;
   function point(event: PointerEvent) {
     const { left, width } = (event.currentTarget as Element).getBoundingClientRect();
     setPointed(samples.find((sample) => x(sample) >= (100 * (event.clientX - left)) / width));
@@ -30,7 +31,7 @@ export function Plot({ title, about, samples, of, format }: Props) {
         <h2>
           {title} <span class="faint">{about}</span>
         </h2>
-        <b>{shown && format(shown[of])}</b>
+        <b>{format(shown[of])}</b>
       </div>
       <svg
         viewBox="0 0 100 100"

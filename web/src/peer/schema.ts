@@ -97,7 +97,8 @@ export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "d
 
 export type ReorderingKind = "swapped" | "guessed";
 
-export type Topic = "problem" | "losses" | "damaged" | "last-copy" | "reads-wait" | "reports" | "collisions";
+export type Topic =
+  "problem" | "losses" | "damaged" | "last-copy" | "carried" | "reads-wait" | "reports" | "collisions";
 
 export interface Acknowledgement {
   acked: number;

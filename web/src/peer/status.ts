@@ -9,7 +9,7 @@ import type { Reach, Status, Topic } from "./types";
 const PATIENCE_MS = 5000;
 
 /** Beside a warning of these, "Held by everyone" would be false comfort. */
-const ENDANGERING: Topic[] = ["last-copy", "losses", "damaged"];
+const ENDANGERING: Topic[] = ["last-copy", "carried", "losses", "damaged"];
 
 export const status = signal<Status>();
 export const contact = signal<"waiting" | "answering" | "silent" | "signed-out">("waiting");

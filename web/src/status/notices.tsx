@@ -75,9 +75,12 @@ export function Notices() {
   );
 }
 
-/** In the words that `driftline status` has too. Reports are announced only until they are read, by `Notices`. */
+/**
+ * In the words that `driftline status` has too. `Notices` announces reports, until they are read. What holds in nearly
+ * every outage is said only with the fleet.
+ */
 function PeerWarning({ topic, text }: Warning) {
-  if (topic === "reports") return null;
+  if (topic === "reports" || (topic === "carried" && route.value.path !== "/fleet")) return null;
   const isGrave = topic === "problem" || topic === "losses" || isFinal(status.peek()!.state);
   return (
     <Notice tone={isGrave ? "grave" : "waiting"}>

@@ -148,6 +148,9 @@ impl Status {
             problems.iter().cloned().chain(losses::problem(losses)).reduce(|all, next| format!("{all}; also, {next}"));
         let reached = ledger.roster().members().filter(|member| node.peer.network().contact().contains(member.id));
         let sites = BTreeSet::from_iter(reached.map(|member| &member.profile.site).chain([&node.profile.site]));
+        let carries_for = node.peer.carries_for();
+        let mut authors = carries_for.iter().filter_map(|&author| ledger.roster().get(author));
+        let are_authors_elsewhere = authors.all(|it| it.is_member() && it.profile.site != node.profile.site);
         let status = Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
@@ -167,7 +170,7 @@ impl Status {
             documents: health.documents,
             markers: health.markers,
             reach: health.reach,
-            carries_for: node.names_of(&node.peer.carries_for()),
+            carries_for: node.names_of(&carries_for),
             stranded: health.stranded,
             reports,
             reports_digest,
@@ -199,7 +202,7 @@ impl Status {
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,
         };
-        Status { warnings: warnings(&status, &problems), ..status }
+        Status { warnings: warnings(&status, are_authors_elsewhere, &problems), ..status }
     }
 }
 

@@ -21,6 +21,8 @@ pub enum Topic {
     Losses,
     Damaged,
     LastCopy,
+    /// The same where the authors are members at other sites, and so have a copy too. Most outages begin with this.
+    Carried,
     ReadsWait,
     Reports,
     Collisions,
@@ -33,13 +35,13 @@ impl Topic {
             Topic::Losses => Some("driftline losses"),
             Topic::Collisions => Some("driftline collisions"),
             Topic::Reports => Some("driftline reports"),
-            Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::ReadsWait => None,
+            Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => None,
         }
     }
 }
 
-/// The gravest first. `problems` are clauses.
-pub(super) fn warnings(status: &Status, problems: &[String]) -> Vec<Warning> {
+/// The gravest first. `problems` are clauses, and the authors are those of [`Status::carries_for`].
+pub(super) fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut warn = |topic: Topic, text: String| warnings.push(Warning { topic, text });
     for problem in problems {
@@ -53,13 +55,15 @@ pub(super) fn warnings(status: &Status, problems: &[String]) -> Vec<Warning> {
     }
     if !status.carries_for.is_empty() {
         let authors = list(&status.carries_for);
-        let advice = match status.state {
+        let keep = "Keep it until they have reached another site";
+        let (topic, advice) = match status.state {
             State::Retired | State::Revoked => {
-                "It cannot send them, so `driftline export` the documents and keep those"
+                (Topic::LastCopy, "It cannot send them, so `driftline export` the documents and keep those")
             }
-            _ => "Keep it until they have reached another site",
+            _ if are_authors_elsewhere => (Topic::Carried, keep),
+            _ => (Topic::LastCopy, keep),
         };
-        warn(Topic::LastCopy, format!("This disk may have the only copy of edits by {authors}. {advice}."));
+        warn(topic, format!("This disk may have the only copy of edits by {authors}. {advice}."));
     }
     if status.reads_wait {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \

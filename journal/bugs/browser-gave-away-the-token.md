@@ -15,7 +15,7 @@ that, and it buys no sign-in code. The lasting token stays in the memory of the 
 restarts.
 
 **Cost.** After a restart of Driftline, `driftline open` must be run again unless a tab that it opened is still there, not
-reloaded. Typing waits meanwhile. The page has one more library, for BLAKE3.
+reloaded. Typing waits meanwhile. The page has one more library, for BLAKE3. [A key that the browser keeps](../what-the-page-says.md#a-bookmark-after-a-restart) has since ended that on loopback.
 
 **Tried.** What remains cannot be mended from within the page, since an origin is only a host and a port. If the user *loads*
 a page from the impostor, its script or service worker can stay, and see a later sign-in. An impostor that keeps a connection

@@ -12,6 +12,7 @@ const KEPT = "../rigs/upgrade/kept";
 async function keptPeer(format: string, fleet: string, name: string): Promise<Peer> {
   const peer = new Peer(name, "");
   execFileSync("tar", ["-xzof", join(KEPT, format, `${fleet}.tar.gz`), "-C", peer.dir, "--strip-components=1", name]);
+  execFileSync("node", ["../rigs/upgrade/original.mjs", peer.dir]);
   const [http, config] = [`127.0.0.1:${await freePort()}`, join(peer.dir, "config.toml")];
   const settings = readFileSync(config, "utf8").replace(/^http = .*/m, `http = "${http}"`);
   writeFileSync(config, settings.replace(/^listen = .*/m, 'listen = "127.0.0.1:0"'));

@@ -37,7 +37,8 @@ async fn at_each_write(fleet: &str, name: &str, interrupt: impl AsyncFn(&mut Sta
     for kept in Kept::all(fleet).iter().filter(|kept| kept.format < disk::FORMAT) {
         let mut station = kept.station(name);
         let watch = Watch::new(station.folder.path(), &station.path("notes")).unwrap();
-        for write in 1.. {
+        // That one has megabytes in its logs, which take thousands of like writes to flush.
+        for write in (1..).step_by(if name == "killed" { 23 } else { 1 }) {
             println!("at write {write}");
             kept.put_back(&mut station);
             watch.forget().unwrap();

@@ -2,13 +2,13 @@
 
 use crate::station::{Station, until};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::collections::BTreeMap;
-use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::UNIX_EPOCH;
+
+const RIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/upgrade");
 
 pub type Texts = BTreeMap<String, String>;
 
@@ -38,7 +38,7 @@ pub struct Seen {
 impl Kept {
     /// That fleet in every format, oldest first.
     pub fn all(fleet: &str) -> Vec<Kept> {
-        let formats = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/upgrade/kept")).unwrap();
+        let formats = fs::read_dir(format!("{RIG}/kept")).unwrap();
         let mut all = Vec::from_iter(formats.map(|format| Kept::unpack(&format.unwrap().path(), fleet)));
         all.sort_by_key(|kept| kept.format);
         assert_eq!(all[0].format, 7, "those of the first release stay");
@@ -72,7 +72,7 @@ impl Kept {
         let addresses = self.facts.peers.keys().map(|name| (name.clone(), format!("{}:17703", listen.ip()))).collect();
         station.settings = driftline_node::Settings { listen, http, addresses, ..station.folder.settings().unwrap() };
         station.folder.save_settings(&station.settings).unwrap();
-        pass_for_the_original(station.folder.path());
+        run(Command::new("node").arg(format!("{RIG}/original.mjs")).arg(station.folder.path()));
     }
 
     /// Not yet started, and each with the others' addresses.
@@ -121,31 +121,6 @@ pub fn says_the_same(then: &Value, now: &Value) -> bool {
             then.len() == now.len() && then.iter().zip(now).all(|(then, now)| says_the_same(then, now))
         }
         _ => then == now,
-    }
-}
-
-/// No archive keeps the times at which files were made, so a peer takes an unpacked folder for a copy. This writes the
-/// times of the unpacked files into the notes, where the older build had put those of its own.
-fn pass_for_the_original(folder: &Path) {
-    let of = |file: &str| folder.join(file).metadata().unwrap();
-    let born = |file: Metadata| {
-        file.created().map_or(file.ino(), |at| at.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64)
-    };
-    let files = fs::read_dir(folder.join("data")).unwrap().map(|file| file.unwrap().path());
-    let files = files.filter(|file| file.file_stem().unwrap() != "birthmark").map(|file| file.metadata().unwrap());
-    let mut stamps: Option<Vec<_>> =
-        files.map(|it| Some((it.created().ok()?, it.modified().ok()?, it.len()))).collect();
-    stamps.iter_mut().for_each(|stamps| stamps.sort());
-    for file in ["data/birthmark", "birthmark", "data/birthmark.latest"] {
-        let line = fs::read_to_string(folder.join(file)).unwrap();
-        let mut note: Value = serde_json::from_str(line.split_once(' ').unwrap().1).unwrap();
-        note["born"] = born(of(file)).into();
-        note["blobs_born"] = born(of("data/blobs.redb")).into();
-        note["format_changed"] = json!([of("data/format").ctime(), of("data/format").ctime_nsec()]);
-        if !note["at_rest"].is_null() {
-            note["at_rest"] = json!(stamps);
-        }
-        fs::write(folder.join(file), format!("{:08x} {note}", crc32fast::hash(note.to_string().as_bytes()))).unwrap();
     }
 }
 

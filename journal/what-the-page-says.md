@@ -29,8 +29,10 @@ Space deleted a search hit. A cursor with a highlight would still have typed the
 Two people type over "120", and both undo. Each history puts the number back.
 
 - Reviving the old ids would make the two undos one edit. But cleanup may have purged them, and undo must outlive cleanup.
-- Deleting a twin when it arrives would also cover two undos that are made apart. But the page cannot tell that from a colleague who has copied a restored line on purpose, and would delete their text silently.
-- **Chosen:** the editor notes what others write where its user deleted. Undo puts nothing back if they have written just that text. Two undos made apart still double it.
+- Deleting any twin when it arrives would also cover two undos that are made apart. But the page cannot tell that from a colleague who has copied a restored line on purpose, and would delete their text silently.
+- **Chosen:** the editor notes what others write where its user deleted. Undo puts nothing back if they have written just that text.
+- **And** a twin is deleted in one narrow case: a single change of theirs replaces all that they had typed there with it. That is an undo that crossed ours. Both editors delete the second copy, so they agree.
+  A bare delete, or a single letter, that both undo while apart still doubles.
 
 ## A bookmark after a restart
 

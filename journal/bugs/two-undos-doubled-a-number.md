@@ -8,4 +8,4 @@
 
 **How it showed.** Two people typed over 120, and both undid that: 120120.
 
-**Fix.** See [what the page says](../what-the-page-says.md). It still happens if both undo before either has the other's undo.
+**Fix.** See [what the page says](../what-the-page-says.md). It can still happen if both undo before either has seen the other's edit.

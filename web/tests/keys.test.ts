@@ -34,11 +34,8 @@ test.each(["Enter", "a click"])("no key replaces a search hit: Space scrolls, un
   await peer.comesToShow(DOC, text.replace("swarm", "swarm!"));
 });
 
-test.each([
-  ["select", ["Shift+ArrowRight", "Shift+ArrowRight", "Shift+ArrowRight"]],
-  // Moving the cursor makes each key a step of its own in the history.
-  ["delete key by key", Array(3).fill(["Delete", "End", "ControlOrMeta+Home"]).flat()],
-])("two people %s the same number, type over it and undo, and it is back once", async (_name, keys) => {
+/** Apart, and then they meet. `keys` take out the number. */
+async function bothTypeOver(keys: string[]) {
   const { station, ship, link } = await stationAndShip();
   await station.create(DOC, "120 Nm");
   await ship.comesToShow(DOC, "120 Nm");
@@ -49,6 +46,15 @@ test.each([
   await Promise.all([station.comesToShow(DOC, "135 Nm"), ship.comesToShow(DOC, "140 Nm")]);
   link.isCut = false;
   await expect.poll(() => station.text(DOC)).toHaveLength(9);
+  return { station, ship, link, pages };
+}
+
+test.each([
+  ["select", ["Shift+ArrowRight", "Shift+ArrowRight", "Shift+ArrowRight"]],
+  // Moving the cursor makes each key a step of its own in the history.
+  ["delete key by key", Array(3).fill(["Delete", "End", "ControlOrMeta+Home"]).flat()],
+])("two people %s the same number, type over it and undo, and it is back once", async (_name, keys) => {
+  const { station, ship, pages } = await bothTypeOver(keys);
   for (const page of pages) {
     await comesToShow(page, await station.text(DOC));
     await press(page, ...Array(7).fill("ControlOrMeta+z"));
@@ -56,6 +62,18 @@ test.each([
   }
   expect(await ship.text(DOC)).toBe("120 Nm");
   await station.comesToShow(DOC, "120 Nm");
+});
+
+test("it is back once, too, if their undos cross on the way", async () => {
+  const { station, ship, link, pages } = await bothTypeOver(Array(3).fill("Shift+ArrowRight"));
+  for (const page of pages) await comesToShow(page, await station.text(DOC));
+  link.isCut = true;
+  for (const page of pages) await press(page, ...Array(3).fill("ControlOrMeta+z"));
+  for (const peer of [station, ship]) await expect.poll(() => peer.text(DOC)).toContain("120");
+  link.isCut = false;
+  for (const peer of [station, ship]) await peer.comesToShow(DOC, "120 Nm");
+  for (const page of pages) await press(page, "End", "!");
+  for (const peer of [station, ship]) await peer.comesToShow(DOC, "120 Nm!!");
 });
 
 test("undo puts back a letter beside its twin, and a word beside a colleague's other words", async () => {

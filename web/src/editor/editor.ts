@@ -23,7 +23,7 @@ import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
 import { pointing } from "./pointing";
 import { isRestoredBy, restOf, severalSelections } from "./selections";
-import { fromPeer, ownHistory, withoutDoubles } from "./undo";
+import { crossedDoubles, fromPeer, ownHistory, withoutDoubles } from "./undo";
 import { wholeCharacters } from "./whole-characters";
 
 const FIND_LABELS = {
@@ -40,6 +40,15 @@ const FIND_LABELS = {
 const access = new Compartment();
 const follower = new Compartment();
 
+const mendCrossedUndos = EditorView.updateListener.of(({ view, state, transactions }) => {
+  const changes = transactions.length === 1 ? crossedDoubles(transactions[0]) : [];
+  if (changes.length === 0 || state.readOnly) return;
+  // The session is still taking in the colleague's change.
+  queueMicrotask(
+    () => view.state.doc === state.doc && view.dispatch({ changes, annotations: Transaction.addToHistory.of(false) }),
+  );
+});
+
 export function createEditor(parent: HTMLElement, session: Session, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
   // While changes are held for a composition, the editor has another text than the replica.
@@ -49,6 +58,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     doc: session.replica.shown,
     extensions: [
       ownHistory,
+      mendCrossedUndos,
       access.of([]),
       follower.of([]),
       lineEnds,

@@ -5,7 +5,7 @@
 // others write where its user has deleted, and puts nothing back there once they have.
 
 import { history } from "@codemirror/commands";
-import { type ChangeSet, StateField, Transaction, type TransactionSpec } from "@codemirror/state";
+import { type ChangeSet, MapMode, StateField, Transaction, type TransactionSpec } from "@codemirror/state";
 import type { Range } from "../sync/runs";
 
 const DEPTH = 1000;
@@ -74,6 +74,25 @@ export function withoutDoubles(undo: Transaction): Transaction | undefined {
   const changes = partsOf(undo.changes).flatMap(({ after }) => (isDouble(after) ? [after] : []));
   if (changes.length === 0) return undefined;
   return state.update({ changes, annotations: Transaction.addToHistory.of(false), filter: false });
+}
+
+/**
+ * Two such undos can cross on their way. Then `remote` replaces all that a colleague had typed in a gap with what was
+ * deleted there, which now stands twice. Both editors take out the second copy, and so the same characters.
+ */
+export function crossedDoubles(remote: Transaction): Range[] {
+  const { startState, state, changes } = remote;
+  if (!remote.annotation(Transaction.remote)) return [];
+  const isGone = ({ from, to }: Range) =>
+    changes.mapPos(from, 1, MapMode.TrackAfter) === null && changes.mapPos(to, -1, MapMode.TrackBefore) === null;
+  return state.field(gaps).flatMap(({ from, to, deleted, byOthers }, index) => {
+    // One letter beside its twin is more likely a mended typo.
+    if (deleted.length < 2 || to - from !== 2 * deleted.length || byOthers.length !== 1) return [];
+    const typedOver = startState.field(gaps)[index].byOthers;
+    const isUndo =
+      typedOver.length > 0 && typedOver.every(isGone) && state.sliceDoc(byOthers[0].from, byOthers[0].to) === deleted;
+    return isUndo && state.sliceDoc(from, to) === deleted + deleted ? [{ from: from + deleted.length, to }] : [];
+  });
 }
 
 export function fromPeer(changes: ChangeSet): TransactionSpec {

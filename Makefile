@@ -82,6 +82,7 @@ test-simulated: programs
 	$(YIELDING) cargo test --workspace --locked --test simulated
 
 test-processes: programs
+	@rigs/install-if-missing vim vim --version
 	cargo test --workspace --locked --test processes
 
 test-units: programs

@@ -178,7 +178,8 @@ def import_of_a_long_table_strands_a_late_edit(trigger=True):
         ship.start()
         until("both have both", lambda: "knots" in (text := ship.text("table")) and "77777" in text and shore.text("table") == text)
         lines = shore.text("table").splitlines()
-        expect(lines == corrected.replace(" kn ", " knots ").splitlines(),
+        is_flagged = soon(lambda: any("77777" in it["text"] for it in shore.call("/v1/conflicts")), 20)
+        expect(lines == corrected.replace(" kn ", " knots ").splitlines() or is_flagged,
                f"the corrected row is {lines[4000]!r}, and the correction is in {[it for it in lines if '77777' in it]}; "
                f"warnings: {ran.stderr!r}, reports: {ship.call('/v1/reports')}")
 

@@ -559,6 +559,8 @@ pub struct Listing {
     pub name: Arc<str>,
     /// As peers know it.
     pub identity: Arc<str>,
+    /// Of its text.
+    pub revision: Revision,
     /// The size of its text in UTF-8.
     pub live_bytes: u64,
     /// How many deleted characters it still keeps a place for.

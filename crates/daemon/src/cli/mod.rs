@@ -87,6 +87,10 @@ enum Command {
     Import(files::Import),
     /// Write every document to a file in a folder
     Export(files::Export),
+    /// Open a document in $EDITOR, and merge each save; creates the document if need be
+    Edit { doc: String },
+    /// Keep a folder of plain files and the documents in step, both ways, until stopped
+    Mirror(files::Mirror),
     /// Say what became of this peer's edits after a removal or a restore
     Reports(Format),
     /// Say what damage to a disk has cost this peer
@@ -168,6 +172,8 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,
+        Command::Edit { doc } => files::edit(&folder, &peer.await?, &doc).await,
+        Command::Mirror(mirror) => mirror.run(&folder, peer.await?).await,
         Command::Reports(format) => reports::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
         Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,

@@ -30,6 +30,7 @@ pub struct Listed {
     pub name: String,
     /// Stands for the name in any request, whatever the document is called by then.
     pub identity: String,
+    pub version: RevisionTag,
     pub live_bytes: u64,
     pub markers: u64,
     /// When it was last edited, by anyone, on this peer's clock. It can be a few minutes late.
@@ -45,6 +46,7 @@ pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),
         identity: pinned(&it.identity).into(),
+        version: RevisionTag(it.revision),
         live_bytes: it.live_bytes,
         markers: it.markers,
         changed: it.changed.unix_seconds,
@@ -119,7 +121,7 @@ pub struct Compare {
     pub runs: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Compared {
     /// What it is called now. Null while it is in the trash.
     pub name: Option<String>,

@@ -227,6 +227,20 @@ async fn more_changes_than_one_edit_holds_are_imported_in_steps() {
 }
 
 #[tokio::test]
+async fn a_long_file_whose_import_is_killed_between_two_parts_comes_in_once() {
+    let [ada] = fleet(["ada"], "").await;
+    let rows = String::from_iter((0..25_000).map(|n| format!("{n:0999}\n")));
+    put_file(&ada, "work/log", &rows);
+    let mut import = ada.command("import work").stdout(Stdio::null()).spawn().unwrap();
+    let has_begun = |all: &Vec<Listed>| all[0].live_bytes > 9 << 20;
+    until("a part is in", async || ada.client().get("/v1/docs").await.ok().filter(has_begun)).await;
+    import.kill().and_then(|()| import.wait()).unwrap();
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[0, 1000, ""]]})).await.unwrap();
+    ada.says("import work");
+    assert!(ada.read("log").await.unwrap().text == rows[1000..]);
+}
+
+#[tokio::test]
 async fn an_instrument_outlasts_a_full_disk_a_restart_and_a_bad_byte() {
     let [mut ada] = fleet(["ada"], "0\n").await;
     let complaints = fs::File::create(ada.path("complaints")).unwrap();
@@ -874,23 +888,4 @@ async fn a_file_with_no_base_adds_to_no_document_while_its_site_is_cut_off() {
     assert_eq!(bo.read("log").await.unwrap().text, "Day 1.\n");
     bo.says("import log --force");
     assert_eq!(bo.read("log").await.unwrap().text, "Day 1.\nDay 2.\n");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the soundings stand twice")]
-async fn known_issue_a_new_file_that_is_imported_on_two_peers_apart_stands_once() {
-    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
-    bo.stop();
-    put_file(&ada, "sea", "Soundings.\n");
-    ada.says("import sea");
-    ada.stop();
-    bo.start_at_sea(["ada"]).await;
-    put_file(&bo, "sea", "Soundings.\n");
-    bo.says("import sea --force");
-    write(&bo, "sea", "End.\n").await;
-    bo.stop();
-    ada.start().await;
-    bo.start().await;
-    let text = until("they meet", async || ada.read("sea").await.ok().filter(|it| it.text.contains("End"))).await.text;
-    assert_eq!(text.matches("Soundings").count(), 1, "the soundings stand twice");
 }

@@ -9,6 +9,7 @@ mod damage;
 mod demo;
 mod disks;
 mod doctor;
+mod editors;
 mod files;
 mod fleet;
 mod guide;

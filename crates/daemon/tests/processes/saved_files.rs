@@ -155,7 +155,7 @@ async fn a_folder_that_cannot_be_read_is_named_and_the_rest_goes_in() {
     let output =
         as_a_user.arg(import.get_program()).args(import.get_args()).current_dir(ada.path("")).output().unwrap();
     set_mode(0o700);
-    assert!(!output.status.success() && String::from_utf8(output.stderr).unwrap().contains("the folder locked"));
+    assert!(!output.status.success() && String::from_utf8(output.stderr).unwrap().contains("the folder \"locked\""));
     assert_eq!(log(&ada).await, "Two\n");
 }
 

@@ -66,7 +66,6 @@ async fn every_unsent_edit_is_delivered_and_a_file_changed_under_an_old_base_imp
         }
 
         let (ada, ship) = (&stations["ada"], &stations["ship"]);
-        fs::remove_file(kept.path("export/odd-text.md")).unwrap();
         ada.says(&format!("import {}", kept.path("export").display()));
         let mut expected = kept.facts.together.clone();
         expected.entry("manuals/engine.md".into()).and_modify(|text| *text = text.replace("80 Nm", "85 Nm"));

@@ -38,7 +38,14 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId, name: Arc<s
             (live_bytes, markers)
         }
     };
-    Listing { name, identity: documents.name(doc).clone(), live_bytes, markers, changed: documents.catalog[doc].edited }
+    Listing {
+        name,
+        identity: documents.name(doc).clone(),
+        revision,
+        live_bytes,
+        markers,
+        changed: documents.catalog[doc].edited,
+    }
 }
 
 /// The text, and what it misses of the `earlier` one.

@@ -1,9 +1,12 @@
 //! A file's **base**: the text that it had when the document last had all its changes, and how that is stored.
 
 use super::origins::Origins;
+use super::unseen::Unseen;
 use crate::http::documents::{Compared, Edition};
-use driftline_node::ids::{Patch, RevisionTag};
+use driftline_node::ids::{Patch, RevisionTag, RunTag};
+use driftline_protocol::naming::pinned;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Begins each stored base.
 const FORMAT: u8 = 4;
@@ -22,6 +25,7 @@ pub struct Base {
     pub digest: [u8; blake3::OUT_LEN],
     /// What the document had then. A peer that lacks some of it has not deleted that text, but has yet to get it.
     pub edition: Edition,
+    pub unseen: Unseen,
     /// The edit that brings the document this far, until that is answered.
     pub sent: Option<Sent>,
 }
@@ -29,10 +33,21 @@ pub struct Base {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sent {
     pub id: String,
-    pub version: Option<RevisionTag>,
+    /// The only run of the peer in which it can take effect. Format 3 does not say.
+    pub run: Option<RunTag>,
     /// How many characters it inserts. They get its last ids.
     pub inserted: u64,
     pub unix_seconds: u64,
+    /// The edit may bring only the start of a long text. The rest is then appended in parts, which begin at these bytes.
+    pub parts: Vec<usize>,
+}
+
+impl Sent {
+    /// The id of each part's request, and its bytes in a text of this length.
+    pub fn parts(&self, len: usize) -> impl Iterator<Item = (String, Range<usize>)> {
+        let ends = self.parts.iter().skip(1).copied().chain([len]);
+        self.parts.iter().zip(ends).map(|(&start, end)| (format!("{}-{start}", self.id), start..end))
+    }
 }
 
 #[derive(Deserialize)]
@@ -52,7 +67,19 @@ impl Base {
     /// Of a file that says just what a peer has given. It names no fleet and no peer yet.
     pub fn of(held: &Compared) -> Base {
         let (text, edition) = (held.text.clone(), held.edition.clone());
-        Base { origins: Origins::of(&held.runs), digest: digest(&text), text, edition, ..Base::default() }
+        Base {
+            identity: Some(held.identity.clone()),
+            origins: Origins::of(&held.runs),
+            digest: digest(&text),
+            text,
+            edition,
+            ..Base::default()
+        }
+    }
+
+    /// What the API knows its document by, given the `name` that its file stands for.
+    pub fn document(&self, name: &str) -> String {
+        self.identity.clone().unwrap_or_else(|| pinned(name).into())
     }
 
     pub fn is_like(&self, other: &Base) -> bool {
@@ -77,7 +104,13 @@ impl Base {
             (&FORMAT, base) => postcard::from_bytes(base).ok(),
             (3, base) => {
                 let Format3 { fleet, peer, text, edition, edit } = postcard::from_bytes(base).ok()?;
-                let sent = edit.map(|(id, version, _, unix_seconds)| Sent { id, version, inserted: 0, unix_seconds });
+                let sent = edit.map(|(id, _, _, unix_seconds)| Sent {
+                    id,
+                    run: None,
+                    inserted: 0,
+                    unix_seconds,
+                    parts: Vec::new(),
+                });
                 Some(Base { fleet, peer, digest: digest(&text), text, edition, sent, ..Base::default() })
             }
             _ => None,

@@ -13,6 +13,8 @@ use std::path::{Path, PathBuf};
 use unicode_normalization::UnicodeNormalization;
 
 pub const BASES: &str = ".driftline-bases";
+/// Of the entries that a file may have for long.
+const KINDS: [&str; 3] = ["exported", "next", "base"];
 const DRAFT: &str = "draft";
 const SALVAGE: &str = "salvage";
 
@@ -73,11 +75,16 @@ impl Bases {
     }
 
     fn has_entry(&self, spelling: &Path) -> bool {
-        ["base", "next", "exported"].into_iter().any(|kind| self.dir.exists(key(spelling, kind)))
+        KINDS.into_iter().any(|kind| self.dir.exists(key(spelling, kind)))
     }
 
     fn key(&self, file: &Path, kind: &str) -> String {
         key(&self.spelling(file), kind)
+    }
+
+    /// Whether the document has all that a file of these `bytes` asks for.
+    pub fn is_in_step(&self, file: &Path, bytes: &[u8]) -> bool {
+        !self.dir.exists(self.key(file, "next")) && matches!(self.get(file), Ok(Some(base)) if base.is_of(bytes))
     }
 
     /// Fails if the file has a base that cannot be read, or has had one.
@@ -114,6 +121,30 @@ impl Bases {
 
     pub fn withdraw(&self, file: &Path) -> io::Result<()> {
         self.remove(&self.key(file, "next"))
+    }
+
+    /// Gives a file another path, where it has `base`. Fails if that is taken.
+    pub fn move_file(&self, from: &Path, to: &Path, base: &Base) -> io::Result<()> {
+        if self.root.symlink_metadata(to).is_ok() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        self.remove(&key(to, "next"))?;
+        let proposed = self.proposed(from)?.map(|it| Base { identity: base.identity.clone(), ..it });
+        for (kind, base) in proposed.iter().map(|it| ("next", it)).chain([("base", base)]) {
+            self.write(&key(to, kind), from, base)?.sync_all()?;
+        }
+        self.sync()?;
+        let folder = folder_of(to);
+        self.root.create_dir_all(&folder)?;
+        self.root.rename(from, &self.root, to)?;
+        self.root.open(folder)?.sync_all()?;
+        self.forget(from)
+    }
+
+    /// For a file that is gone. Any folders that this leaves empty go too.
+    pub fn forget(&self, file: &Path) -> io::Result<()> {
+        let _until_one_has_more = file.ancestors().skip(1).try_for_each(|folder| self.root.remove_dir(folder));
+        KINDS.map(|kind| self.key(file, kind)).iter().try_for_each(|key| self.remove(key))
     }
 
     /// Whether other users can read its base only if they can read `file`.
@@ -178,7 +209,7 @@ impl Bases {
 
     /// Another program may still save just before the swap, or just after it through a handle that it had.
     fn swap_in(&self, file: &Path, seen: Option<&[u8]>, is_unreadable: bool) -> io::Result<Replaced> {
-        let folder = Path::new(".").join(file.parent().unwrap_or(file));
+        let folder = folder_of(file);
         self.root.create_dir_all(&folder)?;
         let (parent, name) = (self.root.open(folder)?, file.file_name().unwrap_or_default());
         // There may be nothing to swap with, or the file system may not know how. And `settle` has to read the draft.
@@ -252,6 +283,10 @@ pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
         lock.lock()?;
     }
     Ok(())
+}
+
+fn folder_of(file: &Path) -> PathBuf {
+    Path::new(".").join(file.parent().unwrap_or(file))
 }
 
 fn key(file: &Path, kind: &str) -> String {

@@ -24,8 +24,7 @@ pub fn step<'a>(old: &str, new: &'a str, mut budget: usize) -> Cow<'a, str> {
         end
     };
     let (mut text, mut at) = (String::new(), 0);
-    for hunk in hunks(&before.all, &after.all).into_iter().enumerate() {
-        let (number, Stretch { old: gone, new: added }) = hunk;
+    for (number, Stretch { old: gone, new: added }) in hunks(&before.all, &after.all).into_iter().enumerate() {
         if number == MAX_HUNKS {
             return (text + before.slice(at..before.count())).into();
         }
@@ -40,6 +39,14 @@ pub fn step<'a>(old: &str, new: &'a str, mut budget: usize) -> Cow<'a, str> {
         }
     }
     new.into()
+}
+
+/// The bytes at which `text` can be cut into whole lines of about `budget` bytes, from its start on.
+pub fn cuts(text: &str, budget: usize) -> Vec<usize> {
+    let [lines] = Lines::of([text]);
+    let mut starts = Vec::from_iter((0..lines.count()).map(|line| lines.byte(line)));
+    starts.dedup_by_key(|start| *start / budget);
+    starts
 }
 
 #[cfg(test)]

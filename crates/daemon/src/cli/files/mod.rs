@@ -1,4 +1,4 @@
-//! `import` and `export`: documents as a folder of plain files.
+//! Documents as a folder of plain files: `import` and `export`, and `edit` and `mirror`, which repeat them.
 //!
 //! The folder remembers each file's [base], the text that it had when it was last exported or imported. `import`
 //! [merges](merge) what has changed since then into the document, so it never undoes a colleague's work. Both commands
@@ -8,17 +8,24 @@ mod base;
 mod bases;
 mod common;
 mod diff;
+mod edit;
 mod export;
 mod import;
 mod lines;
 mod merge;
+mod mirror;
 mod names;
 mod origins;
+mod renames;
 mod saved;
+mod stamp;
+mod unseen;
 
 pub use bases::Bases;
+pub use edit::edit;
 pub use export::Export;
 pub use import::Import;
+pub use mirror::Mirror;
 pub use names::{ODDMENTS, Paths};
 
 use super::say;

@@ -6,11 +6,13 @@ use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::Result;
 use driftline_node::Folder;
+use driftline_node::ids::RunTag;
 use std::fs::File;
 
 pub struct Destination<'a> {
     pub peer: &'a Client,
     pub key: String,
+    pub run: RunTag,
     pub is_confirmed: bool,
     pub fleet: Fleet,
     _turn: File,
@@ -23,8 +25,8 @@ impl Destination<'_> {
         let turn = File::open(folder.path().join("api-token"))?;
         take_turn(&turn, "another import on this peer")?;
         let fleet = peer.get("/v1/fleet").await?;
-        let Status { key, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
-        Ok(Destination { peer, key, is_confirmed, fleet, _turn: turn })
+        let Status { key, run, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
+        Ok(Destination { peer, key, run, is_confirmed, fleet, _turn: turn })
     }
 
     /// The fleet has members at other sites, and none of them is in contact.

@@ -4,6 +4,7 @@ use super::{Destination, Options, warnings};
 use crate::cli::files::base::{Base, digest};
 use crate::cli::files::bases::{BASES, Bases};
 use crate::cli::files::saved::{require_whole, with_line_ends_of, with_mark_of};
+use crate::cli::files::unseen::{Loaded, as_loaded};
 use crate::cli::files::{Outcome, compare, note, warn};
 use crate::cli::losses::give_up_if_hopeless;
 use crate::cli::names::create;
@@ -46,13 +47,17 @@ impl Importer<'_> {
     }
 
     async fn replace(&self, bytes: &[u8]) -> Result<Outcome> {
-        let (peer, base) = (self.destination.peer, self.base().ok().flatten());
+        let (peer, mut base) = (self.destination.peer, self.base().ok().flatten());
         let text = self.decode(bytes, self.any_base().as_ref())?;
         let found = match &base {
-            Some(base) => compare(peer, &self.document(base), Some(base)).await,
+            Some(base) => compare(peer, &base.document(self.name), Some(base)).await,
             None => self.read_or_create().await,
         };
         let held = match found {
+            Ok(Compared { name: None, .. }) => {
+                base = None;
+                self.read_or_create().await?
+            }
             Ok(held) if held.fresh => held,
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
                 create(peer, self.name, self.was_exported()).await?;
@@ -61,7 +66,8 @@ impl Importer<'_> {
             Err(error) if Problem::code_of(&error) != Some(Code::Damaged) => return Err(error),
             _ => {
                 give_up_if_hopeless(peer, self.name).await?;
-                compare(peer, self.name, base.as_ref()).await?
+                let document = base.as_ref().map_or(self.name.into(), |base| base.document(self.name));
+                compare(peer, &document, base.as_ref()).await?
             }
         };
         if held.text != text {
@@ -75,9 +81,9 @@ impl Importer<'_> {
         self.bring_in(Base::of(&held), &Contents { text, digest: digest(bytes) }, held, None, None).await
     }
 
-    async fn update(&self, base: Base, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
+    async fn update(&self, mut base: Base, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
         let name = self.name;
-        let held = match compare(self.destination.peer, &self.document(&base), Some(&base)).await {
+        let held = match compare(self.destination.peer, &base.document(self.name), Some(&base)).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
                 bail!("this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace")
             }
@@ -91,6 +97,11 @@ impl Importer<'_> {
         if contents.text == base.text {
             let base = Base { digest: contents.digest, ..base };
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
+        }
+        ensure!(held.name.is_some(), "{name} is in the trash; restore it with `driftline trash`, or rename the file");
+        if let Some(Loaded { text, origins, overruled }) = as_loaded(&base, &contents.text) {
+            (base.text, base.origins) = (text, origins);
+            warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
         }
         if !self.options.force {
             require_whole(&base.text, &contents.text, bytes.len()).map_err(|cause| {
@@ -181,11 +192,6 @@ impl Importer<'_> {
 
     fn expects_no_edits(&self) -> bool {
         self.options.force || self.destination.is_whole_fleet()
-    }
-
-    /// What the API knows the document of `base` by.
-    pub(super) fn document(&self, base: &Base) -> String {
-        base.identity.clone().unwrap_or_else(|| self.name.into())
     }
 
     fn base(&self) -> Result<Option<Base>> {

@@ -11,15 +11,16 @@ mod warnings;
 
 pub(super) use destination::Destination;
 pub(super) use importer::Importer;
+pub(super) use source::Source;
+pub(super) use walk::Walk;
 
 use super::finish_all;
 use crate::cli::decoding::Decoding;
-use crate::cli::words::{count, harmless};
+use crate::cli::words::count;
 use crate::client::Client;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftline_node::Folder;
-use source::Source;
 use std::path::PathBuf;
 
 #[derive(Args)]
@@ -49,14 +50,17 @@ pub struct Options {
     decoding: Decoding,
 }
 
+impl Options {
+    pub fn decoding(decoding: Decoding) -> Options {
+        Options { decoding, ..Options::default() }
+    }
+}
+
 impl Import {
     pub async fn run(&self, folder: &Folder, peer: &Client) -> Result<()> {
         let destination = &Destination::take_turn(folder, peer).await?;
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         source.walk.notes().for_each(|note| eprintln!("{note}"));
-        for (folder, error) in &source.walk.unreadable {
-            eprintln!("{}", harmless(&format!("cannot read the folder {}: {error}", folder.display())));
-        }
         let imports = source.walk.files.iter().map(async |file| {
             let import = async {
                 let name = source.document_of(file)?;

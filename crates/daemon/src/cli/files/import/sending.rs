@@ -5,29 +5,39 @@ use super::importer::{Contents, Importer};
 use super::warnings;
 use crate::cli::files::base::{Base, Sent, digest};
 use crate::cli::files::bases::{BASES, Bases};
-use crate::cli::files::diff::step;
+use crate::cli::files::diff::{cuts, step};
 use crate::cli::files::lines::MAX_LINE_BYTES;
 use crate::cli::files::merge::{Merged, merge};
-use crate::cli::files::origins::Origins;
+use crate::cli::files::origins::{Origin, Origins};
+use crate::cli::files::unseen::Unseen;
 use crate::cli::files::{Outcome, compare};
 use crate::client::document_path;
 use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Compared, Edition, Saved};
 use crate::http::passage::Passage;
 use crate::http::status::Status;
-use anyhow::{Context, Result, bail, ensure};
-use driftline_node::ids::Patch;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftline_node::ids::{Ids, Patch, RevisionTag};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random, since_1970};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::io;
 
 /// An edit inserts 8 MiB at most, and a step may go on to the end of a line.
 const STEP_BYTES: usize = (8 << 20) - 2 * MAX_LINE_BYTES;
+/// Even if JSON has to escape every byte, a request holds this many.
+const PART_BYTES: usize = MAX_REQUEST_BYTES / 8;
 /// A peer recognises a retry for 24 hours.
 const SECONDS_TO_RETRY: u64 = 23 * 3600;
 /// How often in a row a document may move on too far between a read and the edit.
 const MAX_TRIES: usize = 20;
+
+/// What became of a request that was never answered.
+enum Fate {
+    Saved(Ids),
+    NotSaved,
+    Unknown,
+}
 
 impl Importer<'_> {
     /// Makes the changes from `base` to `file` in the document, which was last read as `held`. The file has the `missed`
@@ -42,28 +52,36 @@ impl Importer<'_> {
     ) -> Result<Outcome> {
         let (mut budget, mut tries, mut has_changed, mut findings) = (STEP_BYTES, 0, false, Vec::new());
         loop {
-            let text = step(&base.text, &file.text, budget).into_owned();
-            let Merged { patches, passages, origins, findings: found } =
+            let mut text = step(&base.text, &file.text, budget).into_owned();
+            let Merged { patches, passages, is_at_the_end, origins, findings: found } =
                 merge((&base.text, &base.origins), (&held.text, &Origins::of(&held.runs)), &text);
+            // Each step reads and stores the whole text, so a long end is appended without further steps.
+            let mut parts = Vec::new();
+            if let Some(rest) = file.text.strip_prefix(&text).filter(|_| is_at_the_end) {
+                parts.extend(cuts(rest, PART_BYTES).into_iter().map(|cut| text.len() + cut));
+                text += rest;
+            }
             let (is_last, is_change) = (text == file.text, !patches.is_empty() || !passages.is_empty());
             let mut edition = missed.clone().unwrap_or(Edition { ids: Vec::new(), ..held.edition });
             edition.ids.extend(&held.edition.ids);
             let mut next = Base {
                 fleet: self.destination.fleet.id.clone(),
                 peer: self.destination.key.clone(),
-                identity: base.identity.clone(),
+                identity: Some(held.identity.clone()),
+                unseen: Unseen::default(),
                 digest: if is_last { file.digest } else { digest(&text) },
                 text,
                 origins,
                 edition,
                 sent: is_change.then(|| Sent {
                     id: unused_id.take().unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
-                    version: Some(held.version),
+                    run: Some(self.destination.run),
                     inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
                     unix_seconds: since_1970().as_secs(),
+                    parts,
                 }),
             };
-            match self.save(&mut next, &patches, &passages).await {
+            match self.save(&mut next, held.version, &patches, &passages).await {
                 Ok(()) => {
                     (base, tries, has_changed) = (next, 0, has_changed | is_change);
                     findings.extend(found);
@@ -78,57 +96,81 @@ impl Importer<'_> {
                     _ => return Err(error),
                 },
             }
-            held = compare(self.destination.peer, &self.document(&base), None).await?;
+            held = compare(self.destination.peer, &base.document(self.name), None).await?;
         }
         let plain = if has_changed { Outcome::Changed } else { Outcome::Unchanged };
         Ok(warnings::of_merge(self.name, findings).map_or(plain, Outcome::Warning))
     }
 
-    /// Makes one edit. If that is saved, `next` is the file's base.
-    async fn save(&self, next: &mut Base, patches: &[Patch], passages: &[Passage]) -> Result<()> {
-        if next.sent.is_some() {
-            let bytes = serde_json::to_vec(&(patches, passages))?.len();
-            ensure!(bytes + MAX_LINE_BYTES < MAX_REQUEST_BYTES, Code::TooLarge.because("the edit is too large"));
+    /// Makes the edit of `next`. If that is saved, `next` is the file's base.
+    async fn save(&self, next: &mut Base, version: RevisionTag, patches: &[Patch], passages: &[Passage]) -> Result<()> {
+        if let Some(sent) = next.sent.clone() {
+            let edit =
+                json!({"id": sent.id, "run": sent.run, "base": version, "patches": patches, "passages": passages});
+            ensure!(edit.to_string().len() < MAX_REQUEST_BYTES, Code::TooLarge.because("the edit is too large"));
             self.with_bases(|bases| bases.propose(self.file, next))?;
+            let saved = self.post(next, "edits", &edit).await;
+            if saved.as_ref().is_err_and(|error| !Problem::may_pass(error)) {
+                self.with_bases(|bases| bases.withdraw(self.file))?;
+            }
+            note_edit(next, &sent, saved?);
+            for (id, bytes) in sent.parts(next.text.len()) {
+                let part = json!({"id": id, "run": sent.run, "text": next.text[bytes.clone()]});
+                let saved = self.post(next, "append", &part).await;
+                let ids = saved.map_err(|error| anyhow!("only some of it is in; import it again: {error:#}"))?;
+                note_part(next, bytes.start, ids);
+            }
         }
-        let sent = self.send(next, patches, passages).await;
-        if sent.as_ref().is_err_and(|error| !Problem::may_pass(error)) {
-            self.with_bases(|bases| bases.withdraw(self.file))?;
-        }
-        sent
+        self.with_bases(|bases| bases.accept(self.file, next))
     }
 
-    /// Sends the edit of a proposed base, and then accepts that.
-    async fn send(&self, proposed: &mut Base, patches: &[Patch], passages: &[Passage]) -> Result<()> {
-        if let Some(Sent { id, version, inserted, .. }) = proposed.sent.take() {
-            let path = format!("{}/edits", document_path(&self.document(proposed)));
-            let edit = json!({"id": id, "base": version, "patches": patches, "passages": passages});
-            let Saved { ids, .. } = self.destination.peer.post(&path, &edit).await?;
-            proposed.origins.resolve(ids.0.start.plus(ids.0.len.saturating_sub(inserted)));
-            proposed.edition.ids.push(ids);
-        }
-        self.with_bases(|bases| bases.accept(self.file, proposed))
+    async fn post(&self, base: &Base, request: &str, body: &Value) -> Result<Ids> {
+        let path = format!("{}/{request}", document_path(&base.document(self.name)));
+        Ok(self.destination.peer.post::<Saved>(&path, body).await?.ids)
     }
 
-    /// Finds out whether an edit that was never answered is saved, or else fails. If it is not, and the file still has the
-    /// same `bytes`, returns its id: the request may yet be on its way, and only one of that id takes effect.
+    /// Finds out how much of an edit that was never answered is saved, or else fails. If none is, and the file still has
+    /// the same `bytes`, returns its id: the request may yet be on its way, and only one of that id takes effect.
     pub(super) async fn finish_stopped_import(&self, bytes: &[u8]) -> Result<Option<String>> {
         let proposed = self.bases.map_or(Ok(None), |bases| bases.proposed(self.file))?;
         let Some(mut proposed) = proposed.filter(|it| it.fleet == self.destination.fleet.id) else { return Ok(None) };
         self.require_writable()?;
-        let Some(sent) = proposed.sent.clone() else { return self.send(&mut proposed, &[], &[]).await.map(|()| None) };
-        if proposed.peer == self.destination.key {
-            // The peer knows a saved edit by its id, and otherwise refuses a patch that fits no text.
-            let refusal = match self.send(&mut proposed, &[Patch(u32::MAX as usize, 0, "?".into())], &[]).await {
-                Err(error) if !Problem::may_pass(&error) => error.downcast::<Problem>()?,
-                answer => return answer.map(|()| None),
-            };
-            if !refusal.maybe_saved_before && since_1970().as_secs().abs_diff(sent.unix_seconds) < SECONDS_TO_RETRY {
-                self.with_bases(|bases| bases.withdraw(self.file))?;
-                return Ok(Some(sent.id).filter(|_| proposed.is_of(bytes)));
+        if let Some(sent) = proposed.sent.clone() {
+            match self.ask_after(&proposed, &sent, &sent.id).await? {
+                Fate::Saved(ids) => note_edit(&mut proposed, &sent, ids),
+                Fate::Unknown => return self.end_doubt(proposed, bytes).await.map(|()| None),
+                Fate::NotSaved => {
+                    self.with_bases(|bases| bases.withdraw(self.file))?;
+                    return Ok(Some(sent.id).filter(|_| proposed.is_of(bytes)));
+                }
+            }
+            for (id, part) in sent.parts(proposed.text.len()) {
+                match self.ask_after(&proposed, &sent, &id).await? {
+                    Fate::Saved(ids) => note_part(&mut proposed, part.start, ids),
+                    Fate::Unknown => return self.end_doubt(proposed, bytes).await.map(|()| None),
+                    Fate::NotSaved => {
+                        proposed.text.truncate(part.start);
+                        proposed.digest = digest(&proposed.text);
+                        break;
+                    }
+                }
             }
         }
-        self.end_doubt(Base { sent: None, ..proposed }, bytes).await.map(|()| None)
+        self.with_bases(|bases| bases.accept(self.file, &proposed)).map(|()| None)
+    }
+
+    async fn ask_after(&self, proposed: &Base, sent: &Sent, id: &str) -> Result<Fate> {
+        if proposed.peer != self.destination.key {
+            return Ok(Fate::Unknown);
+        }
+        let run = sent.run.map(|run| format!("&run={}", String::from(run))).unwrap_or_default();
+        let question = format!("{}/edits?id={id}{run}", document_path(&proposed.document(self.name)));
+        let refusal = match self.destination.peer.get::<Saved>(&question).await {
+            Err(error) if !Problem::may_pass(&error) => error.downcast::<Problem>()?,
+            answer => return answer.map(|saved| Fate::Saved(saved.ids)),
+        };
+        let is_recent = since_1970().as_secs().abs_diff(sent.unix_seconds) < SECONDS_TO_RETRY;
+        Ok(if is_recent && !refusal.maybe_saved_before { Fate::NotSaved } else { Fate::Unknown })
     }
 
     /// Texts cannot tell an edit that was never saved from one that a colleague has undone. That does not matter only if
@@ -140,9 +182,9 @@ impl Importer<'_> {
             "an earlier import of it may have been saved on a disk that is gone, and may yet come back; \
              wait until this peer has caught up, or go on with --force"
         );
-        let held = compare(peer, &self.document(&proposed), None).await?;
+        let held = compare(peer, &proposed.document(self.name), None).await?;
         if proposed.is_of(bytes) && held.text == proposed.text {
-            let base = Base { origins: Origins::of(&held.runs), edition: held.edition, ..proposed };
+            let base = Base { origins: Origins::of(&held.runs), edition: held.edition, sent: None, ..proposed };
             return self.with_bases(|bases| bases.accept(self.file, &base));
         }
         ensure!(
@@ -159,4 +201,15 @@ impl Importer<'_> {
         let bases = self.bases.filter(|bases| bases.is_writable());
         bases.map_or(Ok(()), change).with_context(|| format!("cannot write in {BASES}"))
     }
+}
+
+fn note_edit(base: &mut Base, sent: &Sent, ids: Ids) {
+    base.origins.resolve(ids.0.start.plus(ids.0.len.saturating_sub(sent.inserted)));
+    base.edition.ids.push(ids);
+    base.sent = None;
+}
+
+fn note_part(base: &mut Base, first_byte: usize, ids: Ids) {
+    base.origins.push(base.text[..first_byte].chars().count(), Origin::Saved(ids.0.start));
+    base.edition.ids.push(ids);
 }

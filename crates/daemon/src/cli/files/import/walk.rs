@@ -29,7 +29,8 @@ impl Walk {
     }
 
     pub fn notes(&self) -> impl Iterator<Item = String> {
-        self.left_out.iter().map(|(path, reason)| format!("note: {path:?} is left out, since {reason}"))
+        let left_out = self.left_out.iter().map(|(path, reason)| format!("note: {path:?} is left out, since {reason}"));
+        left_out.chain(self.unreadable.iter().map(|(path, error)| format!("cannot read the folder {path:?}: {error}")))
     }
 
     fn enter(&mut self, root: &Dir, folder: &Path, bases: Option<&Bases>) -> io::Result<()> {

@@ -43,8 +43,18 @@ pub fn erased(name: &str, base: Option<&Base>, held: &Compared, file: &str) -> O
     Some(format!("replacing {name} erases {} {whose}: {}", count(lines.len(), "line"), quoted(&lines)))
 }
 
-pub fn quoted(lines: &[&str]) -> String {
-    some_of(lines.iter().map(|line| match line.char_indices().nth(MAX_QUOTED_CHARS) {
+pub fn overruled(name: &str, lines: &[String]) -> Option<String> {
+    (!lines.is_empty()).then(|| {
+        format!(
+            "others have changed {name} since your editor may have loaded it, so your save does not undo that for {}; \
+             use `driftline edit` if it should",
+            quoted(lines)
+        )
+    })
+}
+
+fn quoted(lines: &[impl AsRef<str>]) -> String {
+    some_of(lines.iter().map(AsRef::as_ref).map(|line| match line.char_indices().nth(MAX_QUOTED_CHARS) {
         Some((end, _)) => format!("\"{}…\"", &line[..end]),
         None => format!("\"{line}\""),
     }))

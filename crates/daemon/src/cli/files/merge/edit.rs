@@ -22,7 +22,9 @@ struct Splice {
 /// Each region has its change. `origins` are those of the base, and of the document.
 pub(super) fn of(texts: &Texts, origins: (&Origins, &Origins), regions: &[Region], changes: &[Change]) -> Merged {
     let splices = splices(texts, regions, changes);
+    let ends = (texts.document.text.len(), texts.file.count());
     Merged {
+        is_at_the_end: splices.last().is_some_and(|it| !it.typed.is_empty() && (it.bytes.end, it.typed.end) == ends),
         patches: patches(&splices),
         passages: passages(texts, origins.1, changes, &splices),
         origins: next_origins(texts, origins, regions, changes, &splices),

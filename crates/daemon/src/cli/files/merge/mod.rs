@@ -24,6 +24,8 @@ pub struct Merged {
     /// All deletes come first, so that what is inserted takes the edit's last ids.
     pub patches: Vec<Patch>,
     pub passages: Vec<Passage>,
+    /// It puts the file's last line at the document's end.
+    pub is_at_the_end: bool,
     /// Of the file's text, once the edit is saved.
     pub origins: Origins,
     /// Each with its line in the merged text, counted from 1.

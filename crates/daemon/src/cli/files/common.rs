@@ -48,18 +48,23 @@ impl Stretch {
     }
 }
 
-/// Pairs of equal tokens.
+/// Pairs of equal tokens. Those that each side has just once are paired first, as in patience diff. Otherwise, where all
+/// sections have the same lines, to drop the first and add one at the end would look like changing every heading.
 pub fn common<T: Hash + Eq>(old: &[T], new: &[T]) -> Vec<Pair> {
-    with_common_ends(old, new, |old, new| {
+    let head = old.iter().zip(new).take_while(|(a, b)| a == b).count();
+    let (rest, mut pairs) =
+        (Stretch { old: head..old.len(), new: head..new.len() }, Vec::from_iter((0..head).zip(0..)));
+    if !rest.is_one_sided() {
         let mut numbers = HashMap::new();
-        let [old, new] = [old, new].map(|tokens| {
+        let [old, new] = [&old[head..], &new[head..]].map(|tokens| {
             Vec::from_iter(tokens.iter().map(|token| {
                 let next = numbers.len() as u32;
                 *numbers.entry(token).or_insert(next)
             }))
         });
-        cut(&old, &new, &PASSAGES)
-    })
+        pairs.extend(cut(&old, &new, &PASSAGES).into_iter().map(|pair| rest.place(pair)));
+    }
+    pairs
 }
 
 /// Pairs of places whose key each side has just once, by their old places.
@@ -108,7 +113,7 @@ fn with_common_ends<T: Eq>(old: &[T], new: &[T], between: impl FnOnce(&[T], &[T]
 }
 
 fn cut(old: &[u32], new: &[u32], passages: &[usize]) -> Vec<Pair> {
-    if old.len().max(new.len()) <= WINDOW {
+    if old.len().max(new.len()) <= WINDOW && passages != PASSAGES {
         return myers(old, new);
     }
     let Some((&len, longer)) = passages.split_first() else { return slide(old, new) };

@@ -139,6 +139,31 @@ fn a_change_goes_to_its_own_line_among_twins() {
 }
 
 #[test]
+fn a_change_stays_under_its_heading_where_sections_have_the_same_lines() {
+    for (title, rule, gap) in [("", "## ", "\n"), ("# Huts\n\n", "", "\n"), ("", "---\n", "\n"), ("", "", "")] {
+        // A capital stands for a section whose food has run out.
+        let huts = |names: &str, none: &str| {
+            let section = |name: char| {
+                let (food, name) = (if name.is_uppercase() { none } else { "ok" }, name.to_ascii_lowercase());
+                format!("{rule}Hut {name}\nfuel: ok\nfood: {food}\nradio: ok\n{gap}")
+            };
+            title.to_owned() + &String::from_iter(names.chars().map(section))
+        };
+        for [theirs, file, both] in
+            [["aBc", "bcd", "Bcd"], ["abC", "bcd", "bCd"], ["Abc", "dab", "dAb"], ["aBc", "ab", "aB"]]
+        {
+            check(&huts(theirs, "{ok|none}"), &huts(file, ""), &huts(both, "none"), &[]);
+        }
+    }
+}
+
+#[test]
+fn a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another() {
+    let [ice, stove, rope] = ["ice", "stove", "rope"].map(|it| format!("## {it}\n\nMind the {it}.\n\nWARNING\n\n"));
+    check(&format!("{{{ice}|{stove}}}End\n"), &format!("{rope}{ice}End\n"), &format!("{rope}{stove}End\n"), &[]);
+}
+
+#[test]
 fn a_rule_is_not_taken_for_its_twin() {
     check("{---\nHut a\n|}---\nHut b\n", "---\nHut a\n", "", &[(Beside, 1)]);
     check("{---\nHut a\n|}---\nHut b\n", "===\nHut a\n---\nHut b\n", "===\nHut a\n---\nHut b\n", &[(Conflict, 1)]);

@@ -1,10 +1,10 @@
 # `import` changed the twin of a step that repeats in a renumbered list
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_renumbered_step_is_not_taken_for_its_twin`, `a_step_with_a_label_that_could_be_its_twin_is_kept_in_both_wordings_and_named` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `a_change_goes_to_its_own_line_among_twins` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Two steps both read "Shut valve A now", and a colleague put a step first. A change to the second went into the first, in silence.
 An independent reader found it: in random lists of 60 steps that repeat, 1,120 of 24,000 were taken for another.
@@ -40,3 +40,5 @@ where it had in 852, always with a warning. In 1,848 of them the file had not to
 
 **Tested from outside, at e0891bb8.** The two histories do give one file, so the claim holds. With a member away, steps with labels and two equal neighbours were named.
 But "1. Pump, 2. Pump, 3. Stop" made "1. Pump, 2. Stop" was not, though a late edit to either "Pump" is as unsure.
+
+**Now.** [Import by lines](../import-by-lines.md) knows by ids which step a colleague has renumbered. A file still cannot say which of two equal lines is which, so a step that it renumbers to its twin's very text counts as unchanged: see docs/limits.md.

@@ -1,10 +1,10 @@
 # `import` doubled a row of readings in which two people had changed different words
 
 - Class: promise
-- State: partly mended
+- State: mended
 - Found by: the check from outside
 - Cases: none
-- Test: `two_changes_to_a_row_merge_if_it_has_kept_its_time_and_its_place`, `known_issue_a_numbered_row_that_both_sides_changed_stands_twice` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `two_wordings_of_a_line_both_stay_whole_as_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** In the story `imports`. A colleague made "11:00 -11.0 4 ok" end in "iced", and the file changed the column to -11.5. The row stood
 twice, with a warning. The old merge gave "11:00 -11.5 4 iced". And a corrected last row could put the file's new rows before a colleague's.
@@ -27,3 +27,5 @@ To merge contested rows by their labels, with a warning, was [tried and taken ou
 **Independent reading.** Ran six swaps, shifts and renumberings through the merge before and after. Only [a swap of two rows](import-took-swapped-rows-for-corrected.md) had become worse.
 
 **Tested from outside, at e0891bb8.** The claim holds for rows whose labels may have moved. Two changes to a row with a time merged in a table of 4,000. But [lines that only one side changed](import-takes-a-rule-for-its-twin.md) now stand twice far more often.
+
+**Now.** [Import by lines](../import-by-lines.md) makes this the intended result for every row: both wordings, as a conflict that one click settles. The manual no longer promises a merge within a line.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_drops_an_entry_in_the_place_of_a_stub`
-- Test: `a_first_entry_in_the_place_of_a_stub_counts_twice_and_any_line_that_both_replaced_is_named` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `the_same_change_counts_once` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Two people each replaced "(none yet)" with "Took 1 drum." It stood once, with no warning.
 
@@ -19,3 +19,5 @@ corrected alike, which is promised to stand once. So it does, with the warning: 
 **Independent test.** At 14990764 any last line in brackets passes for a stub. If both sides correct "(see page 4)" to "(see page 4).", it stands twice, and is named. At 88f13e35 it stood once.
 
 **Since then** [it stands once again](import-doubled-a-correction-in-brackets.md).
+
+**Now.** [Import by lines](../import-by-lines.md) does not guess that a line is a stub. The same replacement counts once, and is always named.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_drops_an_entry_above_an_empty_last_line`
-- Test: `empty_lines_beyond_an_entry_do_not_make_it_count_once` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Two people added the same entry above a log's empty last line. It stood once, with a warning.
 

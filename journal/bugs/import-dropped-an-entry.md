@@ -1,10 +1,10 @@
 # `import` dropped a log entry that read like part of a colleague's
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: the audits of 0d7b917
 - Cases: `import_drops_a_log_entry`
-- Test: `an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** A colleague added "Hut A: / All well.", and the file "All well." The log had only theirs, and `import` said "no changes".
 
@@ -30,3 +30,5 @@ which in the middle of a text looks no different from two entries: `known_issue_
 
 **Tested from outside, at e0891bb8.** An entry that was also typed here is kept, and the two stories with the same bytes cannot be told apart. Three others could be, and have since been mended: [a file that equals an old one](import-took-a-file-for-a-copy-of-an-old-one.md),
 [an empty last line](import-dropped-an-entry-above-an-empty-line.md), and ["(none yet)"](import-dropped-a-first-entry.md). A title that both added now stands twice, with a warning.
+
+**Now.** [Import by lines](../import-by-lines.md) keeps twice whatever both sides have added, in the middle as a conflict. The record of imported files has gone, so two copies of one file now double their new lines, with a warning.

@@ -1,10 +1,10 @@
 # `import` changed a form that had got another name, with no warning
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_fills_in_a_form_whose_name_has_grown`
-- Test: `so_is_a_change_to_the_only_form`, `the_only_form_is_named_though_just_its_number_has_changed`, `or_its_heading_has_only_grown_or_has_no_mark`, `known_issue_a_list_is_not_named_if_just_its_number_has_changed` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** A colleague made "## Crane" of "## Boat", and the file made "fuel: LEAK" of "fuel: ok" below it. The leak became the crane's, unnamed.
 
@@ -20,3 +20,5 @@
 Above other lines they do not, since that is how [the date of a list](import-doubled-a-job-in-a-plain-list.md) changes, or its first entry. To name those too would fail `a_list_merges_though_its_title_or_its_first_job_is_new`, whose texts have the very same shape.
 
 **Independent reading.** On a real peer, a reworded heading is named also with CRLF and in Chinese, and 1,489 random merges ran with no error. [One further up was not](import-heeds-only-the-nearest-heading.md), which is mended.
+
+**Now.** [Import by lines](../import-by-lines.md) makes a conflict of any change right below a line that a colleague has changed, if only by a number. It looks no further up: see docs/limits.md.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page's last fixes
 - Cases: `import_fills_in_a_part_of_another_form`
-- Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`, and `or_its_name_stands_further_up` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `import_fills_in_a_part_of_another_form` in `rigs/cases/sections.py`
 
 **How it showed.** A colleague made "# Crane" of "# Boat", and the file made "fuel: LEAK" of "fuel: ok" under "## Engine" below it. Nothing was named.
 Nor is it if the form's name is a field, as in "name: Boat", or has no `#` and an empty or a ruled line below it, or if the changed line is just a figure under an item.
@@ -20,3 +20,5 @@ Nobody but its author has tried the fix.
 
 **Independent reading.** Its case holds, and so does a form with CRLF and a heading in Chinese. In 606 merges on a real peer, most of them random, no text differed from before, and 221 had a warning where 207 had.
 One line is no longer named: a field below an empty first line that the other side filled. A ruled title above another ruled title is not seen, as said above.
+
+**Now.** [Import by lines](../import-by-lines.md) knows no headings, and has given up this warning on purpose. The text is as before, and as typing in the page would leave it. It is in docs/limits.md, and the case demands only that text.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: none
-- Test: `a_colleagues_lines_that_go_on_with_the_section_stay_first` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** A colleague added "10:00 Boat out", an empty line and "10:30 Snow". The file's "11:00 Boat back" went before all of it, with no warning. A colleague's indented note came to stand under the file's new item.
 
@@ -16,3 +16,5 @@
 None is wrong and unnamed, where 1,064 were. 534 are wrong and named, and 321 that were right have a new warning.
 
 **Independent test.** On a real peer, the log above keeps its order and is named, as do logs with dates or padded times. But [a line that is indented further](import-takes-a-deeper-line-for-a-note.md) jumped ahead unnamed, and is now named.
+
+**Now.** [Import by lines](../import-by-lines.md) no longer orders additions by heading or indentation. The colleague's come first, and the place is always named.

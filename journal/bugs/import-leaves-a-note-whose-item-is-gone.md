@@ -1,10 +1,10 @@
 # `import` leaves a note under another item if its own has been moved or dropped
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_leaves_a_note_whose_item_is_gone`
-- Test: `a_note_that_has_lost_its_item_is_named`, `known_issue_a_note_does_not_move_with_its_item` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** The file added an indented "DO NOT USE" under "- Boat", which a colleague had moved or deleted. It stood under "- Mast", with no warning. So it does under a colleague's new item in a list with empty lines between the items.
 
@@ -15,3 +15,5 @@
 **Cost.** More warnings. No text changes. A line with no letters is taken for padded figures, and is not named.
 
 **Independent test.** Of 250 random merges of lists on a real peer, none lost the note, and each whose item was dropped or moved alone was right or named. It was not named [if another item takes that place](import-hands-a-note-to-another-item.md), or if only the item's first line goes and the note follows its other lines. Now it is.
+
+**Now.** [Import by lines](../import-by-lines.md) makes a conflict of a line whose upper neighbour has gone, also if that is heard of later. The note is not moved.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients
 - Cases: `import_adds_to_a_colleagues_entry`, `import_adds_to_a_section_that_has_moved`, `import_puts_a_colleagues_line_under_its_new_heading`, `import_puts_its_entry_before_an_earlier_one`
-- Test: `a_line_that_is_added_to_the_last_section_stays_above_a_colleagues_new_one`, `a_line_that_is_added_to_a_section_stays_under_its_heading_or_is_named`, `a_correction_beside_two_additions_changes_neither_their_headings_nor_the_order_of_their_times` in `crates/daemon/src/cli/files/merge/tests/strays.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** The file added "- DO NOT USE" to "## Boat", the last section, and a colleague began "## Crane". The line ended up under Crane, with no warning. It also stayed behind if the other side
 had moved or dropped its section. And a correction beside two additions could put a colleague's line under the file's new heading, or 11:00 before 10:00.
@@ -20,3 +20,5 @@ After the merge, each addition is named that has lost both the line above it and
 and has an empty line or a `#` further down, the file's lines go before all of it, with no warning. That put 11:00 before 10:00, and a colleague's indented note under the file's new item. As at 88f13e35, the file's indented note can also end up under a colleague's new item.
 
 **Since then** [that fault](import-jumped-ahead-of-a-colleagues-lines.md) and [the note](import-put-a-note-under-another-item.md) have been mended.
+
+**Now.** [Import by lines](../import-by-lines.md) no longer orders additions by heading or indentation. The colleague's come first, and the place is always named.

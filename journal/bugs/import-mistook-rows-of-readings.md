@@ -1,10 +1,10 @@
 # `import` of a changed column mistook the rows of a table, or typed them anew
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent reader
 - Cases: none
-- Test: `rows_keep_their_characters_when_a_column_of_readings_changes`, `known_issue_readings_that_have_all_shifted_by_a_row_take_its_characters_along` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** An independent reader changed one column in tables of 2,000 rows that begin with a date and a time. Of 20,000 rows, 1,102 were taken
 for others and 18,883 found no partner, so that a late correction would land in the wrong row.
@@ -28,3 +28,5 @@ has files with two histories each, and demands both warnings.
 **Independent reading.** The claim holds: the two tables differ only in a word, whose meaning the merge cannot know. Three random tables of 100,000 rows that toggle merged in a second.
 
 **Tested from outside, at e0891bb8.** The claim holds. Readings that moved up a row were named while a member was away. Two changed columns of 4,000 rows came out right beside a colleague's change, though they are now more than one edit holds.
+
+**Now.** [Import by lines](../import-by-lines.md) pairs no two rows that differ. A row that both sides changed stands in both wordings, as a conflict.

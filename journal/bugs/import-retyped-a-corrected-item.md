@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `an_item_of_one_word_that_is_corrected_keeps_its_box`, `new_words_in_a_row_bring_their_own_spaces` in `crates/daemon/src/cli/files/diff.rs`
+- Test: `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` in `crates/daemon/tests/processes/import_conflicts.rs`
 
 **How it showed.** The file made "- [ ] Radio" of "- [ ] Radoi" while a colleague's tick was on its way. The next line then began with "x". And a numbered job in the place of one that a colleague had struck still became "Order240l drums".
 
@@ -15,3 +15,5 @@
 **Cost.** A line that shares a word still loses that word, and its end, to a late delete, as it would if it had been changed by hand.
 
 **Independent reading.** Ten imports on real peers with a late edit each, before the fixes and after. The numbered job keeps its spaces. [A late edit among the retyped words moves behind them](late-edit-leaves-text-that-was-typed-anew.md), and an item of two words still loses its tick; that is open.
+
+**Now.** [Import by lines](../import-by-lines.md) types a changed line anew, whole. A late edit to it is a conflict, which every reader sees.

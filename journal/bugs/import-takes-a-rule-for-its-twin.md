@@ -1,10 +1,10 @@
 # `import` took one `---` rule for another
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named`, `a_change_to_a_rule_that_could_be_its_twin_is_kept_beside_it_and_named` in `crates/daemon/src/cli/files/merge/tests/mod.rs`, `sections_come_out_whole_and_as_they_were_meant_or_are_named` in `crates/daemon/src/cli/files/merge/tests/sections.rs`
+- Test: `a_rule_is_not_taken_for_its_twin` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** Each section begins with a rule, and each side drops another section. One rule is left over, with no warning. A change to the rule of a section that the other side has dropped can go to the next rule.
 
@@ -22,3 +22,5 @@ Two conventions limit the choices, and the manual states both. A line with words
 **Cost.** Where all sections look alike and both sides add, drop or change some, about 27 in 100 merges that have one right answer got a warning at e0891bb8, where about 8 did. For the time, see [the split section](import-split-a-new-section.md).
 
 **Tested from outside, at e0891bb8.** That a text cannot say whose a rule is holds, but the wrong text is only named, so this is partly mended. The fix also doubted too much, and [was quadratic](import-was-quadratic-beside-a-long-word.md).
+
+**Now.** [Import by lines](../import-by-lines.md) knows by ids which rule a colleague has dropped, and both examples come out right. Which of two equal rules a file has dropped cannot be known: see docs/limits.md.

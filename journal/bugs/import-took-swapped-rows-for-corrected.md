@@ -1,10 +1,10 @@
 # `import` put a colleague's change on the wrong row, if two rows had swapped their times
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent reader
 - Cases: none
-- Test: `two_changes_to_a_row_do_not_merge_if_it_has_swapped_times_with_another`, `nor_if_an_unchanged_row_stands_between_the_two`, `known_issue_rows_that_have_swapped_times_leave_their_characters_behind` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/cli/files/merge/tests.rs`
 
 **How it showed.** An independent reader swapped the tanks of "10:00 tank 1 open" and "11:00 tank 2 open", while a colleague shut tank 1. The merge gave
 "10:00 tank 2 shut", with no warning. Until [rows were known by their times](import-doubles-a-row-that-both-changed.md), both wordings had been kept and named.
@@ -25,3 +25,5 @@ has files with two histories each, and demands both warnings.
 Each was named, and no other result was wrong.
 
 **Tested from outside, at e0891bb8.** The claim holds: a swap is the text of two corrections. On real peers the swapped rows were named while a member was away.
+
+**Now.** [Import by lines](../import-by-lines.md) pairs no two rows that differ. The colleague's rows and the file's both stand, as a conflict.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_is_quadratic_beside_a_long_word`
-- Test: `many_lines_are_dropped_before_a_long_word_in_good_time` in `crates/daemon/src/cli/files/merge/tests/mod.rs`
+- Test: `import_is_quadratic_beside_a_long_word` in `rigs/cases/imports.py`
 
 **How it showed.** To drop 20,000 lines before a word of 300 KB took 32 to 61 s, where it had taken 0.4 s.
 

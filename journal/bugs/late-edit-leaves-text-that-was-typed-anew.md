@@ -1,10 +1,10 @@
 # A late edit within text that `import` typed anew lands behind it, and can run into the next line
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: an independent tester of the last fixes for imports, lists and addresses
 - Cases: none
-- Test: `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them`, `known_issue_a_late_addition_to_a_line_that_is_typed_anew_runs_into_the_next` in `crates/daemon/src/cli/files/placing.rs`, `a_late_word_stays_behind_two_that_an_import_corrected_and_their_line_is_named` in `crates/daemon/tests/processes/files.rs`
+- Test: `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` in `crates/daemon/tests/processes/import_conflicts.rs`
 
 **How it showed.** On real peers, with a colleague's edit still on its way. The file put "Order drums" in the place of "Dig out door", and the line that the colleague had added after it became "Fix mastCheck radio".
 Where the file changed both words of an item, a tick went to the start of the next line. Where it made "11 31" of "10 30", a "20" between the two came last. No character is lost, but nothing was reported.
@@ -24,3 +24,5 @@ A late tick still leaves an item whose words have all changed, which may be anot
 An edit from a member that is in contact, but whose link is slow, gets no warning.
 
 **Tested from outside, at e0891bb8.** That no place suits a whole line holds for this text engine: to move the end before the line, or into the next, fails one of the three edits too.
+
+**Now.** [Import by lines](../import-by-lines.md) seals each line that it types anew. The late edit lands where it did, but every reader sees a conflict there, whether or not its author was in contact.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `late_edit_takes_the_digit_that_an_import_corrected`
-- Test: `a_late_line_takes_no_word_of_one_character` in `crates/daemon/src/cli/files/placing.rs`
+- Test: `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` in `crates/daemon/tests/processes/import_conflicts.rs`
 
 **How it showed.** The file made "SE 7" of "NW 5". A late line "Drums left: 1" then read "Drums left: 17".
 
@@ -13,3 +13,5 @@
 **Fix.** That fix is undone: a phrase is one patch again.
 
 **Cost.** The late word lands behind the phrase again.
+
+**Now.** [Import by lines](../import-by-lines.md) types a changed line anew, whole. A late edit to it is a conflict, which every reader sees.

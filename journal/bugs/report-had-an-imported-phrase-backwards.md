@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `report_of_an_import_has_its_words_backwards`
-- Test: `a_phrase_is_sent_in_the_order_in_which_it_is_read` in `crates/daemon/src/cli/files/placing.rs`
+- Test: `report_of_an_import_has_its_words_backwards` in `rigs/cases/imports.py`
 
 **How it showed.** A removed laptop imported "never start this pump" in the place of four other words. Its report read "pump this start never".
 

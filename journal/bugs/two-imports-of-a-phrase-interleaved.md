@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `two_imports_of_a_phrase_interleave`
-- Test: `two_imports_of_a_phrase_each_stay_whole` in `crates/daemon/src/cli/files/placing.rs`
+- Test: `two_imports_of_a_phrase_interleave` in `rigs/cases/imports.py`
 
 **How it showed.** Two peers that were apart each imported other words for one phrase, and got "alwaysnever  drainstart  boththis  pumptanks".
 

@@ -369,6 +369,7 @@ export interface Listed {
   live_bytes: number;
   markers: number;
   name: string;
+  version: Version;
 }
 
 export interface Loss {

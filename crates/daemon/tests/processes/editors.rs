@@ -119,21 +119,23 @@ async fn a_mirror_follows_new_files_names_the_trash_and_a_restart() {
 
 #[tokio::test]
 async fn a_stale_buffer_in_vim_undoes_nobodys_work_though_the_mirror_is_killed() {
-    for by_rename in ["yes", "no"] {
+    for in_place in ["yes", "no"] {
         let [ada] = fleet(["ada"], "Fuel 40\n\nCrew 6\nRamp open\n").await;
         let first = mirror(&ada);
         has(&ada, "work/log", Some("Fuel 40\n\nCrew 6\nRamp open\n")).await;
         let mut vim = Command::new("env");
-        let vim = Running(vim.args(VIM.split(' ')).arg(ada.path("work/log")).stdin(Stdio::piped()).spawn().unwrap());
-        vim.type_in(&format!("set backup backupskip= backupcopy={by_rename}|1s/40/39/|w!"));
+        let vim = Running(
+            vim.args(VIM.split(' ')).arg("log").current_dir(ada.path("work")).stdin(Stdio::piped()).spawn().unwrap(),
+        );
+        // Once its buffer has another name, vim does not ask before it writes over a file that has changed.
+        vim.type_in(&format!("set backup backupskip= backupcopy={in_place}|file buffer|1s/40/39/|w! log"));
         ada.shows("Fuel 39\n\nCrew 6\nRamp open\n").await;
         let edit = json!({"id": "x", "patches": [[14, 1, "7"], [16, 10, "Gale\n"]]});
         ada.client().post::<Saved>("/v1/docs/log/edits", &edit).await.unwrap();
         has(&ada, "work/log", Some("Fuel 39\n\nCrew 7\nGale\n")).await;
         drop(first);
         for fuel in [38, 37] {
-            // It asks whether to write over the change.
-            vim.type_in(&format!("1s/3./{fuel}/|w!\ny"));
+            vim.type_in(&format!("1s/3./{fuel}/|w! log"));
             let (_next, text) = (mirror(&ada), format!("Fuel {fuel}\n\nCrew 7\nGale\n"));
             has(&ada, "work/log", Some(&text)).await;
             assert_eq!(everything(&ada).await, [("log".into(), text)]);

@@ -101,7 +101,7 @@ pub fn rising(pairs: &[Pair]) -> Vec<Pair> {
 /// The start is taken first, so that what is added among lines that repeat counts as added after them.
 fn with_common_ends<T: Eq>(old: &[T], new: &[T], between: impl FnOnce(&[T], &[T]) -> Vec<Pair>) -> Vec<Pair> {
     let head = old.iter().zip(new).take_while(|(a, b)| a == b).count();
-    let tail = old[head..].iter().rev().zip(new[head..].iter().rev()).take_while(|(a, b)| a == b).count();
+    let tail = common_tail(&old[head..], &new[head..]);
     let middle = Stretch { old: head..old.len() - tail, new: head..new.len() - tail };
     let mut pairs = Vec::from_iter((0..head).zip(0..));
     if !middle.is_one_sided() {
@@ -112,12 +112,17 @@ fn with_common_ends<T: Eq>(old: &[T], new: &[T], between: impl FnOnce(&[T], &[T]
     pairs
 }
 
+fn common_tail<T: Eq>(old: &[T], new: &[T]) -> usize {
+    old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count()
+}
+
 fn cut(old: &[u32], new: &[u32], passages: &[usize]) -> Vec<Pair> {
     if old.len().max(new.len()) <= WINDOW && passages != PASSAGES {
         return myers(old, new);
     }
     let Some((&len, longer)) = passages.split_first() else { return slide(old, new) };
-    let mut anchors = rising(&unique(old.windows(len), new.windows(len)));
+    let tail = common_tail(old, new);
+    let mut anchors = rising(&unique(old[..old.len() - tail].windows(len), new[..new.len() - tail].windows(len)));
     // One line that has moved far must not take the place of all the repeating lines that it has passed.
     let follows = |(a, b): Pair, (c, d): Pair| (c - a).abs_diff(d - b) <= WINDOW;
     if let [only] = anchors[..]

@@ -541,6 +541,8 @@ pub enum Lost {
     /// This edit was sent again when the peer had said that it was not saved. Edits that the peer had forgotten have come
     /// back since, and the first try may be one of them.
     MaybeDoubled(Span),
+    /// A neighbour with the same edits had another text. This is the one that was shown here.
+    Differed(String),
 }
 
 /// What a machine's clocks show if it has been reverted to a snapshot with its memory.

@@ -114,8 +114,6 @@ pub enum Cause {
     CopiedDisks,
     /// The same, and they all have. But a removed peer, or one that the copies never met, may know more.
     CopiedCouncil,
-    /// The same, and one has brought a newer ledger. A newcomer that even that lacks has a minute to call.
-    AwaitsNewcomers,
 
     /// Nobody in contact seems to hold all of the newest cut. They may, and it is written off if none does.
     CutLost,
@@ -175,9 +173,7 @@ impl Cause {
     /// What an operator can do about it.
     pub fn remedy(self) -> Remedy {
         match self {
-            Cause::CatchingUp { .. } | Cause::BacklogElsewhere | Cause::LockedOut | Cause::AwaitsNewcomers => {
-                Remedy::Patience
-            }
+            Cause::CatchingUp { .. } | Cause::BacklogElsewhere | Cause::LockedOut => Remedy::Patience,
             Cause::OutOfContact | Cause::NoMemberInReach | Cause::NoSuccessor => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,

@@ -70,6 +70,7 @@ export function History({ epochs }: { epochs: Epoch[] }) {
 
 function describe({ event, by, reason, names: who }: Epoch): string {
   if (event === "founded") return `${names(who)} founded the fleet`;
+  if (event === "replaced") return `${names(who)} went on from another folder`;
   if (event === "joined" || event === "returned") return `${names(who)} ${event}`;
   return `${by ?? "The fleet’s policy"} ${event} ${names(who)}${reason ? `: “${reason}”` : ""}`;
 }

@@ -93,7 +93,8 @@ export type FromPeer =
       type: "error";
     };
 
-export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "maybe-doubled" | "undeleted";
+export type LossKind =
+  "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "maybe-doubled" | "undeleted" | "differed";
 
 export type ReorderingKind = "swapped" | "guessed";
 
@@ -236,7 +237,7 @@ export interface Epoch {
   at: number;
   by: string | null;
   epoch: number;
-  event: "founded" | "joined" | "returned" | "removed" | "retired" | "revoked" | "restored" | "lost";
+  event: "founded" | "joined" | "returned" | "removed" | "retired" | "revoked" | "restored" | "lost" | "replaced";
   keys: string[];
   names: string[];
   reason: string;

@@ -39,6 +39,7 @@ pub enum LossKind {
     Doubled,
     MaybeDoubled,
     Undeleted,
+    Differed,
 }
 
 impl Loss {
@@ -68,6 +69,7 @@ impl Loss {
             Lost::Records => (LossKind::Records, None, String::new()),
             Lost::Doubled(_) => (LossKind::Doubled, None, String::new()),
             Lost::MaybeDoubled(_) => (LossKind::MaybeDoubled, None, String::new()),
+            Lost::Differed(text) => (LossKind::Differed, None, text),
             Lost::Undeleted(text) => (LossKind::Undeleted, None, text),
         };
         let detail = match kind {
@@ -83,6 +85,10 @@ impl Loss {
             LossKind::Doubled => "The same edit was saved twice under one id. If one was a retry, delete one copy.",
             LossKind::MaybeDoubled => {
                 "This was sent again before the peer knew that its disk was old. If it stands twice, delete one copy."
+            }
+            LossKind::Differed => {
+                "Another peer had a different text for the same edits, as after a virtual machine is reverted. This is \
+                 what it read here. Enter again whatever the others lack."
             }
             LossKind::Undeleted => {
                 "A disk, here or elsewhere, was damaged or lost. This text had been deleted, and came back."

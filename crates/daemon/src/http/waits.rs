@@ -148,9 +148,6 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::CopiedCouncil => {
             "most voters' data was copied, moved or lost, so the council may lack what it once decided".into()
         }
-        Cause::AwaitsNewcomers => {
-            "most voters' data was copied, moved or lost, so the council gives any newcomer a minute to call".into()
-        }
         Cause::PolicyLimit => {
             format!("the policy will not remove {them}, since it never removes more than a quarter of the members")
         }

@@ -98,7 +98,9 @@ impl Installing {
             };
         }
         reports.report_own_written_off(env, documents, doc, &base, at.index, &purged.cut);
-        documents.catalog[doc].fetch = Fetch::Difference;
+        if let Fetch::Replacement(_) = std::mem::replace(&mut documents.catalog[doc].fetch, Fetch::Difference) {
+            reports.losses.report_difference(env, documents, doc);
+        }
         if purged_here.index > purged.index {
             base.purge(&purged_here.cut);
         }
@@ -220,10 +222,11 @@ fn purge_for(
     form: Form,
 ) -> Result<Option<Checkpoint>, Unfit> {
     let (meta, level) = (&documents.catalog[doc], documents.level(doc).index);
+    let is_a_replacement = matches!(meta.fetch, Fetch::Replacement(_)) && at.index == level;
     let hides = documents.previews.get(doc).is_some_and(|it| it.at.index == at.index && !it.hidden.is_empty());
     if form.is_preview() && at.index <= documents.shown(doc).index && !(hides && form == Form::PreviewImage) {
         return Ok(None);
-    } else if !form.is_preview() && at.index <= level && !meta.is_damaged() {
+    } else if !form.is_preview() && at.index <= level && !meta.is_damaged() && !is_a_replacement {
         documents.catalog[doc].fetch = Fetch::Difference;
         return Ok(None);
     }

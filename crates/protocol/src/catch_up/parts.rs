@@ -150,7 +150,7 @@ impl Label {
         let Some(doc) = documents.catalog.find(&self.doc) else { return false };
         let meta = &documents.catalog[doc];
         match self.brings {
-            Brings::Base(at) if meta.is_damaged() || meta.fetch == Fetch::WholeBase => at < meta.least_base(),
+            Brings::Base(at) if meta.is_damaged() || meta.fetch != Fetch::Difference => at < meta.least_base(),
             Brings::Base(at) => at <= documents.level(doc).index,
             Brings::Change(ids) => documents.holds(doc, ids),
         }

@@ -106,22 +106,18 @@ impl Confirmation {
 
     /// For a majority that may have forgotten. If it knows that it has, removed peers count too. They cannot answer, and
     /// must bring a ledger in which they are back. A copy's contacts may also lack those who joined later, so
-    /// among copies no number of answers will do, unless somebody has brought a ledger that is newer than all of them.
-    /// Even that may lack a newcomer, which is given time to call and prove its admission.
-    fn has_enough_witnesses(&mut self, turn: &mut Turn, log: &RaftLog, respondents: &[PeerId]) -> Result<(), Reason> {
+    /// among copies no number of answers will do. Only an operator can know that nobody is missing.
+    fn has_enough_witnesses(&self, turn: &mut Turn, log: &RaftLog, respondents: &[PeerId]) -> Result<(), Reason> {
         turn.knows_every_contact()?;
         let roster = turn.ledger.roster();
         let silent = respondents.iter().copied().filter(|respondent| !self.answers.contains_key(respondent));
         let (members, removed): (Vec<_>, Vec<_>) = silent.partition(|&peer| roster.is_member(peer));
-        let copied_at = self.answers.values().filter_map(|answer| answer.copied_at).chain(turn.copied_at).max();
-        let may_lack_more = !removed.is_empty() || copied_at >= Some(turn.ledger.position());
+        let may_lack_more = !removed.is_empty() || turn.is_copy || self.answers.values().any(|answer| answer.is_copy);
         let is_lost = self.is_majority(turn, log, Memory::Lost);
         if !members.is_empty() {
             Err(Cause::CopiedDisks.about_peers(roster, members))
         } else if may_lack_more && is_lost {
             Err(Cause::CopiedCouncil.into())
-        } else if copied_at.is_some() && is_lost && !self.has_waited(turn) {
-            Err(Cause::AwaitsNewcomers.into())
         } else {
             Ok(())
         }
@@ -215,14 +211,14 @@ impl Confirmation {
 pub(super) fn memory_of(turn: &Turn, log: &RaftLog) -> Memory {
     match log.storage_id {
         Some(storage_id) if storage_id == turn.storage_id => Memory::Doubtful,
-        None if !log.was_emptied && turn.copied_at.is_none() => Memory::Blank,
+        None if !log.was_emptied && !turn.is_copy => Memory::Blank,
         _ => Memory::Lost,
     }
 }
 
 pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
     let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
-    let (memory, copied_at) = (Memory::Blank, turn.copied_at);
-    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, copied_at };
+    let (memory, is_copy) = (Memory::Blank, turn.is_copy);
+    let answer = ConfirmReply { ask, term: last.term, last, voters, memory, is_copy };
     turn.send(from, Message::ConfirmReply(answer, Fences::default()));
 }

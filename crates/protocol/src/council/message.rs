@@ -123,8 +123,8 @@ pub(super) struct ConfirmReply {
     /// Which list of voters it goes by.
     pub voters: Index,
     pub memory: Memory,
-    /// See [`Turn::copied_at`](super::turn::Turn::copied_at).
-    pub copied_at: Option<Position>,
+    /// See [`Turn::is_copy`](super::turn::Turn::is_copy).
+    pub is_copy: bool,
 }
 
 /// How far a respondent's answer can be trusted.

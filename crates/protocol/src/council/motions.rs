@@ -128,13 +128,14 @@ impl Motions {
         // the seat. If it did so at once, a stolen laptop could keep its seat by asking again and again.
         // The same goes for this peer's own profile: on a copied disk it acknowledges nothing until that is in the roster.
         // Nor could it decide, if it were left as the only voter, so a voter's copy sends that first at once.
-        let makes_a_successor =
-            |it: &Motion| matches!(it, Motion::Return { .. } | Motion::Join { .. } | Motion::SetProfile(_));
+        let makes_a_successor = |it: &Motion| {
+            matches!(it, Motion::Return { .. } | Motion::Join { .. } | Motion::SetProfile(_) | Motion::TakeOver(_))
+        };
         let request = self.pending.iter().find(|it| makes_a_successor(&it.motion));
         let is_holding_up = request.is_some_and(|request| turn.now >= request.submitted + PATIENCE);
-        let is_unnamed = turn.copied_at.is_some()
+        let is_unnamed = turn.is_copy
             && ledger.voters().contains(&me)
-            && self.pending.iter().any(|it| matches!(it.motion, Motion::SetProfile(_)));
+            && self.pending.iter().any(|it| matches!(it.motion, Motion::SetProfile(_) | Motion::TakeOver(_)));
         let is_holding_up = is_holding_up || is_unnamed;
         let is_ready = |pending: &&PendingMotion| {
             let expelled = pending.motion.expels();

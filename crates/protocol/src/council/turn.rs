@@ -4,7 +4,7 @@ use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Instance, Key, PeerId, PeerSet, Secret};
-use crate::ledger::{Age, Ledger, Position};
+use crate::ledger::{Age, Ledger};
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
@@ -70,8 +70,8 @@ pub(super) struct Turn<'a, 'cx> {
     pub storage_id: u64,
     pub clock_scale: u32,
     pub instance: Instance,
-    /// If this disk is a copy that no council has heard of, where its ledger ended at the start.
-    pub copied_at: Option<Position>,
+    /// This disk is a copy that no council has heard of.
+    pub is_copy: bool,
     /// The disk had no ledger until now.
     pub is_first_ledger: bool,
     pub write_off: &'a mut Option<Index>,

@@ -261,7 +261,7 @@ impl Voter {
         // names goes on alone, unless an operator has restored the council here.
         let is_restored_here =
             turn.ledger.voters_index() == turn.ledger.restored() && !self.consensus.log().is_foreign(turn.storage_id);
-        if turn.other_voters().is_empty() && !is_restored_here && turn.copied_at.is_some() {
+        if turn.other_voters().is_empty() && !is_restored_here && turn.is_copy {
             if self.is_confirmed() {
                 self.consensus.rewrite(|_| {});
                 (self.confirmation, self.leader) = (Some(Confirmation::begin(turn)), None);
@@ -323,7 +323,7 @@ impl Voter {
             _ => memory_of(turn, log),
         };
         let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());
-        let answer = ConfirmReply { ask, term, last, voters, memory, copied_at: turn.copied_at };
+        let answer = ConfirmReply { ask, term, last, voters, memory, is_copy: turn.is_copy };
         turn.send(from, Message::ConfirmReply(answer, log.voters_fences()));
     }
 

@@ -4,6 +4,7 @@ use super::journal::Journal;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::env::{DocEvent, Env};
+use crate::identity::PeerId;
 use crate::naming::is_hidden;
 use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
@@ -38,6 +39,8 @@ pub enum Fetch {
     Difference,
     /// The base with all its markers, because a delta did not fit, or a preview would have hidden a change.
     WholeBase,
+    /// That neighbour's whole base, even if it is no newer. The two differ, and a second peer agrees with that one.
+    Replacement(PeerId),
 }
 
 /// What is known of a base without loading it.

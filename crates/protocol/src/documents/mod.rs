@@ -32,6 +32,7 @@ mod checkpoints;
 mod copies;
 mod dates;
 mod demand;
+mod digest;
 mod display;
 mod history;
 mod invariants;
@@ -51,6 +52,7 @@ mod view;
 
 pub use catalog::{BaseInfo, Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
+pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
 pub use display::{look_at, renew_revisions};
 pub use history::Shift;
 pub use progress::Progress;

@@ -62,6 +62,7 @@ impl Transition<'_> {
             }
             Motion::Return { .. } => self.readmit(on_behalf_of),
             Motion::SetProfile(profile) => self.ledger.roster.change(from, index).set_profile(profile),
+            Motion::TakeOver(profile) => self.take_over(from, profile),
             Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(signed), reason),
             Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(signed), reason),
             Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(signed), reason),
@@ -91,6 +92,15 @@ impl Transition<'_> {
             Motion::Restore { .. } => return Err(Denial::CouncilAlive),
         }
         Ok(())
+    }
+
+    fn take_over(&mut self, peer: PeerId, profile: Profile) {
+        let line = self.ledger.roster.change(peer, self.ledger.head.position.index);
+        let is_another_folder = line.profile.instance != profile.instance;
+        line.set_profile(profile);
+        if is_another_folder {
+            self.begin_epoch(EpochKind::Replaced, vec![peer], None, String::new());
+        }
     }
 
     fn admit(&mut self, profile: Profile, proof: TicketProof) -> Option<()> {

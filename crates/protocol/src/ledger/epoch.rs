@@ -32,6 +32,8 @@ pub enum EpochKind {
     Restored,
     /// A write-off. Nor did this change anybody's standing.
     Lost,
+    /// Another folder with a member's key, such as a restored backup, took the place of the one that cleanup had waited for.
+    Replaced,
 }
 
 impl EpochKind {
@@ -53,7 +55,7 @@ impl EpochKind {
             EpochKind::Removed => Some(Standing::Removed),
             EpochKind::Retired => Some(Standing::Retired),
             EpochKind::Revoked => Some(Standing::Revoked),
-            EpochKind::Restored | EpochKind::Lost => None,
+            EpochKind::Restored | EpochKind::Lost | EpochKind::Replaced => None,
         }
     }
 }

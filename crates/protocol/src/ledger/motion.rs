@@ -90,6 +90,9 @@ pub enum Motion {
         /// That of the document which takes its name. [`Request::BeginAnew`](crate::api::Request::BeginAnew) makes it.
         successor: String,
     },
+    /// Like `SetProfile`, from another folder than the one that the roster names. An epoch records that cleanup no longer
+    /// waits for that one.
+    TakeOver(Profile),
 }
 
 impl Motion {

@@ -40,7 +40,7 @@ impl Ledger {
                 let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
                 require(!peer.standing.is_final(), Denial::Revoked)
             }
-            Motion::SetProfile(profile) => {
+            Motion::SetProfile(profile) | Motion::TakeOver(profile) => {
                 require(profile.key == sender.profile.key, Denial::Invalid).and(check_profile(&self.roster, profile))
             }
             Motion::Remove { peers, reason } => operator.and(check_removal(&self.roster, peers, reason)),

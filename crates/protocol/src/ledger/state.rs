@@ -243,9 +243,10 @@ impl Ledger {
         self.roster.members().any(|member| member.id != voter && self.row(member.id) >= self.head.cut_alone)
     }
 
-    /// Whether no checkpoint has followed the newest epoch.
+    /// Whether no checkpoint has followed the newest epoch. A change of folders gives nobody anything to acknowledge.
     pub(crate) fn epoch_is_new(&self) -> bool {
-        self.history.last().is_some_and(|epoch| epoch.index > self.newest.index)
+        let newest = self.history.iter().rfind(|epoch| epoch.event != EpochKind::Replaced);
+        newest.is_some_and(|epoch| epoch.index > self.newest.index)
     }
 
     /// Whether all of the newest cut is known to be on some disk at another site than this.

@@ -108,7 +108,8 @@ impl Succession<'_> {
         let Some(warrant) = &epoch.warrant else {
             return matches!(
                 (epoch.event, epoch.by),
-                (EpochKind::Founded | EpochKind::Returned | EpochKind::Removed, None) | (EpochKind::Lost, _)
+                (EpochKind::Founded | EpochKind::Returned | EpochKind::Removed | EpochKind::Replaced, None)
+                    | (EpochKind::Lost, _)
             );
         };
         let as_operator = |peer: PeerId| {

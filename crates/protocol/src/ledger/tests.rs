@@ -373,13 +373,16 @@ fn a_leader_that_is_reverted_with_its_memory_forks_in_plain_sight() {
 }
 
 #[test]
-#[should_panic(expected = "two histories are taken for one")]
-fn known_issue_a_fork_within_a_term_is_unseen_once_its_marks_are_gone() {
-    let [mut ours, mut theirs] = [found(3), found(3)];
-    ours.ask(0, 0, Motion::SetVoters(vec![PeerId(0)]));
-    (0..5000).for_each(|_| theirs.record(0, Record::Tick));
-    let learnt = ours.learn(&theirs.update_since(ours.index()));
-    assert_eq!(learnt, Err(BadUpdate::Fork), "two histories are taken for one");
+fn a_fork_within_a_term_is_seen_though_its_marks_are_gone() {
+    let moved = Motion::SetProfile(crate::identity::Profile { up_kbit: 7, ..profile(0) });
+    for motion in [Motion::SetVoters(vec![PeerId(0)]), moved] {
+        let [mut ours, mut sound, mut theirs] = [found(3), found(3), found(3)];
+        ours.ask(0, 0, motion);
+        sound.record(0, Record::Tick);
+        (0..5000).for_each(|_| theirs.record(0, Record::Tick));
+        let update = theirs.update_for(&profile(1).key, ours.index()).unwrap();
+        assert_eq!((ours.learn(&update), sound.learn(&update)), (Err(BadUpdate::Fork), Ok(true)));
+    }
 }
 
 #[test]

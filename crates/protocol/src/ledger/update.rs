@@ -26,7 +26,7 @@ pub struct Update {
     pub newest: Checkpoint,
     /// See [`Ledger::stable`].
     pub stable: Checkpoint,
-    /// All else that has changed, encoded.
+    /// All else that has changed, encoded. Between neighbours, a digest of what has not may follow.
     pub rest: Vec<u8>,
 }
 
@@ -87,7 +87,7 @@ impl Ledger {
     /// Neither is given any name, site, address or reason from after its expulsion, however little it claims to have read.
     pub(crate) fn update_for(&self, reader: &Key, since: Index) -> Option<Update> {
         let Some(reader) = self.roster.by_key(reader).filter(|reader| reader.standing.is_final()) else {
-            return Some(self.update_since(since));
+            return Some(with_digest(self, since));
         };
         if reader.standing == Standing::Revoked && since >= self.epoch_of(reader.id)?.index {
             return None;
@@ -114,7 +114,7 @@ impl Ledger {
 
     /// The same for one that has a `passage` behind it, and so may be made up.
     pub(crate) fn hear(&mut self, update: &Update, passage: Option<Passage>) -> Result<bool, BadUpdate> {
-        let mut rest: Rest = postcard::from_bytes(&update.rest).map_err(|_| BadUpdate::Malformed)?;
+        let (mut rest, digest) = postcard::take_from_bytes::<Rest>(&update.rest).map_err(|_| BadUpdate::Malformed)?;
         if rest.fleet != self.fleet && !self.history.is_empty() {
             return Err(BadUpdate::OtherFleet);
         }
@@ -126,6 +126,9 @@ impl Ledger {
         }
         if rest.head.position.index <= self.index() {
             return Ok(false);
+        }
+        if !digest.is_empty() && digest != digest_of_omitted(self, &rest) {
+            return Err(BadUpdate::Fork);
         }
         keep_only_news(self, update, &mut rest);
         if !is_sound(self, update, &rest) {
@@ -165,6 +168,35 @@ pub fn history_known_to<'a>(ledger: &'a Ledger, reader: &Key) -> impl Iterator<I
 
 fn update_with(ledger: &Ledger, rest: &Rest) -> Update {
     Update { newest: ledger.newest.clone(), stable: ledger.stable.clone(), rest: encode(rest) }
+}
+
+/// If the marks no longer reach back to `since`, a digest shows whether the reader's ledger is a past state of this one.
+///
+/// News of an expulsion has none. It must also reach a ship for which that key has made things up.
+fn with_digest(ledger: &Ledger, since: Index) -> Update {
+    let rest = rest_since(ledger, since);
+    let mut update = update_with(ledger, &rest);
+    let expels = rest.epochs.iter().any(|epoch| epoch.event.standing().is_some_and(Standing::is_final));
+    if since > Index(0) && mark_at(&ledger.marks, ledger.index(), since).is_none() && !expels {
+        update.rest.extend(digest_of_omitted(ledger, &rest));
+    }
+    update
+}
+
+/// Of the parts that an update leaves out, and that no seal or cut covers. It is made from the state alone and never
+/// saved, so it is the same however and whenever a peer came by that state.
+fn digest_of_omitted(ledger: &Ledger, rest: &Rest) -> [u8; 8] {
+    let lines = ledger.roster.iter().filter(|line| rest.peers.binary_search_by_key(&line.id, |it| it.id).is_err());
+    let decisions = ledger.decisions.value.iter();
+    let claims = ledger.claims.iter().take_while(|claimed| claimed.index <= rest.since);
+    let omitted = (
+        Vec::from_iter(lines.map(|line| (line.changed, &line.profile))),
+        Vec::from_iter(decisions.filter(|(peer, _)| rest.decisions.binary_search_by_key(*peer, |it| it.0).is_err())),
+        Vec::from_iter(claims.map(|claimed| (claimed.index, claimed.age, claimed.unpack().ids))),
+        rest.voters.is_none().then_some(&ledger.voters),
+        rest.settings.is_none().then_some(&ledger.settings),
+    );
+    *blake3::hash(&encode(&omitted)).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 fn rest_since(ledger: &Ledger, since: Index) -> Rest {

@@ -191,11 +191,11 @@ impl Situation<'_> {
     fn is_vouched_for(&self) -> bool {
         // Only a voter that may vote has made sure of the roster. The others hear it from that one.
         let CouncilStatus { voter, confirmed: is_current, sound_voters, .. } = self.council.status();
-        // A neighbour that is cut off from the council may have been so since before this disk was put back. And the only
-        // voter in contact that had the newest cut may have been put back too, or be this one.
+        // A neighbour that is cut off from the council may have been so since before this disk was put back, and a
+        // rollback need leave no trace. The only voter in contact that had the newest cut may have been put back too.
         let half_are_sound = self.council.ledger().is_some_and(|it| 2 * sound_voters >= it.voters().len());
         let has_the_cut = if voter { is_current } else { half_are_sound };
-        let takes_its_word = !self.may_be_old() || self.company() == Company::HalfTheVoters && has_the_cut;
+        let takes_its_word = self.company() == Company::HalfTheVoters && (!self.may_be_old() || has_the_cut);
         let gathered = || self.links.gathered(self.by_itself(), None, self.network);
         takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)
             || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger, is_current))

@@ -4,6 +4,7 @@
 //! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
 
 mod access;
+mod comparison;
 mod currency;
 mod events;
 mod examination;
@@ -45,6 +46,7 @@ use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
+use comparison::Comparison;
 use currency::{Currency, Situation};
 use forks::Forks;
 use profile::OwnProfile;
@@ -73,6 +75,7 @@ pub struct Peer {
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
     forks: Forks,
+    comparison: Comparison,
     /// The peers of the roster that have sent a forged ledger since this one started.
     forgers: PeerSet,
     /// Documents that were asked for before they had come, and so are wanted.

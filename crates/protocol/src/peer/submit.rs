@@ -96,8 +96,10 @@ impl Peer {
         };
         let Some(me) = ledger.roster().by_key(&self.config.profile.key).filter(|me| me.is_member()) else { return };
         if let Some(profile) = self.own_profile.correction(&self.config, me, ledger.roster(), ledger.roster_index()) {
-            let me = me.id;
-            self.submissions.submit(self.env.now, &mut self.council, Purpose::Profile, me, Motion::SetProfile(profile));
+            let takes_over = ![me.profile.instance, Instance::Disputed].contains(&profile.instance);
+            let (me, motion) =
+                (me.id, if takes_over { Motion::TakeOver(profile) } else { Motion::SetProfile(profile) });
+            self.submissions.submit(self.env.now, &mut self.council, Purpose::Profile, me, motion);
         }
     }
 

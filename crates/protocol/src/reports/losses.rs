@@ -76,6 +76,20 @@ impl Losses {
         }
     }
 
+    /// Keeps the text that this peer shows, since a neighbour has another for the same edits.
+    pub fn report_difference(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) {
+        if crate::naming::is_hidden(documents.name(doc)) {
+            self.report(env, None, Lost::Differed(String::new()));
+        } else if let Some(copy) = documents.visible_copy(env, doc) {
+            self.report(env, Some(documents.name(doc)), Lost::Differed(copy.text()));
+        }
+    }
+
+    /// Whether that has been reported of this document, and not dismissed.
+    pub fn has_differed(&self, doc: &str) -> bool {
+        self.list.iter().any(|loss| matches!(loss.what, Lost::Differed(_)) && loss.doc.as_deref() == Some(doc))
+    }
+
     /// At a start. A loss whose record is itself lost must not pass for none.
     pub fn report_own_holes(&mut self, env: &mut Env) {
         if env.store.close_holes(LIST).is_err() {

@@ -50,7 +50,12 @@ impl Damage {
         let is_about_it = match loss.what {
             Lost::Edit { ids: named, .. } => return named == ids,
             Lost::Unknown | Lost::Text(_) => loss.doc.as_ref().is_none_or(|it| it == doc),
-            Lost::Records | Lost::GivenUp(_) | Lost::Doubled(_) | Lost::MaybeDoubled(_) | Lost::Undeleted(_) => false,
+            Lost::Records
+            | Lost::GivenUp(_)
+            | Lost::Doubled(_)
+            | Lost::MaybeDoubled(_)
+            | Lost::Undeleted(_)
+            | Lost::Differed(_) => false,
         };
         let last_blow = self.blows.iter().rfind(|(spoilt, _)| spoilt.covers(ids));
         is_about_it && last_blow.is_some_and(|&(_, least)| loss.number >= least)
@@ -69,7 +74,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
                 Lost::Text(_) | Lost::Undeleted(_) => !has_written_off,
                 Lost::GivenUp(_) => !is_given_up,
                 Lost::MaybeDoubled(_) => !evidence.records[peer].lost_a_disk,
-                Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) => true,
+                Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) | Lost::Differed(_) => true,
             }
         };
         if let Some(loss) = look.losses.iter().find(needs_damage).filter(|_| !damage.is_any) {

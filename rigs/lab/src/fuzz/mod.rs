@@ -60,6 +60,9 @@ fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         (vec![format!("panic: {}", message.unwrap_or("with no message"))], BTreeMap::new())
     });
+    if counts.contains_key("digests differ") {
+        failures.push("two peers find that a document differs, though no memory has gone back".into());
+    }
     if counts.contains_key("revert noticed") {
         failures.push("a peer takes itself for reverted, though no memory has gone back".into());
     }

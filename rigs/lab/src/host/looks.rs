@@ -50,7 +50,7 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
             match epoch.event {
                 EpochKind::Founded | EpochKind::Joined | EpochKind::Returned => _ = members.insert(peer, epoch.index),
                 EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked => _ = members.remove(&peer),
-                EpochKind::Restored | EpochKind::Lost => {}
+                EpochKind::Restored | EpochKind::Lost | EpochKind::Replaced => {}
             }
         }
     }

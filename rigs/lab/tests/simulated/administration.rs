@@ -341,18 +341,19 @@ fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
 }
 
 #[test]
-#[should_panic(expected = "markers went that the original has not seen")]
-fn known_issue_a_copy_of_a_folder_acknowledges_while_its_original_is_away() {
+fn a_copy_of_a_folder_acknowledges_only_once_an_epoch_has_put_it_in_its_originals_place() {
     let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
     fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
     fleet.settle();
     let copy = fleet.backup(ship);
     fleet.pause(ship);
-    fleet.start_exact_twin(ship, &copy);
-    fleet.settle();
     fleet.delete(base, "40 ");
     fleet.settle();
-    assert_eq!(fleet.markers(base), 3, "markers went that the original has not seen");
+    assert_eq!(fleet.markers(base), 3);
+    fleet.start_exact_twin(ship, &copy);
+    fleet.run_to_the_moment(|fleet| fleet.markers(base) == 0);
+    let newest = fleet.inspect(base, |it| it.ledger()?.history().last().cloned()).flatten().unwrap();
+    assert_eq!((newest.event, usize::from(newest.peers[0].0)), (driftline_protocol::ledger::EpochKind::Replaced, ship));
 }
 
 /// Each could take the parent's link from the other before a round trip is over. Whether they fall into that step depends on

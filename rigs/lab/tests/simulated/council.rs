@@ -209,6 +209,10 @@ fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
     fleet.append(base, ", ice");
     fleet.run_for(DAY);
     assert_eq!(has_read(&mut fleet, base), read);
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.needs_restoring(base));
+    fleet.agree(base, Order::RestoreCouncil);
     fleet.assert_promises_kept();
 }
 
@@ -233,7 +237,7 @@ fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_membe
 }
 
 #[test]
-fn copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it() {
+fn copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart() {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
     fleet.agree(base, Order::SetVoters(vec![base, camp]));
     fleet.settle();
@@ -248,7 +252,9 @@ fn copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it() {
     fleet.stop(base);
     [base, camp].into_iter().for_each(|voter| fleet.start(voter));
     fleet.delete(ship, "40 ");
-    assert!(fleet.run_until(|fleet| has_read(fleet, ship) > read), "the copies wait for an operator");
+    fleet.run_for(DAY / 24);
+    assert_eq!((has_read(&mut fleet, ship), fleet.needs_restoring(base)), (read, true));
+    fleet.agree(base, Order::RestoreCouncil);
     fleet.assert_promises_kept();
 }
 
@@ -272,7 +278,7 @@ fn copies_and_a_newcomer(seed: u64) -> (Fleet, Option<u64>) {
 }
 
 #[test]
-fn copies_wait_for_a_newcomer_in_reach_that_no_other_disk_has_heard_of() {
+fn restored_copies_keep_a_newcomer_in_reach_that_no_other_disk_has_heard_of() {
     for seed in 0..6 {
         let ((mut fleet, _), [base, camp, ship, newcomer]) = (copies_and_a_newcomer(seed), [0, 1, 2, 3]);
         fleet.run_for(Duration::from_secs(600 * (seed % 2)));
@@ -280,13 +286,14 @@ fn copies_wait_for_a_newcomer_in_reach_that_no_other_disk_has_heard_of() {
         fleet.append(newcomer, ", ice");
         fleet.settle();
         assert_eq!(fleet.text(base), "wind 40 kn, ice", "seed {seed}");
+        assert!(fleet.needs_restoring(base), "seed {seed}");
+        fleet.agree(base, Order::RestoreCouncil);
         fleet.assert_promises_kept();
     }
 }
 
 #[test]
-#[should_panic = "the copies have decided"]
-fn known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
+fn copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
     let ((mut fleet, read), [base, camp, ship, newcomer]) = (copies_and_a_newcomer(0), [0, 1, 2, 3]);
     fleet.isolate(&[newcomer]);
     [base, camp, ship].into_iter().for_each(|peer| fleet.start(peer));

@@ -77,8 +77,7 @@ fn a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what
 
 /// The two histories differ only in where the lost edit was typed, so no program can get both right.
 #[test]
-#[should_panic(expected = "the passages have changed order")]
-fn known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another() {
+fn a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported() {
     let texts = [0, "Day 1.".len()].map(|at| {
         let (mut fleet, [ada, ship]) = with_a_cut_on_one_disk(Thresholds::USUAL);
         for (at, text) in [(at, "Gale."), (at + "Gale.".len(), "Fog.")] {
@@ -87,11 +86,16 @@ fn known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another
         }
         fleet.flip_a_bit(ada, "Gale");
         [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+        assert!(!fleet.losses(ada).is_empty());
+        assert!(fleet.reports(ada).iter().any(|it| it.outcome == Outcome::Moved), "{:?}", fleet.reports(ada));
+        assert!(
+            fleet.reorderings(ada).iter().any(|it| it.passages.is_none()),
+            "nothing says that the order is a guess"
+        );
         fleet.text(ship)
     });
     assert!(texts.iter().all(|text| text.replacen("Fog.", "", 1) == "Day 1.Day 2.Day 3.Day 4.Day 5."), "{texts:?}");
-    let places = texts.map(|text| text.find("Fog.").expect("it is kept"));
-    assert_eq!(places, [0, "Day 1.".len()], "the passages have changed order");
+    assert!(texts.iter().all(|text| text.contains("Fog.")), "{texts:?}");
 }
 
 #[test]

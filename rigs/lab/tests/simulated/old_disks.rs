@@ -1,9 +1,9 @@
 //! A disk that was lost or put back does not pass for current, and a retry on it takes effect once.
 
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Reply, Request};
-use driftline_protocol::store::{Harm, Region};
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_text::Splice;
 use std::time::Duration;
 
@@ -46,8 +46,7 @@ fn an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "its old text is confirmed")]
-fn known_issue_a_disk_that_is_rolled_back_without_a_trace_is_confirmed_by_a_stale_shipmate_that_runs() {
+fn a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs() {
     let (mut fleet, [base, _, _, ship, mate]) = shore_and_ship();
     let backup = fleet.backup(ship);
     fleet.isolate(&[mate]);
@@ -58,7 +57,18 @@ fn known_issue_a_disk_that_is_rolled_back_without_a_trace_is_confirmed_by_a_stal
     fleet.isolate(&[ship, mate]);
     fleet.start(ship);
     fleet.run_for(10 * A_MINUTE);
-    assert_ne!(reading(&mut fleet, ship), Some(("wind".into(), true)), "its old text is confirmed");
+    assert_eq!(reading(&mut fleet, ship), Some(("wind".into(), false)));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(reading(&mut fleet, ship), Some(("wind 40 kn".into(), true)));
+}
+
+/// Until then the voter answers with all that the others have brought, and does not call that confirmed.
+fn restore_the_council_of_copies(fleet: &mut Fleet, voter: usize) {
+    fleet.run_for(10 * A_MINUTE);
+    assert!(reading(fleet, voter).is_some_and(|(text, is_confirmed)| text.contains(" 40 kn") && !is_confirmed));
+    assert!(fleet.needs_restoring(voter));
+    fleet.agree(voter, Order::RestoreCouncil);
 }
 
 #[test]
@@ -73,6 +83,7 @@ fn restored_voters_are_confirmed_only_by_the_rest() {
     fleet.run_for(10 * A_MINUTE);
     assert_eq!(reading(&mut fleet, camp), Some(("wind".into(), false)));
     fleet.heal();
+    restore_the_council_of_copies(&mut fleet, camp);
     fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |peer| peer.is_confirmed()) == Some(true));
     assert_eq!(reading(&mut fleet, camp), Some(("wind 40 kn".into(), true)));
 }
@@ -253,7 +264,8 @@ fn copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes()
             assert!(!has_met_them || reading(&mut fleet, voter).is_none_or(|(text, _)| text.contains(" 40 kn")));
         }
     }
-    assert!(reading(&mut fleet, base).is_some());
+    restore_the_council_of_copies(&mut fleet, base);
+    assert!(fleet.run_until(|fleet| reading(fleet, base).is_some_and(|(_, is_confirmed)| is_confirmed)));
 }
 
 #[test]
@@ -374,6 +386,7 @@ fn a_council_of_copies_does_not_confirm_itself_by_its_old_roster() {
         assert_eq!(reading(&mut fleet, voter), Some(("wind".into(), false)));
     }
     fleet.heal();
+    restore_the_council_of_copies(&mut fleet, camp);
     assert!(fleet.run_until(|fleet| reading(fleet, camp) == Some(("wind 40 kn".into(), true))));
 }
 
@@ -434,4 +447,32 @@ fn an_undelivered_edit_on_a_backup_stays_though_the_same_was_made_two_days_later
     fleet.start(ship);
     fleet.settle();
     assert_eq!(fleet.text(base).matches(FUEL).count(), 2);
+}
+
+/// On real peers a stall can break the contact, after which an old answer is right. Here nothing does.
+#[test]
+fn an_old_disk_in_contact_always_answers_for_what_has_come_and_never_for_what_its_neighbour_cannot_send() {
+    let mut plan = Plan::new(&[0, 1, 2], "Day 1.");
+    plan.documents.push(("readings".into(), "None yet.".into()));
+    let (mut fleet, [shore, ship, camp]) = (Fleet::new(plan), [0, 1, 2]);
+    fleet.agree(shore, Order::SetVoters(vec![shore, camp]));
+    fleet.settle();
+    let (backup, readings) = (fleet.backup(ship), fleet.read(shore, "readings").unwrap());
+    fleet.edit(shore, &readings, vec![Splice { position: 0, deleted: 0, inserted: "40 kn. ".into() }]);
+    fleet.append(shore, " Day 2.");
+    fleet.settle();
+    [shore, ship, camp].into_iter().for_each(|peer| fleet.stop(peer));
+    assert!(fleet.damage(shore, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(1))]));
+    fleet.restore_copy(ship, &backup);
+    [shore, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |peer| peer.network().contact().len() > 1) == Some(true));
+    let mut has_come = false;
+    for _ in 0..1800 {
+        assert!(fleet.read(ship, "readings").is_none());
+        let log = reading(&mut fleet, ship).map(|(text, _)| text);
+        has_come |= log.is_some();
+        assert_eq!(log.as_deref(), has_come.then_some("Day 1. Day 2."));
+        fleet.run_for(Duration::from_millis(100));
+    }
+    assert!(fleet.run_until(|fleet| reading(fleet, ship).is_some_and(|(text, _)| text == "Day 1. Day 2.")));
 }

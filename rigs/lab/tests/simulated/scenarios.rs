@@ -136,14 +136,14 @@ fn laptops_that_keep_restarting_do_not_take_the_council_from_the_bases() {
 fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
     let scenario = include_str!("../../../../scenarios/two-lost-disks.toml");
     // At 24 kbit/s the first to lose its disk may catch up before the second does, and then no cut is lost.
-    let thinner = scenario.replace("kbit = 24", "kbit = 12").replace(r#"settle = "15m""#, r#"settle = "30m""#);
+    let thinner = scenario.replace("kbit = 24", "kbit = 12");
     let [as_written, thinner] = [scenario, &thinner].map(|text| run(text, 1));
     for report in [&as_written, &thinner] {
         assert!(report.passed && report.figures.rejected < 3000, "{report}");
     }
     assert_eq!(thinner.notes["counts"]["cut written off"].as_u64(), Some(1));
 
-    // The backlog takes that link up to half an hour. Only time in which it is full is excused, and only so many bytes.
+    // Only time in which that link is full is excused, and only so many bytes.
     let read = |sample: &serde_json::Value| {
         ["seconds", "bytes_between_sites", "markers"].map(|it| sample[it].as_f64().unwrap())
     };

@@ -53,7 +53,7 @@ pub fn old(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// All voters are restored from copies at once. They must hear every member before they decide again.
+/// All voters are restored from copies at once. They must hear every member, and an operator, before they decide again.
 pub fn whole_council(nemesis: &mut Nemesis) -> Result<()> {
     if !nemesis.await_whole_fleet() {
         return Ok(());
@@ -66,7 +66,7 @@ pub fn whole_council(nemesis: &mut Nemesis) -> Result<()> {
     if voters.is_empty() || !nemesis.outlast_cleanup(witness) {
         return Ok(());
     }
-    let _apart = fleet.set_apart(&seats);
+    let apart = fleet.set_apart(&seats);
     nemesis.linger(2.0..4.0);
     // A cut that is lost with all its holders is one of the council's limits.
     let holds_its_cut = |&member: &usize| {
@@ -84,6 +84,18 @@ pub fn whole_council(nemesis: &mut Nemesis) -> Result<()> {
     if nemesis.choose(&seats).api.post("/v1/fleet/invite?wait=30", &json!({})).is_ok() {
         fleet.record.broke("copy-decides-nothing", format!("the copies of {seats:?} issued a ticket"));
     }
+    drop(apart);
+    let status = |peer: usize| fleet.peers[peer].api.get::<Value>("/v1/status?members=false").unwrap_or_default();
+    nemesis.demand("comes-back", "the copies did not catch up", || {
+        let newest = status(seats[0])["checkpoint"].take();
+        !newest.is_null() && fleet.members().iter().all(|&member| status(member)["held"] == newest)
+    });
+    let operator = nemesis.operator_outside(&seats);
+    let restorations = || operator.history().unwrap_or_default().iter().filter(|it| it.event == "restored").count();
+    let before = restorations();
+    nemesis.demand("comes-back", "the council of copies was not restored", || {
+        restorations() > before || operator.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "copied"})).is_ok()
+    });
     Ok(())
 }
 

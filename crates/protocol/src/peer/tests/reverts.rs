@@ -1,6 +1,7 @@
 //! A machine is reverted with its memory, and every clock on it goes back too.
 
 use super::*;
+use crate::api::Lost;
 use driftline_text::Splice;
 use std::cell::RefCell;
 
@@ -131,19 +132,49 @@ fn a_neighbours_sample_proves_a_revert() {
     }
 }
 
-/// The others have restarted since, and so have no sample.
-#[test]
-#[should_panic(expected = "differs")]
-fn known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one() {
+/// Both lives write under the same ids. The others have restarted since, and so have no sample.
+fn reverted_without_proof(vm: usize) -> Site {
+    let before = |site: &mut Site| {
+        site.append(vm, "log", " Day 2.");
+        site.run_for(2 * MINUTE);
+    };
     let first_life = |site: &mut Site| {
-        site.append(VM, "log", " OPEN");
+        site.append(vm, "log", " OPEN");
         site.run_for(Duration::from_millis(500));
     };
-    let mut site = Site::reverted(0, VM, day_two, first_life);
-    site.forget_links(VM);
+    let mut site = Site::reverted(0, vm, before, first_life);
+    site.forget_links(vm);
     site.peers.iter_mut().for_each(|peer| peer.replica.documents.streams.heard = Default::default());
-    site.append(VM, "log", " SHUT");
-    site.agreed("log");
+    site.append(vm, "log", " SHUT");
+    site
+}
+
+fn losses(site: &mut Site) -> [Vec<Lost>; 3] {
+    [0, 1, 2].map(|peer| site.peers[peer].inspect().unwrap().losses().map(|loss| loss.what.clone()).collect())
+}
+
+#[test]
+fn after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss() {
+    let mut site = reverted_without_proof(VM);
+    site.run_for(5 * MINUTE);
+    assert_eq!(site.agreed("log"), "ice Day 2. OPEN");
+    assert_eq!(losses(&mut site), [vec![], vec![], vec![Lost::Differed("ice Day 2. SHUT".into())]]);
+    site.append(VM, "log", " again");
+    assert_eq!(site.agreed("log"), "ice Day 2. OPEN again");
+}
+
+#[test]
+fn if_no_second_peer_agrees_with_either_text_both_report_and_keep_their_own_until_one_does() {
+    let mut site = reverted_without_proof(VM);
+    site.run_for(MINUTE);
+    site.absent = vec![1];
+    site.run_for(15 * MINUTE);
+    let [open, shut] = ["ice Day 2. OPEN", "ice Day 2. SHUT"];
+    assert_eq!([0, VM].map(|peer| site.text_of(peer, "log")), [open, shut]);
+    assert_eq!(losses(&mut site), [vec![Lost::Differed(open.into())], vec![], vec![Lost::Differed(shut.into())]]);
+    site.absent.clear();
+    site.run_for(30 * MINUTE);
+    assert_eq!(site.agreed("log"), open);
 }
 
 /// The first life has used as many ids, and more bytes.

@@ -1,5 +1,6 @@
 //! From format 16 to 17. Each step has a file, with private copies of the types as format 16 stored them.
 
+mod home;
 mod identities;
 
 use crate::store::OldStore;
@@ -8,4 +9,5 @@ use crate::store::OldStore;
 #[rustfmt::skip]
 pub const STEPS: &[fn(&mut OldStore)] = &[
     identities::convert,
+    home::convert,
 ];

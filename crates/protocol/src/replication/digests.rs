@@ -1,0 +1,19 @@
+//! A link's part in the comparing of documents, which `peer` does.
+
+use super::context::LinkContext;
+use super::link::Link;
+use super::message::Message;
+use super::trust::Trust;
+use crate::documents::Digest;
+use crate::identity::PeerId;
+use crate::network::Network;
+
+/// The neighbour, if both ends are members and the link works.
+pub fn fellow_member(link: &Link, network: &Network) -> Option<PeerId> {
+    link.neighbour.filter(|_| link.trust == Trust::Member && network.is_alive(link.id()))
+}
+
+/// They go live, whatever the feed is doing.
+pub fn tell_digests(link: &mut Link, digests: Vec<Digest>, cx: &mut LinkContext) {
+    link.send(&Message::Digests(digests), cx);
+}

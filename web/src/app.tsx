@@ -5,6 +5,9 @@ import { useRef } from "preact/hooks";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
+import { CollisionsPage } from "./names/collisions-page";
+import { editorKey } from "./names/open-document";
+import { TrashPage } from "./names/trash-page";
 import { Empty } from "./parts/empty";
 import { useShortcut } from "./parts/hooks";
 import { status } from "./peer/status";
@@ -60,7 +63,7 @@ function TopBar() {
       {peer && (
         <>
           <nav aria-label="Pages">
-            {tab("/", "Documents", path === "/" || path === "/doc")}
+            {tab("/", "Documents", ["/", "/doc", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
             {peer.reports > 0 && tab("/report", "Report", path === "/report")}
             {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
@@ -95,7 +98,9 @@ function Page() {
     );
   }
   const name = query.get("name");
-  if (path === "/doc" && name !== null) return <EditorPage key={name} name={name} />;
+  if (path === "/doc" && name !== null) return <EditorPage key={editorKey(name)} name={name} />;
+  if (path === "/trash") return <TrashPage />;
+  if (path === "/collisions") return <CollisionsPage />;
   if (path === "/fleet") return <FleetPage />;
   if (path === "/report") return <ReportPage />;
   return <DocumentsPage />;

@@ -117,8 +117,10 @@ impl TryFrom<Fields> for FromClient {
 pub enum FromPeer {
     /// The whole text, which replaces whatever the client had.
     Text {
-        /// The document's name.
+        /// As the client named it.
         doc: Arc<str>,
+        /// What it is called now, or was when it went to the trash.
+        name: Arc<str>,
         /// Stands for the name in any request, whatever the document is called by then.
         identity: Arc<str>,
         /// All of it.
@@ -141,7 +143,7 @@ pub enum FromPeer {
     },
     /// Turns the last version into this one.
     Change {
-        /// The document's name.
+        /// As the client named it.
         doc: Arc<str>,
         /// Names the text after it.
         version: RevisionTag,
@@ -160,7 +162,7 @@ pub enum FromPeer {
     },
     /// An edit is on disk.
     Saved {
-        /// The document's name.
+        /// As the client named it.
         doc: Arc<str>,
         /// The client's.
         id: String,
@@ -174,7 +176,7 @@ pub enum FromPeer {
     },
     /// How far a watched document can be relied on.
     State {
-        /// The document's name.
+        /// As the client named it.
         doc: Arc<str>,
         /// What it is called now. Null while it is in the trash.
         name: Option<Arc<str>>,

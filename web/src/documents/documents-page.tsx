@@ -2,6 +2,7 @@
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ago, bytes, count, splitName } from "../format";
+import { ListTools } from "../names/list-tools";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useTitle } from "../parts/hooks";
@@ -87,7 +88,12 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   useLayoutEffect(() => setShowsTree(false), [folder]);
   const { compare, chooser } = useOrder();
   if (listings.length === 0) {
-    return <Empty title="No documents yet">Make the first one. Every member of the fleet will get a copy.</Empty>;
+    return (
+      <Empty title="No documents yet">
+        Make the first one. Every member of the fleet will get a copy. Deleted ones are in the{" "}
+        <a href="#/trash">trash</a>.
+      </Empty>
+    );
   }
   const prefix = folder && `${folder}/`;
   const listed = listings.filter(({ name }) => name.startsWith(prefix)).sort(compare);
@@ -98,6 +104,7 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
       </button>
       <FolderTree listings={listings} chosen={folder} />
       <div>
+        <ListTools folder={folder} size={listed.length} />
         {listed.length === 0 ? <p class="faint">There are no documents in {prefix}</p> : chooser}
         <Some name="documents" of={listed} first={50}>
           {(shown) =>

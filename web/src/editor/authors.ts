@@ -79,7 +79,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
   let isShown = true;
   const stop = repeat(async () => {
     if (view.state.field(authorColours)?.isIncomplete ?? true) {
-      const authors = await ask<Authors>("GET", `${docPath(session.doc)}/authors`).catch(() => undefined);
+      const authors = await ask<Authors>("GET", `${docPath(session.identity!)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
       const since = authors && session.replica.since(authors.version, status.peek()!.name);
       if (!since || !isShown || isHoldingBack.peek()) return;

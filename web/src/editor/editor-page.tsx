@@ -3,6 +3,7 @@ import { effect, untracked, useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
+import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
 import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
 import { contact, isFinal, isCutOff, status } from "../peer/status";
@@ -24,8 +25,9 @@ import "./preview.css";
 
 const AUTHORS_NAMED = 12;
 
-export function EditorPage({ name }: { name: string }) {
-  const [session] = useState(() => thisTab.open(name));
+export function EditorPage(props: { name: string }) {
+  const [session] = useState(() => thisTab.open(props.name));
+  const name = useName(session);
   const [view, setView] = useState<EditorView>();
   const [showsAuthors, setShowsAuthors] = useState(false);
   const host = useRef<HTMLDivElement>(null);
@@ -101,6 +103,7 @@ export function EditorPage({ name }: { name: string }) {
         )}
         {session.isGuarded.value && <span class="tag stale">No selecting or deleting until your typing is back</span>}
         {view && isReadOnly && <span class="tag">Read only</span>}
+        {session.isTrashed.value && <span class="tag stale">In the trash</span>}
         <PrintedWhen />
         {view && (
           <Tools>
@@ -122,6 +125,7 @@ export function EditorPage({ name }: { name: string }) {
             <button class="quiet" onClick={() => download(file, view.state.doc.toString())}>
               Download
             </button>
+            {!isReadOnly && <NameTools session={session} />}
           </Tools>
         )}
       </div>

@@ -73,7 +73,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       search({ top: true }),
       placeholder("Start writing. Markdown works here."),
       EditorView.lineWrapping,
-      EditorView.contentAttributes.of({ "aria-label": session.doc, tabindex: "0" }),
+      EditorView.contentAttributes.of({ "aria-label": session.name.peek(), tabindex: "0" }),
       EditorState.phrases.of(FIND_LABELS),
       keymap.of([
         { key: "Mod-Enter", run: newEntry },

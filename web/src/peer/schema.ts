@@ -46,6 +46,7 @@ export type FromPeer =
       identity: string;
       lacks?: Ids[];
       markers: number;
+      name: string;
       run: Run;
       runs?: Ids[];
       text: string;

@@ -17,4 +17,6 @@ export type Watched = Pick<Message<"text">, "text" | "version" | "runs" | "lacks
 export type Change = Message<"change">;
 
 export type LiveMessage =
-  ({ type: "text" } & Watched) | ({ type: "change" } & Change) | Exclude<Api.FromPeer, { type: "text" | "change" }>;
+  | ({ type: "text"; name: string; identity: string } & Watched)
+  | ({ type: "change" } & Change)
+  | Exclude<Api.FromPeer, { type: "text" | "change" }>;

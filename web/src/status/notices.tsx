@@ -86,6 +86,7 @@ function PeerWarning({ topic, text }: Warning) {
     <Notice tone={isGrave ? "grave" : "waiting"}>
       <Sentence text={text} />{" "}
       {topic === "losses" && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
+      {topic === "collisions" && route.value.path !== "/collisions" && <a href="#/collisions">See who did what</a>}
     </Notice>
   );
 }

@@ -41,8 +41,8 @@ export function UnsavedTyping() {
       </summary>
       <ul tabIndex={0} aria-label="Unsaved typing">
         {waitingCount > 0 &&
-          waiting().map(({ doc, refusal, replica }) => (
-            <Entry doc={doc} typing={replica.hunks()}>
+          waiting().map(({ name, refusal, replica }) => (
+            <Entry doc={name.value} typing={replica.hunks()}>
               It will be saved as soon as Driftline can{refusal.value && `: ${refusal.value.detail}`}.
             </Entry>
           ))}

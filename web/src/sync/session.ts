@@ -50,6 +50,9 @@ export class Session {
   readonly isWaiting = signal(false);
   /** Shared typing is out of the editor, which deletes no saved text until it is back. */
   readonly isGuarded = signal(false);
+  /** What the document is called now, or was when it went to the trash. */
+  readonly name = signal("");
+  readonly isTrashed = signal(false);
   readonly isRevoked = signal(false);
   /** The peer's last refusal, until it takes something again. */
   readonly refusal = signal<{ code: string; detail: string }>();
@@ -57,6 +60,8 @@ export class Session {
   onChanges: (changes: ChangeSet, author: string | null) => void = () => {};
 
   private socket!: WebSocket;
+  /** What this socket calls the document. */
+  private address = "";
   private retry?: ReturnType<typeof setTimeout>;
   private pinging?: ReturnType<typeof setInterval>;
   private isPingAnswered = true;
@@ -70,10 +75,13 @@ export class Session {
   private listed: Hunk[] = [];
 
   constructor(
-    readonly doc: string,
+    private readonly doc: string,
     readonly replica: Replica,
     private readonly owner: Owner,
+    /** Once it is known, typing goes to this document, whatever becomes of its name. */
+    public identity?: string,
   ) {
+    this.name.value = doc;
     this.connect();
   }
 
@@ -114,6 +122,7 @@ export class Session {
 
   private connect(): void {
     const socket = (this.socket = this.owner.openSocket());
+    this.address = this.identity ?? this.doc;
     socket.onopen = () => {
       if (!this.mayGoOn()) return;
       this.pinging = setInterval(() => this.ping(), PING_MS);
@@ -201,6 +210,8 @@ export class Session {
     const { replica } = this;
     switch (message.type) {
       case "text":
+        this.identity = message.identity;
+        this.name.value = message.name;
         this.takeText(message);
         this.hasText.value = true;
         this.isWaiting.value = false;
@@ -225,6 +236,8 @@ export class Session {
         else this.takeAnswer({ savedAs: message.ids });
         break;
       case "state":
+        this.name.value = message.name ?? this.name.peek();
+        this.isTrashed.value = message.name === null;
         // Unless the peer is confirmed, its neighbour may be just as stale.
         this.isCalledFresh.value = message.fresh && message.confirmed;
         break;
@@ -286,6 +299,6 @@ export class Session {
   }
 
   private send(message: object): void {
-    this.socket.send(JSON.stringify({ doc: this.doc, ...message }));
+    this.socket.send(JSON.stringify({ doc: this.address, ...message }));
   }
 }

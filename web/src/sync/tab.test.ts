@@ -19,7 +19,8 @@ class Socket {
   send = (data: string) => this.sent.push(JSON.parse(data));
   close = () => {};
   say = (message: object) => this.onmessage?.({ data: JSON.stringify(message) });
-  tell = (text: string, ...runs: string[]) => this.say({ type: "text", text, version: text, runs });
+  tell = (text: string, ...runs: string[]) =>
+    this.say({ type: "text", name: "log", identity: "the log", text, version: text, runs });
 
   get edits() {
     return this.sent.filter(({ type }) => type === "edit");

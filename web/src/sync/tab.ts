@@ -14,7 +14,7 @@ import { Shelf, type Store } from "../storage";
 import type { Typing } from "./hunks";
 import type { Locks } from "./locks";
 import { type Draft, Replica } from "./replica";
-import { type Claim, Session } from "./session";
+import { type Claim, type Owner, Session } from "./session";
 import { UnsavedList } from "./unsaved";
 
 /** Browsers store about five million units. A draft that cannot fit is not worth making at every keystroke. */
@@ -38,6 +38,8 @@ export interface Browser {
 
 interface StoredDraft extends Draft {
   doc: string;
+  /** A draft from before identities has none. Its document is the first that had that name. */
+  identity?: string;
   peerKey: string | undefined;
 }
 
@@ -106,7 +108,7 @@ export class Tab {
         const draft = this.drafts.get(key);
         if (!draft) continue;
         if (draft.peerKey === peerKey) {
-          this.start(key, draft.doc, new Replica(draft)).leave();
+          this.start(key, draft.doc, new Replica(draft), draft.identity ?? `${draft.doc}\u001f0`).leave();
         } else {
           this.drafts.remove(key);
           this.unsaved.add(draft.doc, this.browser.now(), "other-peer", draft.hunks);
@@ -120,19 +122,19 @@ export class Tab {
     return this.drafts.keys().filter((key) => !this.sessions.peek().has(key));
   }
 
-  private start(key: string, doc: string, replica: Replica): Session {
+  private start(key: string, doc: string, replica: Replica, identity?: string): Session {
     const { browser } = this;
     const peerKey = browser.peerKey();
     const found = this.drafts.json(key);
     this.known.set(key, found);
     let needsMark = found !== null && !browser.locks.areSure;
-    const session = new Session(doc, replica, {
+    const owner: Owner = {
       openSocket: browser.openSocket,
       now: browser.now,
       noteSaved: browser.noteSaved,
-      heed: () => this.heed(key, doc, replica),
+      heed: () => this.heed(key, session.name.peek(), replica),
       keep: () => {
-        this.keep(key, { doc, peerKey }, replica);
+        this.keep(key, { doc: session.name.peek(), identity: session.identity, peerKey }, replica);
         // Once it has placed the draft it goes on with it, even if there was no room to write that anew.
         if (!needsMark || (this.known.get(key) === found && replica.idAfterDraft)) return;
         needsMark = false;
@@ -142,14 +144,15 @@ export class Tab {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
         this.drafts.remove(key);
         this.known.set(key, null);
-        this.unsaved.add(doc, browser.now(), reason, typing);
+        this.unsaved.add(session.name.peek(), browser.now(), reason, typing);
       },
       forget: () => {
         this.known.delete(key);
         this.noteStored(key, true);
         this.sessions.value = new Map([...this.sessions.peek()].filter(([other]) => other !== key));
       },
-    });
+    };
+    const session = new Session(doc, replica, owner, identity);
     this.sessions.value = new Map(this.sessions.peek()).set(key, session);
     return session;
   }

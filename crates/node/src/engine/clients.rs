@@ -134,7 +134,7 @@ impl Clients {
             (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
                 Some(Waiter::Watcher { subscriber, doc, options, lacks, .. }),
-                Ok(Reply::Text { doc: Known { identity, .. }, text, revision, markers, confirmed, run, runs }),
+                Ok(Reply::Text { doc: Known { name, identity, .. }, text, revision, markers, confirmed, run, runs }),
             ) => {
                 let replaced = self.subscribers.watch(subscriber, doc.clone(), identity.clone(), options);
                 self.unwatch(supervisor, now, replaced);
@@ -143,6 +143,7 @@ impl Clients {
                     subscriber,
                     FromPeer::Text {
                         doc,
+                        name,
                         identity,
                         text,
                         version: RevisionTag(revision),

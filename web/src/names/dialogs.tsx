@@ -1,0 +1,55 @@
+// Renaming and deleting, of a document or of a folder.
+
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Dialog } from "../parts/dialog";
+import { ask, freshId } from "../peer/api";
+
+interface Props {
+  name: string;
+  /** Of the document or the folder, in the API. */
+  path: string;
+  onDone: (name: string) => void;
+  onClose: () => void;
+}
+
+export function RenameDialog({ name, path, onDone, onClose }: Props) {
+  const input = useRef<HTMLInputElement>(null);
+  const [id] = useState(freshId);
+  useLayoutEffect(() => {
+    const start = name.lastIndexOf("/") + 1;
+    const dot = name.lastIndexOf(".");
+    input.current!.setSelectionRange(start, dot > start ? dot : name.length);
+  }, []);
+  async function run(form: FormData) {
+    const to = String(form.get("to")).trim().normalize();
+    await ask("POST", `${path}/rename`, { id, to });
+    onClose();
+    onDone(to);
+  }
+  return (
+    <Dialog title="Rename or move" submit={{ label: "Rename", busyLabel: "Renaming…", run }} onClose={onClose}>
+      <label>
+        New name
+        <input ref={input} name="to" required autocomplete="off" defaultValue={name} />
+      </label>
+      <p class="faint">A slash puts it in a folder. Edits that others make meanwhile follow it.</p>
+    </Dialog>
+  );
+}
+
+export function DeleteDialog({ name, path, onDone, onClose }: Props) {
+  async function run() {
+    await ask("DELETE", path);
+    onClose();
+    onDone(name);
+  }
+  const submit = { label: "Move to the trash", busyLabel: "Moving…", isGrave: true, run };
+  return (
+    <Dialog title="Delete" submit={submit} onClose={onClose}>
+      <p class="long-name">
+        Move <b>{name}</b> to the trash, on every laptop?
+      </p>
+      <p class="faint">Anyone can restore it for 30 days, unless an operator empties the trash.</p>
+    </Dialog>
+  );
+}

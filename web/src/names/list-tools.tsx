@@ -1,0 +1,40 @@
+// What the list of documents offers besides opening them: the chosen folder's name, and the way to the trash.
+
+import { useState } from "preact/hooks";
+import { count, splitName } from "../format";
+import { pollAgain } from "../peer/polling";
+import { folderLink } from "../route";
+import { DeleteDialog, RenameDialog } from "./dialogs";
+import "./names.css";
+
+export function ListTools({ folder, size }: { folder: string; size: number }) {
+  const [asking, setAsking] = useState<"rename" | "delete">();
+  const shared = { path: `/folders/${encodeURIComponent(`${folder}/`)}`, onClose: () => setAsking(undefined) };
+  function goTo(folder: string) {
+    pollAgain();
+    location.hash = folderLink(folder.replace(/\/$/, ""));
+  }
+  return (
+    <div class="list-tools">
+      {folder && size > 0 && (
+        <>
+          <button class="quiet" onClick={() => setAsking("rename")}>
+            Rename folder
+          </button>
+          <button class="quiet" onClick={() => setAsking("delete")}>
+            Delete folder
+          </button>
+        </>
+      )}
+      <a href="#/trash">Trash</a>
+      {asking === "rename" && <RenameDialog name={folder} onDone={goTo} {...shared} />}
+      {asking === "delete" && (
+        <DeleteDialog
+          name={`${folder}/ (${count(size, "document")})`}
+          onDone={() => goTo(splitName(folder).folder)}
+          {...shared}
+        />
+      )}
+    </div>
+  );
+}

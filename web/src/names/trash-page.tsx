@@ -1,0 +1,100 @@
+// The deleted documents, which anyone can restore, and an operator can delete for good.
+
+import { useComputed } from "@preact/signals";
+import { useState } from "preact/hooks";
+import { count, utc } from "../format";
+import { Dialog } from "../parts/dialog";
+import { Empty } from "../parts/empty";
+import { useAction, useTitle } from "../parts/hooks";
+import { Some } from "../parts/some";
+import { ask, freshId } from "../peer/api";
+import { pollAgain, usePolled } from "../peer/polling";
+import { status } from "../peer/status";
+import type { Trashed } from "../peer/types";
+import { docLink } from "../route";
+import { NoAnswer } from "../status/no-answer";
+import "./names.css";
+
+const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
+
+export function TrashPage() {
+  const trash = usePolled<Trashed[]>("/trash", 4000);
+  const isOperator = useComputed(() => status.value!.operator).value;
+  const [doomed, setDoomed] = useState<{ what: string; path: string }>();
+  useTitle("Trash");
+  if (!trash) return <NoAnswer />;
+  if (trash.length === 0) return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
+  const unedited = trash.filter(({ edited }) => !edited).length;
+  return (
+    <div class="page">
+      <div class="heading">
+        <h1>Trash</h1>
+        {isOperator && unedited > 0 && (
+          <button onClick={() => setDoomed({ what: count(unedited, "document"), path: "/trash" })}>
+            Empty the trash
+          </button>
+        )}
+      </div>
+      <p class="faint">
+        A document stays for 30 days. One that was edited after it was deleted stays until someone decides.
+      </p>
+      <Some name="trash" of={trash} first={50}>
+        {(shown) => (
+          <ul class="filed card">
+            {shown.map(({ name, identity, by, at, edited }) => (
+              <li key={identity}>
+                <div>
+                  <a href={docLink(identity)}>{name}</a>{" "}
+                  {edited && <span class="tag stale">Edited after it was deleted</span>}
+                  <small>
+                    Deleted by {by} on {utc(at)}
+                  </small>
+                </div>
+                {isOperator && (
+                  <button class="quiet" onClick={() => setDoomed({ what: name, path: trashPath(identity) })}>
+                    Delete for good
+                  </button>
+                )}
+                <RestoreButton identity={identity} />
+              </li>
+            ))}
+          </ul>
+        )}
+      </Some>
+      {doomed && <EmptyDialog {...doomed} onClose={() => setDoomed(undefined)} />}
+    </div>
+  );
+}
+
+export function RestoreButton({ identity }: { identity: string }) {
+  return <FilingButton label="Restore" path={`${trashPath(identity)}/restore`} />;
+}
+
+/** Makes one change to the names, or says why it cannot. */
+export function FilingButton({ label, path, to }: { label: string; path: string; to?: string }) {
+  const action = useAction();
+  return (
+    <>
+      <button onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}>
+        {label}
+      </button>
+      {action.error && (
+        <span class="error" role="alert">
+          {action.error}
+        </span>
+      )}
+    </>
+  );
+}
+
+function EmptyDialog({ what, path, onClose }: { what: string; path: string; onClose: () => void }) {
+  const run = () => ask("DELETE", path).then(pollAgain).then(onClose);
+  const submit = { label: "Delete for good", busyLabel: "Deleting…", isGrave: true, run };
+  return (
+    <Dialog title="Delete for good" submit={submit} onClose={onClose}>
+      <p class="long-name">
+        Delete <b>{what}</b> from every laptop? This cannot be undone.
+      </p>
+    </Dialog>
+  );
+}

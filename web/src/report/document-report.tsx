@@ -10,8 +10,10 @@ import { linkTo, placedIn, readCopy } from "./places";
 import { Refusal } from "./refusal";
 
 /** One document's passages, among its text as it is now. */
-export function DocumentReport({ doc, reports }: { doc: string; reports: Report[] }) {
-  const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(doc) }), reports);
+export function DocumentReport({ reports }: { reports: Report[] }) {
+  // Its name may lead to another document by now, if this one is in the trash.
+  const { doc, identity } = reports[0];
+  const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(identity) }), reports);
   const copy = read?.copy;
   const [{ kept, moved, unchecked, placelessUnchecked, refused, placeless, alreadyGone }] = useMemo(
     () => summarise(read ? read.reports.map((report) => placedIn(read.copy, report)) : reports),
@@ -29,7 +31,7 @@ export function DocumentReport({ doc, reports }: { doc: string; reports: Report[
                 {sizeOf(passage)}
                 {why}
               </span>
-              {copy && <a href={linkTo(doc, copy, passage)}>Go there</a>}
+              {copy && <a href={linkTo(identity, copy, passage)}>Go there</a>}
             </div>
             {copy && <Excerpt text={copy.text} passage={passage} />}
           </div>
@@ -40,11 +42,11 @@ export function DocumentReport({ doc, reports }: { doc: string; reports: Report[
   return (
     <section class="card">
       <h2>
-        <a href={docLink(doc)}>{doc}</a>
+        <a href={docLink(identity)}>{doc}</a>
       </h2>
       <Some name={`Refused ${doc}`} of={refused} first={5}>
         {(shown) =>
-          shown.map((passage) => <Refusal key={passage.ids} doc={doc} copy={copy} label="Refused" passage={passage} />)
+          shown.map((passage) => <Refusal key={passage.ids} doc={identity} copy={copy} label="Refused" passage={passage} />)
         }
       </Some>
       {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}

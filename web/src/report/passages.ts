@@ -67,8 +67,8 @@ export function summarise(reports: Report[]): Summary[] {
 }
 
 function groupByDoc(reports: Report[]): Map<string, Report[]> {
-  const groups = new Map(reports.map(({ doc }) => [doc, [] as Report[]]));
-  for (const report of reports) groups.get(report.doc)!.push(report);
+  const groups = new Map(reports.map(({ identity }) => [identity, [] as Report[]]));
+  for (const report of reports) groups.get(report.identity)!.push(report);
   return groups;
 }
 

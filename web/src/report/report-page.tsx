@@ -48,7 +48,7 @@ export function ReportPage() {
     [unread, justRead],
   );
   const summaries = useMemo(() => summarise(reports), [reports]);
-  const byDoc = useMemo(() => Map.groupBy(reports, ({ doc }) => doc), [reports]);
+  const byDoc = useMemo(() => Map.groupBy(reports, ({ identity }) => identity), [reports]);
   const { shown, more } = useSome(summaries, 8, "documents");
   const newOrders = known?.reorderings.filter(({ number }) => number > lastReorderingRead.value) ?? [];
   const orders = useSome(newOrders.length > 0 ? newOrders : (known?.reorderings.toReversed() ?? []), 8, "reorderings");
@@ -57,7 +57,7 @@ export function ReportPage() {
   const provisional = reports.filter(({ provisional }) => provisional).length;
   const markShown = () => {
     const docs = new Set(shown.map(({ doc }) => doc));
-    const seen = known.reports.filter((report) => docs.has(report.doc) || read.has(report));
+    const seen = known.reports.filter((report) => docs.has(report.identity) || read.has(report));
     const reordering = Math.max(lastReorderingRead.value, orders.shown.at(-1)?.number ?? 0);
     setJustRead(Seen.of(reports));
     markRead(seen, reordering, seen.length === known.reports.length ? known.digest : undefined);
@@ -82,7 +82,7 @@ export function ReportPage() {
       )}
       {summaries.length > 0 && <Tally summaries={summaries} />}
       {shown.map(({ doc }) => (
-        <DocumentReport key={doc} doc={doc} reports={byDoc.get(doc)!} />
+        <DocumentReport key={doc} reports={byDoc.get(doc)!} />
       ))}
       {more}
       {newOrders.length === 0 && reordered}

@@ -55,6 +55,7 @@ impl Demo {
             }
             terminal::talk(&fleet, &format!("{url}/#token={token}")).await
         };
+        samples::discard_a_draft(fleet.weather_mast()).await;
         tokio::select! {
             () = serve => Ok(()),
             () = samples::report_weather(fleet.weather_mast()) => Ok(()),

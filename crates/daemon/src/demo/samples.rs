@@ -2,9 +2,11 @@
 
 use crate::Client;
 use crate::client::document_path;
+use driftline_protocol::naming::pinned;
 use serde_json::{Value, json};
 use std::time::Duration;
 
+const DISCARDED: &str = "plans/cargo-draft.md";
 const WEATHER: &str = "weather/cape-petrel.md";
 const WEATHER_HEADING: &str = "# Weather at Cape Petrel\n\nThe mast adds a reading every few seconds.\n\n";
 const WEATHER_PERIOD: Duration = Duration::from_secs(4);
@@ -20,9 +22,15 @@ pub fn documents() -> Vec<(String, String)> {
         ("plans/cargo.md", include_str!("logs/cargo.md")),
         ("manuals/power/generator.md", include_str!("logs/generator.md")),
         ("manuals/field/sea-ice-travel.md", include_str!("logs/sea-ice-travel.md")),
+        (DISCARDED, "# Cargo, first draft\n\nSomeone deleted this. **Restore** brings it back on every laptop.\n"),
         (WEATHER, WEATHER_HEADING),
     ];
     documents.map(|(name, text)| (name.into(), text.into())).into()
+}
+
+/// So that the trash has something to show.
+pub async fn discard_a_draft(peer: &Client) {
+    let _ = peer.delete::<Value>(&document_path(DISCARDED)).await;
 }
 
 /// A script that uses the API, as a station's would. It never returns.
@@ -34,7 +42,7 @@ pub async fn report_weather(mast: &Client) {
         let time = format!("{:.0}", jiff::Timestamp::now());
         let text = format!("- {time}  wind {wind:.0} kn, {celsius:.1} °C, {pressure:.1} hPa\n");
         let reading = json!({"id": format!("reading-{number}"), "text": text});
-        let _ = mast.post::<Value>(&format!("{}/append", document_path(WEATHER)), &reading).await;
+        let _ = mast.post::<Value>(&format!("{}/append", document_path(&pinned(WEATHER))), &reading).await;
         tokio::time::sleep(WEATHER_PERIOD).await;
     }
     std::future::pending().await

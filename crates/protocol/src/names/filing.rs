@@ -141,15 +141,13 @@ fn restorable(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: 
 
 /// A document whose name has been used again comes back with a suffix.
 fn under_free_names(documents: &Documents, names: &mut Names, mut moves: Moves) -> Moves {
-    let mut is_free = |name: &str| {
-        !matches!(
-            names.check_new(&documents.catalog, name, |_| true),
-            Err(Rejection::NameTaken(_) | Rejection::LooksLike(_))
-        )
-    };
-    for (_, name) in &mut moves {
+    for (doc, name) in &mut moves {
+        let mut is_free = |name: &str| {
+            let checked = names.check_new(&documents.catalog, name, |other| other != *doc);
+            !matches!(checked, Err(Rejection::NameTaken(_) | Rejection::LooksLike(_)))
+        };
         if !is_free(name) {
-            *name = with_suffix(name, &mut is_free).into();
+            *name = with_suffix(name, is_free).into();
         }
     }
     moves

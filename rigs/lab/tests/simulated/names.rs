@@ -123,6 +123,32 @@ fn of_two_documents_that_get_one_name_both_are_shown() {
 }
 
 #[test]
+fn a_document_that_is_restored_twice_keeps_its_name() {
+    let mut fleet = at_sea("Day 1.");
+    trash(&mut fleet, BASE, "log");
+    for _ in 0..2 {
+        assert_eq!(file(&mut fleet, BASE, Filing::Restore { doc: pinned("log").into() }), ["log"]);
+    }
+}
+
+#[test]
+fn a_peer_that_cannot_read_the_names_answers_for_none_until_they_are_mended() {
+    let mut fleet = at_sea("Day 1.");
+    rename(&mut fleet, BASE, "log", "the old one");
+    write(&mut fleet, BASE, "log", "Anew.");
+    meet(&mut fleet);
+    fleet.run_for(DAY);
+    fleet.isolate(&[SHIP]);
+    fleet.flip_a_bit(SHIP, "the old one");
+    fleet.start(SHIP);
+    assert_eq!(fleet.inspect(SHIP, |it| it.by_name().peek("log")), Some(Err(Rejection::NamesDamaged)));
+    fleet.append(SHIP, " By its identity.");
+    meet(&mut fleet);
+    assert_eq!(list(&mut fleet, SHIP), ["log: Anew.", "the old one: Day 1. By its identity."]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_rename_beats_a_trashing() {
     let mut fleet = at_sea("Day 1.");
     rename(&mut fleet, SHIP, "log", "kept");

@@ -127,6 +127,7 @@ async function withReport(rewrite = (fleet: Fleet) => fleet) {
     id: "one",
     ids,
     doc: DOC,
+    identity: (await peer.ask<{ identity: string }>("PUT", `/docs/${encodeURIComponent(DOC)}`)).identity,
     author: null,
     text: "Calm.",
     outcome: "exact",

@@ -46,7 +46,9 @@ export function DocumentReport({ reports }: { reports: Report[] }) {
       </h2>
       <Some name={`Refused ${doc}`} of={refused} first={5}>
         {(shown) =>
-          shown.map((passage) => <Refusal key={passage.ids} doc={identity} copy={copy} label="Refused" passage={passage} />)
+          shown.map((passage) => (
+            <Refusal key={passage.ids} doc={identity} copy={copy} label="Refused" passage={passage} />
+          ))
         }
       </Some>
       {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}

@@ -27,6 +27,7 @@ export interface Refused {
 }
 
 export interface Summary {
+  /** Its identity. */
   doc: string;
   kept: Passage[];
   moved: Passage[];

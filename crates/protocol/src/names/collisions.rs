@@ -9,8 +9,8 @@ use crate::env::Env;
 
 /// The same on every peer that has the same edits.
 pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<Collision> {
-    let edited = trash::list(env, documents, names, |_| true).into_iter().filter(|(_, it)| it.is_edited);
-    let mut all = Vec::from_iter(edited.map(|(doc, _)| (documents.name(doc), Collided::EditedInTrash)));
+    let edited = trash::edited(env, documents, names).into_iter();
+    let mut all = Vec::from_iter(edited.map(|doc| (documents.name(doc), Collided::EditedInTrash)));
     let live = names.table.places.iter().filter(|(_, place)| place.state() == State::Live);
     for (identity, place) in live.filter(|(identity, _)| documents.catalog.has(identity)) {
         if place.entries.iter().any(|(_, entry)| entry.state != State::Live) {

@@ -28,11 +28,13 @@ pub struct Names {
     /// That document, if it exists, and how it stood when it was read: its revision, and whether it was damaged.
     source: Option<(DocId, Revision, bool)>,
     is_unreadable: bool,
-    pub(super) entries: Vec<(Id, Entry)>,
+    entries: Vec<(Id, Entry)>,
     pub(super) table: Table,
     is_stale: bool,
     /// The live documents, by the hashes of how their names look. It is made when a new name is first checked.
     by_look: Option<BTreeSet<(u32, DocId)>>,
+    /// See [`Names::not_live`]. It is made when that is first asked.
+    not_live: Option<Arc<[(DocId, Entry)]>>,
     /// Of the documents in the trash, each as of a revision.
     hashes: FxHashMap<DocId, (Revision, TextHash)>,
 }
@@ -55,6 +57,7 @@ impl Names {
     /// Must come between any change to the documents and the next question. It costs next to nothing if no name has changed.
     pub fn refresh(&mut self, env: &mut Env, documents: &mut Documents) {
         for doc in documents.catalog.take_come_or_gone() {
+            self.not_live = None;
             let (catalog, identity) = (&documents.catalog, documents.name(doc));
             self.is_stale = self.is_stale
                 || has_the_names(identity)
@@ -83,7 +86,8 @@ impl Names {
                 self.entries = lines.iter().filter_map(|line| Some((line.id, Entry::parse(&line.text)?))).collect();
             }
         }
-        (self.table, self.by_look) = (Table::of(&self.entries, &documents.catalog, &self.closings), None);
+        self.table = Table::of(&self.entries, &documents.catalog, &self.closings);
+        (self.by_look, self.not_live) = (None, None);
     }
 
     /// That of the hidden document which has the lines.
@@ -197,6 +201,20 @@ impl Names {
         };
         self.by_look = Some(by_look);
         result
+    }
+
+    /// The line that counts for each document that is trashed or emptied, newest first.
+    pub(super) fn not_live(&mut self, catalog: &Catalog) -> Arc<[(DocId, Entry)]> {
+        let all = self.not_live.take().unwrap_or_else(|| {
+            let not_live = self.entries.iter().rev().filter(|(_, entry)| entry.state != State::Live);
+            let counting = not_live.filter_map(|(id, entry)| {
+                let identity = self.closings.current(&entry.identity);
+                let doc = catalog.find(identity).filter(|&doc| catalog[doc].exists())?;
+                (self.place(identity)?.entries.first()?.0 == *id).then(|| (doc, entry.clone()))
+            });
+            counting.collect()
+        });
+        self.not_live.insert(all).clone()
     }
 
     /// Of the text that is visible now.

@@ -18,6 +18,7 @@ use crate::recovery::Recovery;
 use crate::reports::Reports;
 use driftline_text::{Document, Splice};
 use rustc_hash::FxHashSet;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 /// By the fleet's age, from when the fleet got the line. So neither a wrong clock nor a long voyage shortens it.
@@ -33,31 +34,28 @@ pub fn list(
     wanted: impl Fn(&Known) -> bool,
 ) -> Vec<(DocId, Trashed)> {
     let mut all = Vec::new();
-    for (doc, entry) in entries(documents, names) {
-        let known = names.known(documents.name(doc));
-        if !wanted(&known) {
-            continue;
-        }
-        let is_edited = names.hash_of(env, documents, doc).is_ok_and(|text| {
-            let mut lines = names.place(documents.name(doc)).into_iter().flat_map(|place| &place.entries);
-            lines.all(|(_, it)| it.text != text) && (entry.state != State::Emptying || text != TextHash::of(""))
-        });
-        if is_edited || entry.state == State::Trashed {
-            all.push((doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
+    for (doc, entry) in names.not_live(&documents.catalog).iter() {
+        let known = names.known(documents.name(*doc));
+        let is_edited = wanted(&known) && is_edited(env, documents, names, *doc, entry);
+        if is_edited || wanted(&known) && entry.state == State::Trashed {
+            all.push((*doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
         }
     }
     all
 }
 
-/// The line that counts for each document that is not live, newest first.
-fn entries(documents: &Documents, names: &Names) -> Vec<(DocId, Entry)> {
-    let not_live = names.entries.iter().rev().filter(|(_, entry)| entry.state != State::Live);
-    let counting = not_live.filter_map(|(id, entry)| {
-        let identity = names.closings().current(&entry.identity);
-        let doc = documents.catalog.find(identity).filter(|&doc| documents.catalog[doc].exists())?;
-        (names.place(identity)?.entries.first()?.0 == *id).then(|| (doc, entry.clone()))
-    });
-    counting.collect()
+/// The documents that have been edited in the trash. Every status asks, and thousands may have been emptied.
+pub(super) fn edited(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<DocId> {
+    let all = names.not_live(&documents.catalog);
+    all.iter().filter(|(doc, entry)| is_edited(env, documents, names, *doc, entry)).map(|&(doc, _)| doc).collect()
+}
+
+fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId, entry: &Entry) -> bool {
+    static EMPTY: LazyLock<TextHash> = LazyLock::new(|| TextHash::of(""));
+    let Ok(text) = names.hash_of(env, documents, doc) else { return false };
+    let is_as_expected = text == entry.text || entry.state == State::Emptying && text == *EMPTY;
+    !is_as_expected
+        && names.place(documents.name(doc)).is_some_and(|it| it.entries.iter().all(|(_, it)| it.text != text))
 }
 
 /// The leader's part. Two peers that both take themselves for the leader only do it twice.
@@ -88,7 +86,7 @@ impl Sweeper {
             return;
         };
         let (mut lines, mut replaced, mut emptied) = (Vec::new(), FxHashSet::default(), 0);
-        for (doc, entry) in entries(documents, names) {
+        for (doc, entry) in names.not_live(&documents.catalog).iter().cloned() {
             let place = names.place(documents.name(doc)).expect("it has a line");
             let (id, arrived) = (place.entries[0].0, place.arrived);
             let is_due = match entry.state {

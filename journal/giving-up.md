@@ -17,7 +17,7 @@ Two bugs stayed open: [an unsent edit went with the old text](bugs/second-give-u
 from its place in the ledger. Each document had stored that place, so the conversion only has to rename it. The cost: stubs of the day before the upgrade no longer match such a document.
 
 **Went.** `Metadata::given_up` and `edition()`, the receipts' edition, `note_fetched`, `is_unwritten`, the cancelling of stubs, two conditions on kept bases, the daemon's lock, its second step and the rule for running it again
-(`http/give_up.rs` fell from 121 lines to 42), and the checker's record of how far each author had read.
-**Came.** `Motion::Close`, `ledger/closings.rs` (65 lines), `make_successor` (45), and an output that closes the sockets which watch the old document.
+(`http/give_up.rs` fell from 121 lines to 45), and the checker's record of how far each author had read.
+**Came.** `Motion::Close`, `ledger/closings.rs` (65 lines), `make_successor`, and an output that closes the sockets which watch the old document.
 
 **A mistake on the way.** A retry must meet the receipts of the closed document. The first version sent it there whenever any receipt had its id, and a retry of a *lost* edit then took effect in the closed document, where nobody could see it. A scripted test caught that.

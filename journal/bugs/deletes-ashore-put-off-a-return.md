@@ -1,10 +1,10 @@
 # A crew's edits wait while the shore keeps deleting the text beside them
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: an independent tester of the fixes for crews, on real peers
 - Cases: none
-- Test: `known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** A removed ship had a note beside each of 300 lines, and its mate had typed on in each. As they returned, with 350 ms each way, the shore deleted one of those lines each second.
 None of the notes came home until the last line was gone, after 465 s. With two deletes a second it took 276 s, against 17 s at 9b56c23, and 17 s if one laptop had typed it all. One delete in five seconds caused no delay.
@@ -14,3 +14,5 @@ Those were real peers at ten times the pace. In the simulator it was the same at
 It ends when the deletes pause for a claim's round trip, or no such anchor is left. Nothing is lost. If nobody aboard has the document open, [the next claim can be minutes away](outdated-claim-waits-its-turn.md).
 
 **Tried.** No fix was built. To undo that rule, or to limit its claims, would leave a change of order unreported, which is worse than the wait.
+
+**The cure.** A claim [forecasts nothing](../reports-from-receipts.md), so no delete outdates it.

@@ -1,10 +1,10 @@
 # An edit was called `exact` though a peer that was removed with its author had deleted its anchor
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the check from outside
 - Cases: none
-- Test: `a_members_delete_is_a_rival_though_it_is_removed_soon_after`, `the_delete_of_a_removed_peer_of_another_site_is_a_rival`, `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` and `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` in `rigs/lab/tests/simulated/evidence.rs`
+- Test: `a_members_delete_is_a_rival_though_it_is_removed_soon_after` and `an_edit_is_moved_by_the_delete_of_a_shipmate_that_had_not_seen_it` in `rigs/lab/tests/simulated/evidence.rs`
 
 **How it showed.** Rarely, in the check from outside: story `comings_and_a_lost_disk`, seed 265277306. A member that was cut off inserted, and a member ashore deleted
 the anchor. Then one order removed both, before a cut had either edit. The author returned first, and was told a final `exact`. No text was lost.
@@ -29,3 +29,5 @@ A rule that needs no format was built and taken out again: a shipmate's delete o
 into `moved`, and broke no promise. But it says `moved` of the rest of every sentence in which a mate has mended a letter, which happens far more often than the fault.
 
 **Independent reading.** By reading, and by fresh seeds of `fuzz --voyages` and the stories of returns. A peer's site is taken from its present profile, so one that has joined the ship since passes for a shipmate. That was not run, and is a form of what is still open.
+
+**The cure.** An outcome now [comes from the receipt](../reports-from-receipts.md), and every other peer's delete counts.

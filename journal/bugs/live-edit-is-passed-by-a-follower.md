@@ -1,10 +1,10 @@
 # An edit that was clear of stranded text changed sides with some that is not reported as moved
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `an_edit_that_goes_along_with_a_move_that_the_claim_did_not_foresee_is_reported` and `known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported` in `rigs/lab/tests/simulated/crews.rs`
+- Test: `an_edit_that_the_carrier_lacked_is_moved_with_its_passage` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** As `ORDER` in voyage 6640183 at 9b56c23, 1 of 5,700. A peer typed on its old copy, to the left of another's stranded edit. In the end it stood to the right, and neither was reported as `moved`. No text was lost.
 
@@ -20,3 +20,5 @@ for as long as the shore went on deleting: `one_authors_return_does_not_wait_whi
 They were not traced. It would hold up ordinary returns for the sake of a rare report, so it was left out. To claim again only for another author's passage was not tried.
 
 **Independent reading.** On real peers and in the simulator, while the shore kept deleting. A carrier cannot claim for ever, since each new claim takes a deleted anchor. But [a return can wait](deletes-ashore-put-off-a-return.md) for as long as such deletes go on.
+
+**The cure.** An outcome now [comes from the receipt](../reports-from-receipts.md), which has the footing of the edit's passage. No move is traced through another edit.

@@ -1,10 +1,10 @@
 # An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author
 
 - Class: wrong
-- State: partly mended
+- State: cannot be mended
 - Found by: an independent tester of the disk fixes, in the simulator
 - Cases: `giving_up.py sound_author_is_not_told_of_a_move`
-- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author`, `an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_away`, `a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off`, `a_sound_author_is_told_of_a_move_though_the_writer_of_the_lost_text_has_other_text_there` and `known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired` in `rigs/lab/tests/simulated/mending.rs`
+- Test: `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` and `an_author_whose_receipt_has_expired_is_told_of_the_write_off_that_moves_its_edit` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** Every base that had some text was damaged, past parity. A member's later edit was anchored in that text. The leader pieced the document together and anchored the edit anew.
 Its author reports [a loss in that document](write-off-went-unreported.md), but not that this edit has moved. Its text is kept.
@@ -27,3 +27,5 @@ To send the outcomes with the write-off was not built: the leader has them only 
 
 **Second reading.** On real peers a sound author that was away had `moved` for an edit in its journal. At 38578867 it had no report for one of 90 kB in its base: the pieced base still counted the lost ids as taken.
 A delta does that for every stream that has anything in the document (`through_cut`). The author now asks whether the character itself is in the new base. So one that was deleted and purged meanwhile also gives `unchecked`.
+
+**The cure.** While there is a receipt, the outcome [comes from the receipt](../reports-from-receipts.md): `moved`, `exact` or `absent`. Without one [there is no edit to report](../reports-from-receipts.md#what-no-program-can-mend), and its author has the loss.

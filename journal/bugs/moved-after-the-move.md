@@ -1,10 +1,10 @@
 # An edit was called `moved` though its anchor had moved before it was typed
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: not recorded
 - Cases: none
-- Test: `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed`, `an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return` and `it_has_if_its_anchor_moves_again_at_a_refresh_or_at_the_end` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `an_edit_is_exact_though_text_came_and_went_before_its_passage` in `rigs/lab/tests/simulated/withdrawals.rs`
 
 **How it showed.** A ship was admitted and lost the council. Its old copy was refreshed, and showed its passage in the new place. Its user typed on there. That edit
 ended exactly where it was typed, and was reported as `moved`.
@@ -39,3 +39,5 @@ By reading, the shore's delete makes the passage `moved`, and the author's old c
 **Tried for that, and left out.** A passage also counted as in place if its anchor was already deleted in the saved old copy, and each new old copy noted in `went_along` what hung on an anchor that it was the first to show as deleted.
 That mended the script. But it gave a false `exact` where more text before the passage went after the edit was typed, both aboard and ashore: `it_has_moved_if_more_text_went_after_it_was_typed`.
 The note sees only the anchor, and `unmoored` passes over what is deleted in the old copy.
+
+**The cure.** An outcome now [comes from the receipt](../reports-from-receipts.md), which has the footing of the edit's passage. No move is traced through another edit.

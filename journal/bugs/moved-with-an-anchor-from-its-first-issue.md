@@ -1,10 +1,10 @@
 # An edit that died twice is `moved` with an anchor that its author never saw
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: the check from outside, seeds 715610238, 715610250 and 715610268 at 14b8a757
 - Cases: none
-- Test: `known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw` in `rigs/lab/tests/simulated/withdrawals.rs`
+- Test: `an_edit_that_dies_twice_is_not_moved_with_an_anchor_that_its_author_never_saw` in `rigs/lab/tests/simulated/withdrawals.rs`
 
 **How it showed.** As `reports-true`: edits that were typed at the very start of a document, and had changed sides with nothing, were `moved`. No text was lost.
 The start is only where the judge sees it. Elsewhere the author's own left neighbour has often been deleted too, which is a reason to move.
@@ -23,3 +23,5 @@ It does not help if a shipmate carries the edit: each re-issued change would hav
 **Independent reading.** The trial was left out, since it gave a false `exact`. On real peers it mended the needless `moved`. But [a restart can forget the first version](first-anchor-is-forgotten.md), and the trial then took the second anchor for the first.
 An edit died three times, with such a restart, and the shore deleted its first and third anchors. Its final report was `exact` with the trial and `moved` without, in two runs of each. Without the restart the trial said `moved` too.
 `an_edit_that_dies_again_has_moved_if_what_it_was_typed_after_is_gone` scripts that history. That bug must be mended first. Restored disks were not tried.
+
+**The cure.** An outcome now [comes from the receipt](../reports-from-receipts.md), which has the anchor that the author saw.

@@ -1,11 +1,10 @@
 # A stranded edit that was written off was called `moved` or `exact`
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the fuzzer, in seed 483942536
 - Cases: none
-- Test: `a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report` and `a_sound_author_has_no_report_of_a_carried_edit_that_is_written_off` in `rigs/lab/tests/simulated/mending.rs`. For what is left,
-  `known_issue_a_stranded_edit_that_is_written_off_is_exact_once_cleanup_has_passed` there
+- Test: `a_stranded_edit_that_is_written_off_is_absent_though_cleanup_has_passed` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** A peer reported an edit as `moved`, though it was never issued again and nobody else had deleted its anchor. In fact the edit was gone, and the peer had named it as lost too.
 The script shows the same edit called `exact` on a peer that has never been removed. The checker excuses that, since a report from before a write-off was true when it was made, and it does not know when one was made.
@@ -21,3 +20,5 @@ A missing marker then proves nothing, since the edit may have been kept, deleted
 
 **Independent reading.** The fix only leaves out reports, and in each script that it changed the text was named as a loss. It holds for a sound author too, while markers are kept.
 Two more gaps were suspected, and did not show: a laptop that had a preview first got no report, and a stranded delete was made anew, so that its `exact` was true. All this was in the simulator.
+
+**The cure.** Such an edit is now [`absent`](../reports-from-receipts.md).

@@ -4,7 +4,7 @@
 - State: cannot be mended
 - Found by: a reading of the code
 - Cases: none
-- Test: `a_lone_voter_that_is_damaged_is_mended_from_an_older_copy_and_loses_only_what_no_disk_has` in `rigs/lab/tests/simulated/mending.rs` shows the report, and `known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another` the order
+- Test: `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** By reading, and later in the simulator; `docs/protocol.md` says so.
 

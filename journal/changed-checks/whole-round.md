@@ -8,6 +8,8 @@ No scenario file or gate has changed, and two are new. No test has become ignore
 
 ## Weaker than at 0d7b917
 
+Those of reports and of order are [strict again](receipts.md), but for `left_by_a_write_off`.
+
 | Check | How | What would restore it |
 |---|---|---|
 | `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` | At 12 kbit/s it settles for 30 minutes, not 15. [That was changed after it had failed.](signing.md) | The old 15 minutes. At 14b8a757 its own seed passes with those, and so do 2, 3, 4 and 6. Seed 5 is still catching up. |

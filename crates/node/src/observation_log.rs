@@ -44,7 +44,7 @@ impl Writer {
 
     pub fn observe(&self, observation: &Observation) {
         // There is one of these for nearly every change that arrives, and an `await` tells the same.
-        if !matches!(observation, Observation::Grew { .. }) {
+        if !matches!(observation, Observation::Grew { .. } | Observation::Looked { .. }) {
             self.write(&ObservationRecord::Observation(observation.clone()));
         }
     }

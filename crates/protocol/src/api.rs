@@ -335,6 +335,27 @@ pub enum Observation {
         stranded: bool,
         /// How far its author had read the ledger.
         read: Index,
+        /// The checkpoint that the visible copy held. It is the basis, unless that was an old copy.
+        settled: Index,
+        /// That of each insert.
+        footings: Vec<Option<Id>>,
+    },
+    /// It has judged its edits to this document by the fleet's copy.
+    Looked {
+        /// Its name.
+        doc: Arc<str>,
+        /// The edits in that copy, among those of other documents.
+        holds: Version,
+        /// The first ids of its text, from left to right.
+        text: Vec<Span>,
+        /// The checkpoint that the copy holds in full.
+        level: Index,
+        /// The deletes whose markers it has lost.
+        purged: Arc<Version>,
+        /// The number of the newest [`Reordering`] by then.
+        notice: u64,
+        /// It knows that it can never return, and so will not look again.
+        is_last: bool,
     },
     /// Damage has left changes to this document no true old copy, so they are placed by their anchors alone.
     Loosened {
@@ -440,8 +461,15 @@ pub struct Report {
     pub outcome: Outcome,
     /// What it inserted.
     pub text: String,
-    /// Where it stood when the report was made.
-    pub position: Option<usize>,
+    /// What it deleted.
+    pub targets: Vec<Span>,
+    /// Why it needs a report.
+    pub cause: Cause,
+    /// What has happened to it, if it is moved. The first release did not record that.
+    pub moved_by: Option<MovedBy>,
+    /// The characters on its two sides when the report was made, which hold its place once it has left no trace. None for
+    /// either is that end of the document.
+    pub neighbours: Option<[Option<Id>; 2]>,
     /// If it is refused: the parts of its text that had not been deleted, each with its position in the copy that they
     /// were taken out of. In that order, one author's parts read as they did.
     pub remains: Vec<(usize, String)>,
@@ -462,13 +490,13 @@ pub fn passages<'a>(remains: impl Iterator<Item = &'a (usize, String)>) -> Vec<S
     passages.map(|parts| parts.iter().map(|(_, text)| text.as_str()).collect()).collect()
 }
 
-/// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks the last two.
+/// What an edit did in the end, as a [`Report`] tells it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
-    /// Just what its author meant.
+    /// None of the others.
     Exact,
-    /// Its text is there, but not beside the characters that it was typed between.
+    /// Its text is there, but not in the surroundings that it was typed in. [`MovedBy`] says how.
     Moved,
     /// All that it deleted had been deleted by others.
     AlreadyGone,
@@ -476,6 +504,45 @@ pub enum Outcome {
     Refused,
     /// It is in the document, but nothing is left here to say whether others had deleted its neighbour or its targets.
     Unchecked,
+    /// A write-off covers it, and none of its text stands, or what it deleted is back.
+    Absent,
+}
+
+/// Why a report says [`Outcome::Moved`]. It gives the first of these that holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MovedBy {
+    /// The character that it was typed after has gone, by another peer's doing.
+    NeighbourGone,
+    /// The same of its [footing](driftline_text::Foothold::footing), so the passage that it is part of has moved.
+    FootingGone,
+    /// This peer has seen it change sides with other text.
+    ChangedSides,
+}
+
+/// Why an edit did not simply reach the fleet, and so has a [`Report`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cause {
+    /// It was typed in or beside text that had to be issued again.
+    #[default]
+    Waited,
+    /// This peer was removed.
+    Removal,
+    /// It is a revoked peer's edit, or was withdrawn with one.
+    Revocation,
+    /// It was made on a copy that the fleet had left behind, such as one from a backup.
+    OldCopy,
+    /// This peer's disk was damaged.
+    Damage,
+    /// The council wrote off edits that no disk had.
+    WriteOff,
+    /// An operator gave its document up.
+    GiveUp,
+    /// This peer is retired or revoked.
+    Expulsion,
+    /// The first release did not record it.
+    Unknown,
 }
 
 /// A notice that this peer shows text in another order than it did, whoever wrote that text.

@@ -113,10 +113,6 @@ impl Survivors {
         self.ranks.parts(id.into()).next().map(|(_, rank)| rank)
     }
 
-    pub fn is_in_order(&self, id: Id) -> bool {
-        self.rank(id).is_some_and(|rank| self.in_order.contains(rank))
-    }
-
     /// The survivor that stands for this character, if it is displaced: itself, or else the nearest on its left.
     pub fn displaced_at(&self, id: Id) -> Option<Id> {
         let end = self.rank(id)? + 1;
@@ -133,12 +129,6 @@ impl Survivors {
         let past_additions = self.seen.below(rank + 1).and_then(|seen| self.rank(seen)) >= Some(after_left);
         let addition = self.additions.range(after_left..=rank).next_back().filter(|_| past_additions);
         addition.map(|(_, &last)| last).or(left)
-    }
-
-    /// The nearest on the right of an insert of that rank, in the old copy, if it `counts`.
-    pub fn right_of(&self, rank: u64, counts: impl Fn(&Id) -> bool) -> Option<Id> {
-        let nearest = [&self.in_order, &self.displaced].into_iter().filter_map(|set| set.0.range(rank..).next());
-        nearest.filter(|(_, span)| counts(&span.start)).min_by_key(|&(rank, _)| rank).map(|(_, span)| span.start)
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Status {
     pub damaged: Vec<String>,
     #[serde(default)]
     pub losses: usize,
+    #[serde(default)]
+    pub reorderings: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +139,20 @@ pub struct Report {
     pub text: String,
     pub position: Option<usize>,
     pub stretches: Vec<(usize, usize)>,
+    #[serde(default)]
+    pub moved: Option<Move>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub by: Option<String>,
+}
+
+/// A notice that these passages stood in one order, and then in another. A guess has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reordering {
+    pub before: Vec<String>,
+    pub after: Vec<String>,
 }
 
 /// A document in the answer to a search.
@@ -220,6 +236,10 @@ pub enum Event {
     Reports {
         peer: PeerNo,
         reports: Vec<Report>,
+    },
+    Reorderings {
+        peer: PeerNo,
+        notices: Vec<Reordering>,
     },
     /// Each request has a reason of its own.
     RemovalAsked {

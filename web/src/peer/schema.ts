@@ -390,6 +390,12 @@ export interface Memory {
   peak_heap_bytes: number;
 }
 
+export interface Move {
+  after: string;
+  before: string;
+  by: string | null;
+}
+
 export interface Problem {
   code: Code;
   detail: string;
@@ -433,11 +439,14 @@ export interface Reordering {
 export interface Report {
   after: Ids | null;
   author: string | null;
+  cause:
+    "waited" | "removal" | "revocation" | "old-copy" | "damage" | "write-off" | "give-up" | "expulsion" | "unknown";
   doc: string;
   id: string;
   identity: string;
   ids: Ids;
-  outcome: "exact" | "moved" | "already-gone" | "refused" | "unchecked";
+  moved: Move | null;
+  outcome: "exact" | "moved" | "already-gone" | "refused" | "unchecked" | "absent";
   position: number | null;
   provisional: boolean;
   remains: [number, string][];

@@ -12,6 +12,8 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     doc: "log",
     identity: "log",
     outcome: index === 0 ? first : rest,
+    cause: "removal",
+    moved: null,
     text,
     position: position + index,
     after: null,

@@ -3,11 +3,11 @@
 use super::words::{date, harmless, table};
 use super::{Format, losses};
 use crate::client::Client;
-use crate::http::documents::Report;
 use crate::http::losses::Loss;
 use crate::http::reorderings::{Reordering, ReorderingKind};
+use crate::http::reports::Report;
 use anyhow::Result;
-use driftline_protocol::api::{Outcome, passages};
+use driftline_protocol::api::{MovedBy, Outcome, passages};
 
 pub async fn reports(peer: &Client, format: Format) -> Result<()> {
     let mut notices = String::from_iter(peer.get::<Vec<Reordering>>("/v1/reorderings").await?.iter().map(reordering));
@@ -23,7 +23,12 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
             let outcome = match first.outcome {
                 Outcome::Exact if edits.iter().any(|edit| edit.provisional) => "kept its place so far",
                 Outcome::Exact => "kept its place",
-                Outcome::Moved => "moved",
+                Outcome::Moved => match first.moved.as_ref().and_then(|moved| moved.by) {
+                    Some(MovedBy::NeighbourGone | MovedBy::FootingGone) => "moved: the text before it has gone",
+                    Some(MovedBy::ChangedSides) => "moved past other text",
+                    None => "moved",
+                },
+                Outcome::Absent => "ABSENT since a write-off",
                 Outcome::AlreadyGone => "already deleted",
                 Outcome::Refused if first.provisional => "REFUSED, unless a shipmate delivers it",
                 Outcome::Refused => "REFUSED",

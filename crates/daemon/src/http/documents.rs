@@ -8,11 +8,9 @@ use axum::extract::{Path, Query, State};
 use driftline_node::ids::{Ids, Patch, RevisionTag, RunTag};
 use driftline_node::problem::Code;
 use driftline_node::schema;
-use driftline_protocol::api::{self, Comparison, Outcome, Reach, Reply, Request};
+use driftline_protocol::api::{self, Comparison, Reach, Reply, Request};
 use driftline_protocol::change::Index;
-use driftline_protocol::identity::PeerId;
 use driftline_protocol::naming::pinned;
-use driftline_protocol::wording_of;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -315,66 +313,4 @@ pub(super) async fn reach(
     let progress =
         app.engine.inspect(move |it| Ok(Progress { shown: it.peer.shows(&name, ids), reach: it.peer.reach(ids) }));
     progress.await.map(Json)
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Report {
-    /// The client's id for the edit.
-    pub id: String,
-    pub ids: Ids,
-    pub doc: String,
-    pub identity: String,
-    #[schema(schema_with = schema::one_of::<Outcome>)]
-    pub outcome: Outcome,
-    /// It may yet be corrected. That usually ends with the next checkpoint.
-    pub provisional: bool,
-    /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
-    pub author: Option<String>,
-    /// What it inserted.
-    pub text: String,
-    /// Where that stands now, or else where it stood.
-    pub position: Option<usize>,
-    /// The character before `position`, by which that place can be found in a later text.
-    pub after: Option<Ids>,
-    /// The start and end of each part of it that is still in the text.
-    pub stretches: Vec<(usize, usize)>,
-    /// If it is refused: the parts of `text` that had not been deleted, each with the position that it had then.
-    pub remains: Vec<(usize, String)>,
-}
-
-/// What became of this peer's edits after a removal or a restore, and what it dropped of a revoked peer's
-#[utoipa::path(get, path = "/v1/reports", responses((status = OK, body = [Report])))]
-pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
-    let reports = app.engine.inspect(|node| {
-        let reports = node.peer.reports().into_iter().map(|it| {
-            // An edit that replaced text starts with its delete, which stands nowhere.
-            let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
-            let identity = String::from(pinned(&it.doc));
-            let stretches = node.peer.stretches_of(&identity, it.ids);
-            let position = stretches.first().map(|first| first.start);
-            let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&identity, id)));
-            let (position, stretches) =
-                (position.or(it.position), stretches.iter().map(|it| (it.start, it.end)).collect());
-            let after = position.and_then(|position| node.peer.id_at(&identity, position.checked_sub(1)?)).map(Ids);
-            let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
-            let provisional = node.peer.is_provisional(&it);
-            let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
-            Report {
-                id,
-                ids,
-                doc: node.peer.name_of(&it.doc),
-                identity,
-                outcome: it.outcome,
-                provisional,
-                author,
-                text: wording_of(&it.doc, it.text),
-                position,
-                after,
-                stretches,
-                remains: it.remains.into_iter().map(|(at, text)| (at, wording_of(&it.doc, text))).collect(),
-            }
-        });
-        Ok(reports.collect())
-    });
-    reports.await.map(Json)
 }

@@ -14,6 +14,7 @@ pub mod page;
 pub mod passage;
 pub(crate) mod proof;
 pub mod reorderings;
+pub mod reports;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -84,7 +85,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::append))
         .routes(routes!(documents::authors))
         .routes(routes!(documents::reach))
-        .routes(routes!(documents::reports))
+        .routes(routes!(reports::reports))
         .routes(routes!(reorderings::reorderings))
         .routes(routes!(names::rename))
         .routes(routes!(names::rename_folder))

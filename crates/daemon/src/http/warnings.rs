@@ -85,5 +85,8 @@ pub(super) fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &
         let edits = count(status.reports - status.dropped, "edit");
         warn(Topic::Reports, format!("There is a report on {edits} that the fleet lacked."));
     }
+    if status.reorderings > 0 {
+        warn(Topic::Reports, "There is a report on text that has changed its order here, or may have.".into());
+    }
     warnings
 }

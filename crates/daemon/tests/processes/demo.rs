@@ -3,7 +3,8 @@
 use crate::station::{code, until};
 use driftline::Client;
 use driftline::client::document_path;
-use driftline::http::documents::{Document, Report, Saved};
+use driftline::http::documents::{Document, Saved};
+use driftline::http::reports::Report;
 use driftline_node::problem::Code;
 use driftline_protocol::api::Outcome;
 use rustix::process::{Pid, Signal, kill_process};

@@ -1,8 +1,9 @@
 //! Peers join, edit, leave and return, as real processes.
 
 use crate::station::{Station, code, fleet, until};
-use driftline::http::documents::{Report, Saved};
+use driftline::http::documents::Saved;
 use driftline::http::fleet::Fleet;
+use driftline::http::reports::Report;
 use driftline::http::status::Status;
 use driftline_node::problem::Code;
 use driftline_protocol::api::{Outcome, Reach, State};

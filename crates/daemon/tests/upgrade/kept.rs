@@ -93,6 +93,7 @@ impl Kept {
         assert_eq!(until("it reads", async || texts(station).await).await, seen.texts, "{name}");
         for (request, then) in &seen.answers {
             let now: Value = station.client().get(&format!("/v1/{request}")).await.unwrap();
+            let then = &without_stored_places(then);
             assert!(says_the_same(then, &now), "{name}'s {request} in format {}:\n{then}\nnow:\n{now}", self.format);
         }
     }
@@ -111,6 +112,18 @@ pub async fn texts(station: &Station) -> Option<Texts> {
 pub fn format_of(station: &Station) -> u32 {
     let line = fs::read_to_string(station.folder.data().join("format")).unwrap();
     line.split(' ').next().unwrap().parse().unwrap()
+}
+
+/// For text that is not in the document, format 7 stored a position, which went stale. The conversion cannot tell which ids
+/// were there, and so drops it.
+fn without_stored_places(answer: &Value) -> Value {
+    let mut answer = answer.clone();
+    for report in answer.as_array_mut().into_iter().flatten().filter(|it| it["outcome"] == "refused") {
+        if report["stretches"].as_array().is_some_and(Vec::is_empty) {
+            (report["position"], report["after"]) = (Value::Null, Value::Null);
+        }
+    }
+    answer
 }
 
 /// An answer may have gained fields since.

@@ -11,7 +11,6 @@ use crate::documents::{Condition, Documents, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
-use crate::reports::Reports;
 use crate::time::Time;
 use driftline_text::{Document, Version};
 use std::collections::BTreeMap;
@@ -40,13 +39,7 @@ pub struct Encoder {
 
 impl Encoder {
     /// For a neighbour at this site. None if the base is damaged.
-    pub fn image(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        doc: DocId,
-    ) -> Option<NetChange> {
+    pub fn image(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<NetChange> {
         if let Some(at) = documents.previews.at(doc).cloned() {
             let bytes = preview::load(&mut env.store, doc).snapshot_fast();
             return Some(NetChange::whole_preview(at, Form::PreviewImage, bytes));
@@ -57,7 +50,7 @@ impl Encoder {
         let bytes = match self.images.get(&key).and_then(Weak::upgrade) {
             Some(bytes) => bytes,
             None => {
-                let bytes = Arc::new(settled_image(env, documents, reports, doc)?);
+                let bytes = Arc::new(settled_image(env, documents, doc)?);
                 self.images.insert(key, Arc::downgrade(&bytes));
                 bytes
             }
@@ -70,7 +63,6 @@ impl Encoder {
         &mut self,
         env: &mut Env,
         documents: &mut Documents,
-        reports: &mut Reports,
         doc: DocId,
         Recipient { level, have, had, priority }: Recipient,
     ) -> Option<NetChange> {
@@ -88,7 +80,7 @@ impl Encoder {
         if must_wait && priority == Priority::Low {
             return None;
         }
-        let base = settled_copy(env, documents, reports, doc)?;
+        let base = settled_copy(env, documents, doc)?;
         let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
         // A write-off cannot be told as a change, and nor can what was purged here, unless its ids were kept.
         let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
@@ -146,7 +138,7 @@ pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
 }
 
 /// A base that has only just come can go on as it is.
-fn settled_image(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Vec<u8>> {
+fn settled_image(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Vec<u8>> {
     let meta = &documents.catalog[doc];
     if meta.base.at > Index(0)
         && meta.condition() != Condition::Incomplete
@@ -154,17 +146,17 @@ fn settled_image(env: &mut Env, documents: &mut Documents, reports: &mut Reports
     {
         return documents.read_base(env, doc, |bytes| Some(bytes.into_owned()));
     }
-    Some(settled_copy(env, documents, reports, doc)?.into_snapshot_fast())
+    Some(settled_copy(env, documents, doc)?.into_snapshot_fast())
 }
 
 /// The document at its level. It is compacted on the way, unless writing a large base again would gain little.
-fn settled_copy(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Document> {
+fn settled_copy(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Document> {
     let meta = &documents.catalog[doc];
     if meta.condition() == Condition::Incomplete {
         return None;
     }
     if !documents.is_large(doc, &env.thresholds) || meta.base.purged < documents.purge_level(doc).index {
-        return compact(env, documents, reports, doc).and_then(|()| documents.load_base(env, doc));
+        return compact(env, documents, doc).and_then(|()| documents.load_base(env, doc));
     }
     documents.copy_at(env, doc, &documents.level(doc).clone())
 }

@@ -105,7 +105,7 @@ impl Installing {
             base.purge(&purged_here.cut);
         }
         env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
-        Ok(install_base(env, documents, reports, doc, base, &at, &purged_here))
+        Ok(install_base(env, documents, doc, base, &at, &purged_here))
     }
 }
 
@@ -113,7 +113,6 @@ impl Installing {
 pub fn install_base(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     doc: DocId,
     base: Document,
     at: &Checkpoint,
@@ -122,7 +121,6 @@ pub fn install_base(
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
     documents.progress.keep_cut(&mut env.store, at);
     documents.progress.keep_cut(&mut env.store, purged);
-    reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
     replace_ground(env, documents, doc, base, at.index, |env, documents, base| {
         documents.replace_base(env, doc, base, at, purged.index);

@@ -8,7 +8,6 @@ use crate::change::DocId;
 use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
 use crate::env::Env;
 use crate::ledger::Standing;
-use crate::reports::Reports;
 use crate::store::Room;
 use crate::time::Time;
 use driftline_text::PurgeCursor;
@@ -35,9 +34,8 @@ const STEP_RUNS: usize = 20_000;
 const PAUSE: Duration = Duration::from_millis(25);
 
 /// Compacts one document now. None if its base is damaged.
-pub fn compact(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<()> {
+pub fn compact(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<()> {
     let base = documents.load_base(env, doc)?;
-    reports.keep_survivors(&mut env.store, documents, doc, |span| documents.level(doc).cut.covers(span));
     documents.compact(env, doc, base);
     Some(())
 }
@@ -141,7 +139,7 @@ impl Compactor {
     }
 
     /// Does some of the listed work, if that is due.
-    pub fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports, large: LargeBases) {
+    pub fn step(&mut self, env: &mut Env, documents: &mut Documents, large: LargeBases) {
         if self.step_at > env.now {
             return;
         }
@@ -151,11 +149,11 @@ impl Compactor {
             let shed = self.to_purge.last().filter(|&&doc| documents.views.has_shed(doc));
             if let Some(at) = shed.and_then(|shed| self.to_compact.iter().position(|doc| doc == shed)) {
                 let doc = self.to_compact.swap_remove(at);
-                spent += self.compact(env, documents, reports, doc, large);
+                spent += self.compact(env, documents, doc, large);
             } else if let Some(doc) = self.to_purge.pop() {
                 spent += self.purge_view(env, documents, doc);
             } else if let Some(doc) = self.to_compact.pop() {
-                spent += self.compact(env, documents, reports, doc, large);
+                spent += self.compact(env, documents, doc, large);
             } else {
                 if std::mem::take(&mut self.flush_after) {
                     env.store.want_thorough_flush();
@@ -168,20 +166,13 @@ impl Compactor {
     }
 
     /// Returns the work done, in bytes.
-    fn compact(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        doc: DocId,
-        large: LargeBases,
-    ) -> u64 {
+    fn compact(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, large: LargeBases) -> u64 {
         if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds) {
             self.review_later(env.now);
             return 0;
         }
         let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
-        compact(env, documents, reports, doc);
+        compact(env, documents, doc);
         work
     }
 

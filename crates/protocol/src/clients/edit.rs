@@ -11,7 +11,7 @@ use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
-use crate::reports::{Ground, Receipt, Reports, RequestHash, Stub};
+use crate::reports::{Reports, RequestHash, Stub};
 use driftline_text::Splice;
 use serde::Serialize;
 
@@ -72,12 +72,10 @@ pub fn save(
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let patches = patches_of(env, documents, doc, draft)?;
-    let ground = Ground::default();
     let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
     let request = request.or_else(|| is_resent.then(|| RequestHash::of_resent(&name, &id)));
-    reports.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, ids, revision, ground));
     if let Some(request) = request {
         reports.file_stub(env, documents, Stub::new(&name, request, ids));
     }

@@ -6,12 +6,14 @@ use super::journal::{self, Block};
 use super::state::Documents;
 use super::streams::Fate;
 use crate::api::{Observation, Rejection, Revision};
-use crate::change::{Change, DocId, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
-use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version, delete_again, stretches_around};
+use driftline_text::{
+    Document, Edit, Error, Footings, Id, Intent, Span, Splice, Version, delete_again, stretches_around,
+};
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -54,6 +56,8 @@ pub struct Authored {
     pub revision: Revision,
     /// They name it on every peer.
     pub ids: Span,
+    /// For its receipt.
+    pub intent: Intent,
     /// The change itself, if it is dead at birth. Then it is in no journal, and the caller must strand it.
     pub dead: Option<Change>,
 }
@@ -96,12 +100,14 @@ impl Documents {
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
-        let ids = change.span();
+        let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));
         env.effects.observe(|| Observation::Issued {
             doc: self.name(doc).clone(),
             change: change.clone(),
             stranded,
             read: self.progress.read(),
+            settled,
+            footings: intent.inserts.iter().map(|insert| insert.footing).collect(),
         });
         self.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
@@ -109,7 +115,7 @@ impl Documents {
         self.streams.advance(fate, &name, &change, env.now);
         let revision = self.catalog[doc].revision;
         if stranded {
-            return Ok(Authored { revision, ids, dead: Some(change) });
+            return Ok(Authored { revision, ids, intent, dead: Some(change) });
         }
         if self.shows_old_copy(doc) {
             env.counts.bump("live on an old copy");
@@ -117,7 +123,7 @@ impl Documents {
         }
         self.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
-        Ok(Authored { revision, ids, dead: None })
+        Ok(Authored { revision, ids, intent, dead: None })
     }
 
     /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.
@@ -188,6 +194,19 @@ impl Documents {
         store.put_entries(Kind::Journal.slot(doc.0), entries);
         self.catalog[doc].journal = journal;
     }
+}
+
+/// For a change that was just made on the view. Also returns the checkpoint in which its footings lie.
+fn intent_of(documents: &mut Documents, doc: DocId, change: &Change) -> (Index, Intent) {
+    // An old copy may show text in its old place that a newer cut has somewhere else.
+    let of_old_copy = documents.stranded.get(doc).filter(|_| documents.shows_old_copy(doc));
+    let of_old_copy = of_old_copy.and_then(|it| documents.progress.cut(it.provenance.level));
+    let settled = of_old_copy.unwrap_or(documents.shown(doc)).clone();
+    let view = documents.views.get_mut(doc).expect("the change was made on it");
+    if view.footings.0 != settled.index {
+        view.footings = (settled.index, Footings::default());
+    }
+    (settled.index, view.footings.1.intent_of(&view.document, &change.edits, &settled.cut))
 }
 
 /// Whether this would be the same change on the fleet's copy as on the old one, and keep its place among the stranded.

@@ -5,7 +5,7 @@
 //! *renames* it. That kills the original like any claim, and each holder gives its stranded copy the same new ids. The old
 //! stream keeps only what is in order, and the new one is carried like any other.
 
-use crate::change::Index;
+use crate::change::{Change, Index};
 use crate::ledger::Ledger;
 use driftline_text::{Renaming, Span, Version};
 
@@ -39,6 +39,13 @@ impl Renames {
     /// [`Renames::original`], for the runs of a text. A new stream has only renamed ids, so no run needs splitting.
     pub fn original_runs(&self, runs: Vec<Span>) -> Vec<Span> {
         runs.into_iter().map(|run| self.original(run)).collect()
+    }
+
+    /// Gives a change, and all that it names, the ids that they have now.
+    pub fn make_current(&self, change: &mut Change) {
+        for (renaming, _) in &self.all {
+            change.edits.iter_mut().for_each(|edit| renaming.edit(edit));
+        }
     }
 
     /// [`Renames::current`], for many edits.

@@ -42,7 +42,12 @@ impl Reorderings {
         self.newest
     }
 
-    /// Keeps the first ids of this peer's own characters that a notice names.
+    /// The first ids of this peer's own characters that any notice has named.
+    pub fn own_ids(store: &mut Store) -> Version {
+        Vec::from_iter(store.load_all::<Version>(OWN_IDS).iter().flat_map(Version::spans)).into()
+    }
+
+    /// Adds to [`Reorderings::own_ids`].
     pub fn note_own(store: &mut Store, ids: &Version) {
         if !ids.is_empty() {
             store.push(OWN_IDS, ids);

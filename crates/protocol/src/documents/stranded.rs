@@ -6,11 +6,12 @@
 
 use super::catalog::Metadata;
 use super::progress::Progress;
+use crate::api::Cause;
 use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::store::{self, Damaged, Entries, Kind, Store};
 use crate::time::Time;
-use driftline_text::{Document, Id, Outcome, Renaming, Span, Version};
+use driftline_text::{Document, Renaming, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops;
@@ -28,38 +29,13 @@ pub enum Fidelity {
     Missing,
 }
 
-/// The stranded changes that others' deletes had reached.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Conflicts {
-    /// Inserts whose anchors were deleted.
-    pub moved: Version,
-    /// Deletes whose targets all were.
-    pub gone: Version,
-    /// Those that were back, in a cut, when they were looked at. No conflict of theirs is yet to be found.
-    pub checked: Version,
-}
-
-impl Conflicts {
-    /// None if the change met no delete.
-    pub fn of(&self, span: Span) -> Option<Outcome> {
-        let kinds = [(&self.moved, Outcome::Moved), (&self.gone, Outcome::AlreadyGone)];
-        kinds.into_iter().find(|(ids, _)| ids.touches(span)).map(|(_, outcome)| outcome)
-    }
-}
-
 /// How an old copy and its stranded changes came to be as they are. It is kept on disk with them.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Provenance {
-    /// Those that lost their place when two old copies were made one, or in a re-issue that has died since.
-    pub moved: Version,
-    /// Those that hung on one of these when an old copy first showed its move. Any other was typed in the new place.
-    pub went_along: Version,
-    /// What this peer's own had run into when it caught up after its return.
-    pub conflicts: Conflicts,
+    /// Why they were stranded.
+    pub cause: Cause,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
     pub seen: Version,
-    /// Each insert's right neighbour from before the old copy took in text that its author never saw.
-    pub neighbours: BTreeMap<Id, Option<Id>>,
     /// Whether damage has had a part in it.
     pub fidelity: Fidelity,
     /// Others' changes that a reconstructed copy leaves out, since they name what is missing.
@@ -82,13 +58,16 @@ pub struct Provenance {
 impl Provenance {
     /// Gives every id in it its new name.
     pub fn rename(&mut self, renaming: &Renaming) {
-        let Conflicts { moved, gone, checked } = &mut self.conflicts;
-        let own = [&mut self.moved, &mut self.went_along, &mut self.seen, &mut self.others, &mut self.left_out];
-        for ids in [moved, gone, checked].into_iter().chain(own) {
+        for ids in [&mut self.seen, &mut self.others, &mut self.left_out] {
             *ids = renaming.version(ids);
         }
-        let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
-        self.neighbours = self.neighbours.iter().map(rename).collect();
+    }
+
+    /// Keeps the first cause that is more than a wait for another's edits.
+    pub fn note_cause(&mut self, cause: Cause) {
+        if self.cause == Cause::Waited {
+            self.cause = cause;
+        }
     }
 }
 
@@ -257,13 +236,6 @@ impl Stranded {
     pub(super) fn push_live(&mut self, store: &mut Store, doc: DocId, change: &Change) {
         store.push(Kind::OldCopy.slot(doc.0), change);
         self.docs.get_mut(&doc).expect("it has an old copy").provenance.others.insert(change.span());
-    }
-
-    /// Replaces [`Provenance::conflicts`].
-    pub fn save_conflicts(&mut self, store: &mut Store, doc: DocId, conflicts: Conflicts) {
-        let (Some(stranded), Some(mut old)) = (self.docs.get_mut(&doc), OldCopy::load(store, doc)) else { return };
-        (stranded.provenance.conflicts, old.provenance.conflicts) = (conflicts.clone(), conflicts);
-        old.save(store, doc);
     }
 
     /// For a caller that is about to [`save`](Stranded::save) the document anew.

@@ -8,7 +8,7 @@ use super::history::History;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::time::Time;
-use driftline_text::{Document, PurgeCursor, Splice};
+use driftline_text::{Document, Footings, PurgeCursor, Splice};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct View {
     pub state: ViewState,
     /// How its text has moved lately.
     pub history: History,
+    /// For the edits that are made on it while it holds this checkpoint.
+    pub(super) footings: (Index, Footings),
     /// How many clients are told of each change.
     pub watchers: u32,
     pub(super) used: Time,
@@ -72,6 +74,7 @@ impl View {
             document,
             state: ViewState::Live,
             history: History::starting_at(revision),
+            footings: Default::default(),
             watchers: 0,
             used: now,
             changed: now,
@@ -126,6 +129,7 @@ impl View {
         let splices = self.document.splices_to(&document);
         (self.weight, self.document) = (document.heap_bytes(), document);
         (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::default());
+        self.footings = Default::default();
         splices
     }
 }

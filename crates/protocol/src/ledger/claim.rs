@@ -23,12 +23,8 @@ pub struct Claim {
     /// Of the edits.
     #[serde(with = "super::packed")]
     pub ids: Version,
-    /// Those of `ids` whose insert lost its neighbour. `gone` has the deletes that found nothing left to remove.
-    #[serde(with = "super::packed")]
-    pub moved: Version,
-    /// See `moved`.
-    #[serde(with = "super::packed")]
-    pub gone: Version,
+    /// Empty in new claims, like [`Spared`].
+    pub(crate) forecast: Forecast,
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
     #[serde(with = "super::packed")]
     pub renamed: Version,
@@ -43,11 +39,14 @@ pub struct Claim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Spared(String, #[serde(with = "super::packed")] Version, #[serde(with = "super::packed")] Version);
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Forecast(#[serde(with = "super::packed")] Version, #[serde(with = "super::packed")] Version);
+
 impl Claim {
     /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
-        let (ids, moved, gone, renamed, spared, given_up) = Default::default();
-        Claim { by, nonce, read, ids, moved, gone, renamed, spared, given_up }
+        let (ids, forecast, renamed, spared, given_up) = Default::default();
+        Claim { by, nonce, read, ids, forecast, renamed, spared, given_up }
     }
 
     /// The barrier by which the council closes a document.
@@ -71,7 +70,6 @@ impl Claim {
         self.renamed = ids;
         let Some(renaming) = self.renaming() else { return };
         self.ids.merge(&renaming.version(&self.renamed));
-        (self.moved, self.gone) = (renaming.version(&self.moved), renaming.version(&self.gone));
     }
 }
 
@@ -116,6 +114,19 @@ mod tests {
     use super::*;
     use crate::ledger::tests::found;
     use driftline_text::Span;
+
+    /// Otherwise two voters that apply it on either side of their upgrades would get different marks.
+    #[test]
+    fn a_claim_of_the_first_release_keeps_its_bytes() {
+        #[derive(Serialize)]
+        struct Packed(#[serde(with = "crate::ledger::packed")] Version);
+        let ids = |end| Packed(Version::from_iter([Span::new(PeerId(1).stream(0), 0..end)]));
+        let spared = vec![("log", ids(5), ids(6))];
+        let old = store::encode(&(PeerId(1), 7u64, Index(9), ids(9), ids(2), ids(3), ids(4), spared, None::<String>));
+        let claim: Claim = postcard::from_bytes(&old).unwrap();
+        assert_eq!((&claim.ids, &claim.renamed), (&ids(9).0, &ids(4).0));
+        assert_eq!(store::encode(&PackedClaim::from(claim)), old);
+    }
 
     #[test]
     fn a_vessels_claim_is_kept_in_a_few_bytes_for_each_burst() {

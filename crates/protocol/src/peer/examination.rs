@@ -138,7 +138,7 @@ impl Examination {
     /// The text that is in reports alone.
     fn reported_texts(&mut self) -> Vec<Salvaged> {
         let Replica { documents, reports, names, .. } = &mut self.replica;
-        let mut all = reports.all(&mut self.env.store, documents);
+        let mut all = reports.all(&mut self.env, documents);
         all.retain(|report| report.outcome == Outcome::Refused && !is_hidden(&report.doc));
         let author = |report: &Report| PeerId::author_of(report.ids.start.stream);
         all.sort_by_key(|report| (report.doc.clone(), author(report)));

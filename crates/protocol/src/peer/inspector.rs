@@ -14,9 +14,9 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
 use crate::naming::{is_hidden, sealed_by};
 use crate::network::Network;
-use crate::reports::ReportCount;
+use crate::reports::{ReportCount, place};
 use crate::store::DiskError;
-use driftline_text::{Document, Id, Span, Version};
+use driftline_text::{Document, Span, Version};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -198,10 +198,12 @@ impl Inspector<'_> {
         ))
     }
 
-    /// Where a character stands now, or would if it were not deleted.
-    pub fn position_of(&mut self, doc: &str, id: Id) -> Option<usize> {
-        let id = self.0.replica.documents.renames.current(id.into()).start;
-        self.viewed(doc)?.position_of(id)
+    /// Where the edit of a report stands now, or would. None if nothing is left that holds its place.
+    pub fn position_of(&mut self, report: &Report) -> Option<usize> {
+        let documents = &mut self.0.replica.documents;
+        let doc = documents.catalog.find(&report.doc).filter(|&doc| documents.catalog[doc].exists())?;
+        documents.view(&mut self.0.env, doc).ok()?;
+        place::position_of(documents, &documents.views.get(doc)?.document, report)
     }
 
     /// The id of the character that stands there now.
@@ -216,7 +218,8 @@ impl Inspector<'_> {
         self.viewed(doc).map(|document| document.stretches_of(ids)).unwrap_or_default()
     }
 
-    fn viewed(&mut self, name: &str) -> Option<&Document> {
+    /// The text as a read gives it. It keeps a view, for the next of many questions.
+    pub fn viewed(&mut self, name: &str) -> Option<&Document> {
         let (doc, documents) = (self.1.find(self.0, name)?, &mut self.0.replica.documents);
         documents.catalog[doc].exists().then_some(())?;
         Some(&documents.view(&mut self.0.env, doc).ok()?.document)
@@ -336,7 +339,7 @@ impl Inspector<'_> {
 
     /// The same with those that clients are not told of, since they only waited with another's edit. For a checker.
     pub fn all_reports(&mut self) -> Vec<Report> {
-        self.0.replica.reports.all(&mut self.0.env.store, &self.0.replica.documents)
+        self.0.replica.reports.all(&mut self.0.env, &mut self.0.replica.documents)
     }
 
     /// Whether one of its reports may yet be corrected.

@@ -72,7 +72,6 @@ impl Replica {
     pub(super) fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
         let read_in_full = self.documents.read_in_full();
         self.documents.begin_reading(env, ledger, me);
-        self.reports.outcomes.read(ledger, me);
         self.read_closings(env, ledger);
         self.net_changes.read_ledger(env, ledger);
 
@@ -116,8 +115,7 @@ impl Replica {
     ) -> Option<Claim> {
         // Recovery must follow, to stop showing the old copy of a document that is mended.
         while let Some((doc, remnant)) = self.net_changes.remnants.next_new() {
-            if let Some(installed) = repair::complete(env, &mut self.documents, &mut self.reports, ledger, doc, remnant)
-            {
+            if let Some(installed) = repair::complete(env, &mut self.documents, ledger, doc, remnant) {
                 self.note_installed(env, installed);
             }
         }
@@ -135,8 +133,7 @@ impl Replica {
         }
         // Reports come before the row, since the markers that they are read from may go once that is sent.
         let Replica { documents, reports, cleanup, .. } = self;
-        reports.report_survivors(env, documents);
-        reports.judge_stranded(env, documents);
+        reports.take_looks(env, documents);
         cleanup.advance_purge(env, documents, ledger);
         cleanup.acknowledger.take_row(documents, ledger)
     }
@@ -209,13 +206,13 @@ impl Replica {
             recovery.finish_deletes(env, documents, reports);
         }
         if cleanup.compactor.review(env, documents, standing) {
-            reports.receipts.forget_names();
+            reports.receipts.put_away();
             if is_member {
                 reports.expire_receipts(env, documents);
             }
         }
         let large = if net_changes.encoder.is_busy() { LargeBases::Postponed } else { LargeBases::Allowed };
-        cleanup.compactor.step(env, documents, reports, large);
+        cleanup.compactor.step(env, documents, large);
     }
 
     /// Hands each slot in which the store's slow check has found damage to its owner.

@@ -3,26 +3,21 @@
 //! Only a claim made since this start gives that right, and any later claim on the same ids ends it (`fresh-claim`). So
 //! two live copies of one change never meet.
 
-use super::reanchor::{carrying, reanchor};
 use super::reconstruct::after_gaps;
-use crate::change::{Change, DocId};
-use crate::documents::{Documents, stranded};
+use crate::change::DocId;
+use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Claim;
-use crate::reports::add_followers;
 use driftline_rules::Rule;
-use driftline_text::{Outcome, Span, Version};
+use driftline_text::{Span, Version};
 use rand::Rng;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The claims that this peer has made since it started, and what they let it issue.
 #[derive(Default)]
 pub(super) struct Claims {
     may_issue: Version,
-    /// Those of them that its claims have called moved.
-    said_to_move: Version,
     /// They tell the claims of this start from those of earlier ones.
     nonces: Vec<u64>,
     last_docs: Vec<DocId>,
@@ -43,32 +38,6 @@ impl Claims {
     /// If they die again, they need another claim.
     pub(super) fn note_issued(&mut self, ids: &Version) {
         self.may_issue = self.may_issue.without(ids);
-        self.said_to_move = self.said_to_move.without(ids);
-    }
-
-    /// Authors take a claim's word that their changes have moved, but it is only a forecast. So if some of these, which
-    /// have `stayed`, were said to move, they need a truer claim. Returns whether any does.
-    pub(super) fn take_back(&mut self, stayed: &Version) -> bool {
-        let belied = self.said_to_move.intersection(stayed);
-        self.may_issue = self.may_issue.without(&belied);
-        !belied.is_empty()
-    }
-
-    /// Nor can an author tell that its change went along with another's, unless a claim says that that one has `moved`.
-    /// So such a move, if it was not foreseen, needs a truer claim too. Returns whether any does.
-    pub(super) fn take_back_unforeseen(&mut self, moved: &Version, stranded: &[Change]) -> bool {
-        let (unforeseen, mut belied) = (moved.without(&self.said_to_move), Version::default());
-        let author = |span: &Span| PeerId::author_of(span.start.stream);
-        for mover in BTreeSet::from_iter(unforeseen.spans().map(|span| author(&span))) {
-            let moving = Version::from_iter(unforeseen.spans().filter(|span| author(span) == mover));
-            let mut along = moving.clone();
-            add_followers(&mut along, stranded);
-            if along.without(moved).spans().any(|span| author(&span) != mover) {
-                belied.merge(&moving);
-            }
-        }
-        self.may_issue = self.may_issue.without(&belied);
-        !belied.is_empty()
     }
 
     /// Whether this document was in the last claim.
@@ -83,10 +52,8 @@ impl Claims {
 
     /// For each claim in the ledger, in order.
     pub(super) fn read(&mut self, claim: &Claim, me: Option<PeerId>) {
-        self.said_to_move = self.said_to_move.without(&claim.ids);
         if Some(claim.by) == me && self.nonces.contains(&claim.nonce) {
             self.may_issue.merge(&claim.ids);
-            self.said_to_move.merge(&claim.moved);
         } else if Rule::FreshClaim.holds() {
             self.may_issue = self.may_issue.without(&claim.ids);
         }
@@ -104,22 +71,13 @@ impl Claims {
         let mut to_rename = Version::default();
         self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, outstanding) in unclaimed {
-            // A trial run, so that authors who return later can read in the claim what became of their edits.
-            let Some(mut copy) = documents.fleet_copy(env, doc) else { continue };
+            // A damaged base shows only when it is read, and its claim would shut out those who could issue the changes.
+            if documents.load_base(env, doc).is_none() {
+                continue;
+            }
             let ids = outstanding.without(&self.may_issue);
             to_rename.merge(&after_gaps(documents, doc, &ids));
             claim.ids.merge(&ids);
-            let mut changes = stranded::changes(&mut env.store, doc);
-            changes.retain(|change| outstanding.touches(change.span()));
-            let mut carrying = carrying(&mut env.store, documents, doc);
-            let trial = reanchor(&mut env.store, documents, doc, &mut copy, &changes, &mut carrying);
-            for (change, outcome) in trial.changes.iter().filter(|(change, _)| !self.may_issue.covers(change.span())) {
-                match outcome {
-                    Outcome::Moved => claim.moved.insert(change.span()),
-                    Outcome::AlreadyGone => claim.gone.insert(change.span()),
-                    Outcome::Exact => {}
-                }
-            }
         }
         claim.rename(to_rename);
         self.nonces.push(claim.nonce);

@@ -7,14 +7,13 @@
 //! fleet's copy one after the other, and the one with [`Precedence`] goes first and keeps its order. Along a tree of links,
 //! all come to show the order of the root.
 
-use super::claims::Claims;
 use super::strand::{Dead, strand};
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::env::Env;
 use crate::reports::Reports;
-use driftline_text::{Carrying, Outcome, Version};
+use driftline_text::{Carrying, Version};
 
 /// Whether to take `theirs`, less what is of no use here.
 pub(super) fn select(
@@ -52,7 +51,6 @@ pub(super) fn merge(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
-    claims: &Claims,
     doc: DocId,
     theirs: SharedCopy,
     precedence: Precedence,
@@ -68,19 +66,17 @@ pub(super) fn merge(
     let mut ours = Vec::new();
     if precedence == Precedence::Ours && documents.stranded.contains(doc) {
         // A refresh, since theirs may name what has come into the fleet's copy.
-        strand(env, documents, reports, claims, doc, copy, Dead::default());
+        strand(env, documents, reports, doc, copy, Dead::default());
         (copy, ours) = (stranded::old_copy(&mut env.store, doc), stranded::changes(&mut env.store, doc));
         shared.retain(|change| !documents.stranded[doc].ids.touches(change.span()));
     }
     let settled = Version::clone(&documents.level(doc).cut);
-    let mut carrying = Carrying { settled, carried, seen, is_private: true, ..Carrying::default() };
+    let carrying = Carrying { settled, carried, seen, is_private: true };
     let edits = Vec::from_iter(shared.iter().flat_map(|change| change.edits.iter().cloned()));
-    if let Ok(placed) = copy.reanchor(&guide, &edits, &mut carrying) {
+    if copy.reanchor(&guide, &edits, &carrying).is_ok() {
         env.counts.bump("old copy merged with a shipmate's");
-        let moved = placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved).map(|(edit, _)| edit.span());
-        let provenance =
-            Provenance { moved: moved.collect(), seen: carrying.seen, must_show: true, ..Provenance::default() };
+        let provenance = Provenance { seen: carrying.seen, must_show: true, ..Provenance::default() };
         ours.extend(shared);
-        strand(env, documents, reports, claims, doc, copy, Dead { provenance, placed: ours, ..Dead::default() });
+        strand(env, documents, reports, doc, copy, Dead { provenance, placed: ours, ..Dead::default() });
     }
 }

@@ -6,23 +6,31 @@
 
 use super::ground::note_ground;
 use super::order::in_causal_order;
-use crate::api::Observation;
+use crate::api::{Cause, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};
 use crate::documents::{Condition, Documents, journal, replace_visible};
 use crate::env::Env;
 use crate::store::Kind;
-use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version};
+use driftline_text::{Carrying, Document, Edit, Id, Span, Version};
 use std::collections::BTreeSet;
 
 /// Makes `changes` the document's stranded ones, in place of any that were. `journalled` is as in
 /// [`Provenance`](stranded::Provenance). The caller sees to the view.
-pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>, journalled: &Version) {
+pub fn strand_loose(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    changes: Vec<Change>,
+    journalled: &Version,
+    cause: Cause,
+) {
     let changes = in_causal_order(changes);
     let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
     let mut provenance = documents.stranded.take_provenance(doc);
+    provenance.note_cause(cause);
     provenance.journalled.merge(journalled);
     let (mut copy, guide) = match ground {
         Some(ground) => {
@@ -56,7 +64,7 @@ pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: Do
     if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
         let changes = stranded::changes(&mut env.store, doc);
         replace_visible(env, documents, doc, |env, documents| {
-            strand_loose(env, documents, doc, changes, &Version::default());
+            strand_loose(env, documents, doc, changes, &Version::default(), Cause::Damage);
         });
     }
 }
@@ -89,17 +97,14 @@ pub fn put_back(
     guide: &Document,
     basis: Index,
     purged: &Version,
-) -> (Vec<(Change, Outcome)>, Vec<Change>) {
+) -> (Vec<Change>, Vec<Change>) {
     let mut rest = apply_those_that_fit(copy, changes, purged);
     let misfits = rest.clone();
     let old = guess_old_copy(copy, &mut rest, guide);
     let edits = Vec::from_iter(rest.iter().flat_map(|change| change.edits.iter().cloned()));
-    let mut carrying = Carrying { arrivals: rest.iter().map(|change| change.span()).collect(), ..Carrying::default() };
-    let mut applied = copy.reanchor(&old, &edits, &mut carrying).inspect_err(|_| rest.clear()).into_iter().flatten();
-    let regroup = |change: &&Change| {
-        let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();
-        (Change { basis, edits }, Outcome::of_all(&outcomes))
-    };
+    let mut applied =
+        copy.reanchor(&old, &edits, &Carrying::default()).inspect_err(|_| rest.clear()).into_iter().flatten();
+    let regroup = |change: &&Change| Change { basis, edits: applied.by_ref().take(change.edits.len()).collect() };
     let placed: Version = rest.iter().map(|change| change.span()).collect();
     let left_out = misfits.into_iter().filter(|change| !placed.touches(change.span()));
     (rest.iter().map(regroup).collect(), left_out.cloned().collect())

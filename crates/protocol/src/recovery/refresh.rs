@@ -3,7 +3,6 @@
 //! An old copy hides the fleet's edits until a claim is granted, and only the council can do that. So while the council
 //! is silent, the stranded changes are moved onto the fleet's copy now and then, and that becomes the old copy.
 
-use super::claims::Claims;
 use super::reissue::STEP_CHANGES;
 use super::strand::{Dead, strand};
 use crate::change::{DocId, Index};
@@ -35,13 +34,7 @@ impl Refresher {
     }
 
     /// Refreshes a poll's worth of old copies. If it is too soon for that, returns when to call again.
-    pub(super) fn step(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        claims: &Claims,
-    ) -> Option<Time> {
+    pub(super) fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) -> Option<Time> {
         if env.now < self.not_before {
             return (!documents.stranded.is_empty()).then_some(self.not_before);
         }
@@ -63,7 +56,7 @@ impl Refresher {
                 continue;
             }
             *work += cost;
-            refresh(env, documents, reports, claims, doc);
+            refresh(env, documents, reports, doc);
         }
         // On an overloaded voter, this work could be what keeps the council silent.
         self.not_before = env.now + EVERY.max(2 * env.lag);
@@ -72,11 +65,11 @@ impl Refresher {
 }
 
 /// Moves the document's stranded changes onto the fleet's copy, but for a revoked peer's.
-pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, claims: &Claims, doc: DocId) {
+pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
     let Some(copy) = documents.fleet_copy(env, doc) else { return };
     env.counts.bump("old copy refreshed");
     replace_visible(env, documents, doc, |env, documents| {
-        strand(env, documents, reports, claims, doc, copy, Dead::default());
+        strand(env, documents, reports, doc, copy, Dead::default());
     });
 }
 

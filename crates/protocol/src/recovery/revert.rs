@@ -6,7 +6,6 @@
 //!
 //! Any doubt, and whatever cuts the comparison short, as a crash does, may leave a text twice, and never loses one.
 
-use super::claims::Claims;
 use super::rename::rename_stranded;
 use super::withdraw::{Doomed, withdraw};
 use crate::change::{Change, DocId, Index};
@@ -47,7 +46,6 @@ impl SetAside {
         env: &mut Env,
         documents: &mut Documents,
         reports: &mut Reports,
-        claims: &Claims,
         ledger: &Ledger,
     ) -> Option<SetAside> {
         let (used, seed) = documents.streams.start_over();
@@ -55,7 +53,7 @@ impl SetAside {
             Version::from_iter(documents.inventory.uncut().flat_map(|(_, ids)| ids.spans())).intersection(&used);
         if !uncut.is_empty() {
             let read_in_full = documents.read_in_full();
-            withdraw(env, documents, reports, claims, ledger, Doomed::only(uncut), read_in_full);
+            withdraw(env, documents, reports, ledger, Doomed::only(uncut), read_in_full);
         }
         let docs = Vec::from_iter(documents.stranded.docs().filter(|&doc| documents.stranded[doc].ids.overlaps(&used)));
         let ids = Version::from_iter(docs.iter().flat_map(|&doc| documents.stranded[doc].ids.spans()));

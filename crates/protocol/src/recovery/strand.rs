@@ -3,14 +3,14 @@
 use super::claims::Claims;
 use super::ground::note_ground;
 use super::order::in_causal_order;
-use super::reanchor::{Reanchored, carrying, reanchor};
-use crate::api::{Rejection, Revision};
-use crate::change::{Change, DocId};
+use super::reanchor::{carrying, reanchor};
+use crate::api::{Cause, Rejection, Revision};
+use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity, Provenance};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
-use crate::reports::{Reports, Restored, add_followers};
-use driftline_text::{Carrying, Document, Outcome, Span, Version};
+use crate::reports::{Receipt, Reports};
+use driftline_text::{Carrying, Document, Span, Version};
 
 /// Changes on their way to the stranded list.
 #[derive(Default)]
@@ -27,7 +27,6 @@ pub(super) fn strand(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
-    claims: &Claims,
     doc: DocId,
     mut copy: Document,
     Dead { mut changes, mut provenance, placed }: Dead,
@@ -35,10 +34,9 @@ pub(super) fn strand(
     // A document has one old copy, so what was stranded before moves onto this one.
     if let Some(earlier) = documents.stranded.get(doc).map(|earlier| &earlier.provenance) {
         env.counts.bump("stranded twice");
-        provenance.moved.merge(&earlier.moved);
-        provenance.went_along.merge(&earlier.went_along);
+        let later = std::mem::replace(&mut provenance.cause, earlier.cause);
+        provenance.note_cause(later);
         provenance.seen.merge(&earlier.seen);
-        provenance.conflicts = earlier.conflicts.clone();
         provenance.must_show |= earlier.must_show;
         provenance.will_be_back |= earlier.will_be_back;
         if earlier.fidelity != Fidelity::Exact {
@@ -49,34 +47,17 @@ pub(super) fn strand(
         let is_back = |span| dead.touches(span) || documents.holds(doc, span) && !documents.previews.hides(doc, span);
         let (back, mut waiting): (_, Vec<_>) =
             stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
-        let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
+        let carrying = Carrying { is_private: true, ..carrying(documents, doc) };
         let has_place: Version = placed.iter().map(Change::span).collect();
         // A revoked author's changes go now. A delete of their text may be among those that are back, and name it no more.
         let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
         let dropped = Vec::from_iter(waiting.extract_if(.., |change| is_void(change.span())));
         reports.report_dropped(env, documents, doc, dropped);
         let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
-        let Reanchored { changes: rest, reordered, in_place } =
-            reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);
-        provenance.neighbours = carrying.neighbours;
-        let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
-        provenance.moved.extend(moved.map(|(change, _)| change.span()));
-        provenance.moved.merge(&reordered.intersection(&has_place));
-        // The new copy shows these moves, so only now can it be told who was typed in time to go along.
-        let mut moving = provenance.moved.intersection(&documents.stranded[doc].ids).without(&in_place);
-        add_followers(&mut moving, &waiting);
-        provenance.went_along.merge(&moving);
-        // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
-        let still_stranded: Version = waiting.iter().map(Change::span).collect();
+        reanchor(&mut env.store, documents, doc, &mut copy, &rest, &carrying);
+        // The copy says where they stand now.
         changes.extend(waiting);
-        let restored = Restored {
-            changes: back,
-            copy: &copy,
-            reordered: &reordered,
-            in_place: &in_place,
-            issued_here: claims.may_issue(),
-        };
-        provenance.moved.merge(&reports.report_restored(env, documents, doc, restored).intersection(&still_stranded));
+        reports.note_restored(&mut env.store, documents, doc, back);
     }
     changes.extend(placed);
     let changes = in_causal_order(changes);
@@ -84,7 +65,12 @@ pub(super) fn strand(
     documents.stranded.save(env, doc, &copy, &changes, provenance);
 }
 
-/// Makes one change of `patches`, and strands it if it is dead at birth.
+/// Why cleanup has passed an edit of this peer's with that `basis`. It was last `admitted` there.
+pub(super) fn cause_of_age(reports: &Reports, basis: Index, admitted: Index) -> Cause {
+    if basis < admitted && !reports.lapse.may_be_old() { Cause::Removal } else { Cause::OldCopy }
+}
+
+/// Makes one change of `patches`, with a receipt if it has a client's `edit_id`, and strands it if it is dead at birth.
 pub(super) fn issue(
     env: &mut Env,
     documents: &mut Documents,
@@ -95,6 +81,10 @@ pub(super) fn issue(
     edit_id: Option<&str>,
 ) -> Result<(Revision, Span), Rejection> {
     let authored = documents.author(env, doc, patches, edit_id)?;
+    if let Some(id) = edit_id {
+        let receipt = Receipt::new(id.into(), doc, authored.ids, authored.revision, authored.intent);
+        reports.receipts.file(&mut env.store, env.now, receipt);
+    }
     if let Some(change) = authored.dead {
         env.counts.bump("stranded from birth");
         claims.allow(authored.ids);
@@ -104,7 +94,9 @@ pub(super) fn issue(
         } else {
             documents.catalog.create(&mut env.store, doc);
             let copy = documents.views.get(doc).expect("the change was made on it").document.clone();
-            strand(env, documents, reports, claims, doc, copy, Dead { changes: vec![change], ..Dead::default() });
+            let cause = cause_of_age(reports, change.basis, documents.progress.admitted());
+            let provenance = Provenance { cause, ..Provenance::default() };
+            strand(env, documents, reports, doc, copy, Dead { changes: vec![change], provenance, ..Dead::default() });
             documents.rebuild_view(env, doc);
         }
     }

@@ -3,10 +3,9 @@
 //! A change dies if its basis is older than stable and no cut has it, if someone has claimed its ids, if its author is
 //! revoked, or if it depends on one that dies. That rests on the ledger alone, so all peers agree on it.
 
-use super::claims::Claims;
 use super::reconstruct::strand_loose;
-use super::strand::{Dead, strand};
-use crate::api::Observation;
+use super::strand::{Dead, cause_of_age, strand};
+use crate::api::{Cause, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Provenance};
 use crate::documents::{Documents, journal, replace_visible};
@@ -21,12 +20,13 @@ pub(super) struct Doomed {
     ids: Version,
     /// Those among them that nobody will issue again.
     shut_out: Version,
+    is_a_revert: bool,
 }
 
 impl Doomed {
-    /// Changes in no cut that this peer takes back by itself.
+    /// Changes in no cut that this peer takes back by itself, after a revert.
     pub(super) fn only(ids: Version) -> Doomed {
-        Doomed { ids, shut_out: Version::default() }
+        Doomed { ids, shut_out: Version::default(), is_a_revert: true }
     }
 
     /// What has died since the ledger was last read, if anything.
@@ -46,7 +46,7 @@ impl Doomed {
             shut_out.extend(uncut.spans().filter(is_shut_out));
         }
         ids.merge(&shut_out);
-        (!ids.is_empty()).then_some(Doomed { ids, shut_out })
+        (!ids.is_empty()).then_some(Doomed { ids, shut_out, is_a_revert: false })
     }
 }
 
@@ -56,7 +56,6 @@ pub(super) fn withdraw(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
-    claims: &Claims,
     ledger: &Ledger,
     doomed: Doomed,
     read_in_full: Index,
@@ -64,7 +63,8 @@ pub(super) fn withdraw(
     // A change that the fleet has shown is placed differently when it is issued again. One that dies of a long absence
     // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
-    let (reissued, moved) = earlier_reissues(ledger, documents.progress.read());
+    let earlier = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= documents.progress.read());
+    let reissued = Version::from(Vec::from_iter(earlier.flat_map(|(_, claim)| Vec::from(claim.ids))));
     let has_joined = documents.me().is_some();
     let mut withdrawn = Vec::new();
     for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {
@@ -81,7 +81,7 @@ pub(super) fn withdraw(
         let (must_show, will_be_back) = (ids != dead, has_joined && !doomed.shut_out.includes(&dead));
         let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
-        reports.outcomes.forget_moves(&ids);
+        let cause = cause_of(documents, reports, ledger, &doomed, &changes);
         env.counts.add("changes withdrawn", changes.len() as u64);
 
         replace_visible(env, documents, doc, |env, documents| {
@@ -89,17 +89,11 @@ pub(super) fn withdraw(
                 place_hidden(documents, doc, &mut copy, &mut changes);
                 let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
                 let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-                let provenance = Provenance {
-                    seen,
-                    moved: moved.intersection(&ids),
-                    must_show,
-                    will_be_back,
-                    ..Provenance::default()
-                };
-                strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance, ..Dead::default() });
+                let provenance = Provenance { seen, cause, must_show, will_be_back, ..Provenance::default() };
+                strand(env, documents, reports, doc, copy, Dead { changes, provenance, ..Dead::default() });
             } else {
                 changes.extend(stranded::changes(&mut env.store, doc));
-                strand_loose(env, documents, doc, changes, &Version::default());
+                strand_loose(env, documents, doc, changes, &Version::default(), cause);
             }
             documents.strike(&mut env.store, doc, &ids);
             documents.streams.abandon(&ids);
@@ -113,15 +107,21 @@ pub(super) fn withdraw(
     env.effects.raise(DocEvent::Retracted);
 }
 
-/// The ids that were claimed up to `read`, and those of them that lost their place the last time.
-fn earlier_reissues(ledger: &Ledger, read: Index) -> (Version, Version) {
-    let (mut reissued, mut moved) = (Version::default(), Version::default());
-    for (_, claim) in ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= read) {
-        reissued.merge(&claim.ids);
-        moved = moved.without(&claim.ids);
-        moved.merge(&claim.moved);
+/// Why these changes of one document are withdrawn.
+fn cause_of(documents: &Documents, reports: &Reports, ledger: &Ledger, doomed: &Doomed, changes: &[Change]) -> Cause {
+    let me = documents.me().and_then(|me| ledger.roster().get(me));
+    let oldest_own = changes.iter().filter(|it| documents.is_ours(it.span())).map(|it| it.basis).min();
+    let is_outlawed = |change: &Change| doomed.shut_out.touches(change.span()) && !documents.is_ours(change.span());
+    let is_late = |&basis: &Index| basis < documents.stability.stable();
+    let admitted = me.filter(|me| me.is_member()).map_or(ledger.index(), |me| me.admitted);
+    match oldest_own.filter(is_late).map(|basis| cause_of_age(reports, basis, admitted)) {
+        _ if doomed.is_a_revert => Cause::OldCopy,
+        Some(Cause::Removal) => Cause::Removal,
+        _ if ledger.write_offs_after(documents.progress.read()).next().is_some() => Cause::WriteOff,
+        Some(cause) => cause,
+        None if changes.iter().any(is_outlawed) => Cause::Revocation,
+        None => Cause::Waited,
     }
-    (reissued, moved)
 }
 
 /// This may be the last disk that has a change which a preview hides, so it is given a place in `copy`. Another peer's

@@ -12,5 +12,5 @@ pub mod write_off;
 
 pub use give_up::{close, make_successor, remains_of};
 pub use piece_together::{complete, piece_together};
-pub use salvage::{readable_changes, readable_reports, readable_text};
+pub use salvage::{read_journal, readable_changes, readable_reports, readable_text};
 pub use startup::load;

@@ -21,7 +21,6 @@ use std::cmp::max_by_key;
 pub fn complete(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     ledger: &Ledger,
     doc: DocId,
     remnant: &mut Remnant,
@@ -56,7 +55,7 @@ pub fn complete(
     in_causal_order(changes).iter().for_each(|change| change.apply_to(&mut copy));
     let purged = max_by_key(documents.purge_level(doc), &remnant.purged, |it| it.index).clone();
     copy.purge(&purged.cut);
-    Some(install_base(env, documents, reports, doc, copy, &level, &purged))
+    Some(install_base(env, documents, doc, copy, &level, &purged))
 }
 
 /// Gives a damaged document a base at `checkpoint`. All that was outside its cut must have been withdrawn.
@@ -94,17 +93,17 @@ pub fn piece_together(
     env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });
     let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
     let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index, &purged.cut);
-    for (change, _) in &moved {
+    for change in &moved {
         let (doc, claim) = (documents.name(doc), checkpoint.index);
         env.effects.observe(|| Observation::Reissued { doc: doc.clone(), change: change.clone(), claim });
     }
-    reports.report_put_back(env, documents, doc, moved, &copy);
+    reports.note_put_back(&mut env.store, documents, doc, moved);
     reports.losses.hand_back(env, documents.name(doc), &left_out);
     let left_out = left_out.iter().map(Change::span).collect();
     reports.losses.note_doubt(&mut env.store, doc, &left_out);
     ids = ids.without(&left_out);
 
     copy.purge(&purged.cut);
-    let installed = install_base(env, documents, reports, doc, copy, checkpoint, &purged);
+    let installed = install_base(env, documents, doc, copy, checkpoint, &purged);
     (installed, Kept { checkpoint: level, ids, was_preview: false })
 }

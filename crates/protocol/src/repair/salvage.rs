@@ -64,7 +64,7 @@ impl Orphans {
 }
 
 /// A whole journal, with an error wherever changes are missing.
-pub(super) fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged>> {
+pub fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged>> {
     let (mut reader, mut changes) = (JournalReader::default(), Vec::new());
     for entries in store.read_entries(Kind::Journal.slot(doc.0)) {
         match entries {

@@ -7,7 +7,7 @@
 //! story, until the fleet turns out to have them or they are issued again.
 
 use super::salvage::{Orphans, read_journal, readable_text};
-use crate::api::Lost;
+use crate::api::{Cause, Lost};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
 use crate::env::Env;
@@ -66,7 +66,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     }
     // Only now, because an old copy notes all that the peer has.
     for (doc, (changes, journalled)) in to_strand {
-        strand_loose(env, documents, doc, changes, &journalled);
+        strand_loose(env, documents, doc, changes, &journalled, Cause::Damage);
         if env.store.loss().is_none() && !is_all_in_doubt && !is_hidden(documents.name(doc)) {
             documents.reorderings.note_guess(env, Some(&documents.catalog[doc].name));
         }
@@ -149,9 +149,6 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
         env.store.push(REPORTS_SLOT, entry);
     }
     reports.receipts.load(&mut env.store);
-    if holed.contains(&REPORTS_SLOT) {
-        reports.note_lost_reports(&mut env.store);
-    }
     if reports.load_stubs(env, documents.me()).is_err() {
         env.counts.bump("damage: hole among the stubs");
     }

@@ -56,7 +56,7 @@ fn make_preview_the_base(
     journal::for_each(&mut env.store, doc, |span| documents.previews.hides(doc, span), note);
     reports.losses.report_written_off(env, documents.name(doc), text);
     reports.losses.note_doubt(&mut env.store, doc, &documents.previews.get(doc)?.hidden);
-    Some(install_base(env, documents, reports, doc, copy.into_whole(), at, &Checkpoint::default()))
+    Some(install_base(env, documents, doc, copy.into_whole(), at, &Checkpoint::default()))
 }
 
 /// For any other peer, on coming to hold `checkpoint`: a document for which no base came was written off altogether.

@@ -160,7 +160,7 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
-        self.net_changes.encoder.image(self.env, self.documents, self.reports, doc)
+        self.net_changes.encoder.image(self.env, self.documents, doc)
     }
 
     pub(super) fn remnant(&mut self, doc: DocId) -> Option<NetChange> {
@@ -172,7 +172,7 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
-        self.net_changes.encoder.delta(self.env, self.documents, self.reports, doc, recipient)
+        self.net_changes.encoder.delta(self.env, self.documents, doc, recipient)
     }
 }
 

@@ -1,8 +1,9 @@
 //! Reports for the changes to a document that is given up before they are home, or before their last look.
 
 use super::absence::Absence;
+use super::cases::Case;
 use super::state::Reports;
-use crate::api::Outcome;
+use crate::api::{Cause, Outcome};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, journal, stranded};
 use crate::env::Env;
@@ -25,13 +26,14 @@ impl Reports {
         // This same reading of the ledger may be the first to tell of a removal.
         let (mut absence, cut) = (Absence::default(), &ledger.newest().cut);
         absence.read(ledger, me, documents.progress.admitted());
-        let told = self.log.read(&mut env.store, documents, &self.outcomes).into_iter();
+        let told = self.log.read(&mut env.store, documents).into_iter();
         let told = Version::from_iter(told.map(|report| documents.renames.current(report.ids)));
         let is_owed = |span: Span| {
             let was_lacked = absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(span));
             was_lacked || !cut.covers(span) && (told.covers(span) || absence.for_good.is_some())
         };
-        let mut changes = self.unreported.read(&mut env.store, doc).changes;
+        let mut changes =
+            Vec::from_iter(self.cases.read(&mut env.store, documents, doc).into_iter().map(|it| it.change));
         changes.extend(stranded::changes(&mut env.store, doc));
         changes.extend(journal::changes(&mut env.store, doc).into_iter().filter(|change| is_owed(change.span())));
         let mut met = BTreeSet::new();
@@ -41,21 +43,12 @@ impl Reports {
             documents.is_ours(span) && !is_done && met.insert(span.start)
         });
 
-        let outcome = |span| match self.outcomes.of(span) {
-            _ if !cut.covers(span) => Outcome::Refused,
-            Outcome::Exact => Outcome::Unchecked,
-            conflict => conflict,
-        };
         let ids = changes.iter().map(Change::span).filter(|&span| cut.covers(span)).collect();
-        let outcomes = Vec::from_iter(changes.iter().map(|change| outcome(change.span())));
-        self.log.write(
-            &mut env.store,
-            documents,
-            &self.receipts,
-            doc,
-            changes.into_iter().zip(outcomes).collect(),
-            seen,
-        );
-        self.log.settle(&mut env.store, documents, ids, &Version::default());
+        let judge = |change: Change| {
+            let outcome = if cut.covers(change.span()) { Outcome::Unchecked } else { Outcome::Refused };
+            (Case::new(documents, change, Cause::GiveUp), (outcome, None))
+        };
+        self.log.write(&mut env.store, documents, &self.receipts, doc, changes.into_iter().map(judge).collect(), seen);
+        self.log.settle(&mut env.store, documents.renames.all_original(ids), &Version::default());
     }
 }

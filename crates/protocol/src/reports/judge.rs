@@ -1,49 +1,108 @@
-//! Reading in the fleet's copy what others have done to this peer's changes.
+//! What became of an edit: a fact about its receipt and one copy of its document.
 
-use crate::api::Outcome;
-use crate::change::{Change, DocId};
-use crate::documents::Documents;
-use driftline_text::{self as text, Document, Edit, OwnSide, Version};
+use super::receipts::Receipts;
+use crate::api::{MovedBy, Outcome};
+use crate::change::{DocId, Index};
+use crate::documents::{Documents, Reorderings};
+use crate::store::Store;
+use driftline_text::{Document, Foothold, Id, Intent, Rivals, Span, Version};
 
-/// One outcome for each change. An insert has moved if a rival deleted its anchor, and a delete is already gone if rivals
-/// deleted all its targets. It is unchecked if the markers that would say so have gone. `copy` is the fleet's.
-pub(super) fn judge(
-    documents: &Documents,
-    doc: DocId,
-    changes: &[Change],
-    own_side: &OwnSide,
-    copy: &Document,
-) -> Vec<Outcome> {
-    let mut rivals = copy.rivals(own_side, |id| documents.is_ours(id.into()), &documents.purge_level(doc).cut);
-    let to_come = changes.iter().filter(|change| !documents.holds(doc, change.span()));
-    let named = Version::from(Vec::from_iter(to_come.flat_map(|change| &change.edits).flat_map(Edit::names)));
-    // Only what a cut holds can have been purged.
-    rivals.expect(&named.without(&documents.level(doc).cut));
-    let outcome = |change: &Change| {
-        let (mut known, mut has_unknown_insert) = (Vec::new(), false);
-        for edit in &change.edits {
-            let outcome = rivals.outcome_of(edit, change.span());
-            has_unknown_insert |= outcome.is_none() && matches!(edit, Edit::Insert { .. });
-            known.extend(outcome);
-        }
-        match text::Outcome::of_all(&known) {
-            text::Outcome::Exact if has_unknown_insert => Outcome::Unchecked,
-            text::Outcome::Exact if rivals.is_moot(&change.edits) => Outcome::AlreadyGone,
-            text::Outcome::AlreadyGone if known.len() < change.edits.len() => Outcome::Unchecked,
-            outcome => outcome.into(),
-        }
-    };
-    changes.iter().map(outcome).collect()
+/// An outcome, with its reason if it is `moved`.
+pub(super) type Verdict = (Outcome, Option<MovedBy>);
+
+/// All that is needed to judge this peer's edits to one document.
+pub(super) struct Evidence<'a> {
+    documents: &'a Documents,
+    copy: &'a Document,
+    rivals: Rivals,
+    /// What this peer's own deletes may have had purged. Nothing says whether another peer had deleted it too.
+    purged_by_own: Version,
+    /// The first ids of its characters that it has seen change sides.
+    swapped: Version,
 }
 
-/// Adds to `moved` the changes that went along with it: those that are anchored in it, or in another that did. They come
-/// in causal order.
-pub fn add_followers<'a>(moved: &mut Version, changes: impl IntoIterator<Item = &'a Change>) {
-    for change in changes {
-        let follows =
-            |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if moved.contains(*anchor));
-        if change.edits.iter().any(follows) {
-            moved.insert(change.span());
+impl<'a> Evidence<'a> {
+    /// `copy` is the fleet's, with its markers. `edits` are the first ids of those to be judged.
+    pub(super) fn gather(
+        store: &mut Store,
+        documents: &'a Documents,
+        receipts: &Receipts,
+        doc: DocId,
+        copy: &'a Document,
+        edits: &Version,
+    ) -> Evidence<'a> {
+        let (purged, write_offs) =
+            (&documents.purge_level(doc).cut, documents.progress.write_offs(Index(0), documents.level(doc).index));
+        let mut purged_by_own = Vec::new();
+        for receipt in receipts.since_first_of(store, edits).filter(|it| it.doc == doc) {
+            let ids = documents.renames.current(receipt.ids);
+            // A write-off may have made a base of a preview, which has no markers.
+            if purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)) {
+                purged_by_own.extend(receipt.intent.iter().flat_map(|intent| &intent.targets));
+            }
+        }
+        Evidence {
+            documents,
+            copy,
+            rivals: copy.rivals(|delete| documents.is_ours(delete.into())),
+            purged_by_own: documents.renames.all_current(purged_by_own.into()),
+            swapped: Reorderings::own_ids(store),
         }
     }
+
+    /// Judges the edit that was saved under `ids`. Without its receipt there is no `intent`.
+    pub(super) fn judge(&self, ids: Span, intent: Option<&Intent>) -> Verdict {
+        let Some(Intent { inserts, targets }) = intent else { return (Outcome::Unchecked, None) };
+        let current = |ids: Vec<Span>| self.documents.renames.all_current(ids.into());
+        if inserts.is_empty() {
+            let targets = current(targets.to_vec());
+            return match self.rivals.present.overlaps(&targets.without(&self.rivals.deleted)) {
+                true => (Outcome::Exact, None),
+                false if self.has_unknown(&targets) => (Outcome::Unchecked, None),
+                false => (Outcome::AlreadyGone, None),
+            };
+        }
+        let anchors = current(inserts.iter().filter_map(|it| it.anchor.map(Span::from)).collect());
+        let footings = current(inserts.iter().filter_map(|it| it.footing.map(Span::from)).collect());
+        if self.has_gone(&anchors) {
+            (Outcome::Moved, Some(MovedBy::NeighbourGone))
+        } else if self.has_gone(&footings) {
+            (Outcome::Moved, Some(MovedBy::FootingGone))
+        } else if self.swapped.touches(ids) || inserts.iter().any(|insert| self.is_before_its_anchor(ids.start, insert))
+        {
+            (Outcome::Moved, Some(MovedBy::ChangedSides))
+        } else if self.has_unknown(&anchors) || self.has_unknown(&footings) {
+            (Outcome::Unchecked, None)
+        } else {
+            (Outcome::Exact, None)
+        }
+    }
+
+    /// Whether another peer has deleted any of these, or one has gone without a delete, as a revoked peer's text does.
+    fn has_gone(&self, ids: &Version) -> bool {
+        self.rivals.deleted.overlaps(ids) || !self.purged_by_own.includes(&ids.without(&self.rivals.present))
+    }
+
+    fn has_unknown(&self, ids: &Version) -> bool {
+        self.purged_by_own.overlaps(&ids.without(&self.rivals.present))
+    }
+
+    /// No notice tells of that if the anchor was away meanwhile, under a delete that came to nothing.
+    fn is_before_its_anchor(&self, first: Id, insert: &Foothold) -> bool {
+        let place = |id: Id| Some(self.copy.stretches_of(self.documents.renames.current(id.into())).first()?.start);
+        place(first.plus(insert.offset)).is_some_and(|own| insert.anchor.and_then(place) > Some(own))
+    }
+}
+
+/// Whether a write-off that the document has passed covers the edit that was saved under `ids`.
+pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: Span) -> bool {
+    let write_offs = documents.progress.write_offs(Index(0), documents.shown(doc).index);
+    write_offs.iter().any(|it| it.ids.touches(documents.renames.current(ids)))
+}
+
+/// Whether `copy` has none of the text of an edit that `inserts`, or has any of its `targets`.
+pub(super) fn is_undone(documents: &Documents, copy: &Document, ids: Span, inserts: bool, targets: &[Span]) -> bool {
+    let stands = |ids| !copy.stretches_of(ids).is_empty();
+    inserts && !stands(documents.renames.current(ids))
+        || documents.renames.all_current(targets.to_vec().into()).spans().any(stands)
 }

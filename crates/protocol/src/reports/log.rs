@@ -1,9 +1,11 @@
 //! The reports on disk. They are only ever added to, and several of one edit are merged when they are read.
 
-use super::outcomes::Outcomes;
+use super::cases::Case;
+use super::judge::Verdict;
+use super::place::Landmarks;
 use super::receipts::Receipts;
 use crate::api::{Outcome, Report};
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Span, Version};
@@ -26,8 +28,6 @@ pub enum Entry {
         /// Those that are not `exact`, in case damage takes the report that corrected a provisional one.
         inexact: Version,
     },
-    /// Damage has taken entries, perhaps of the edits that were saved with these ids.
-    Forgotten(Version),
     /// The report of this edit will be [quiet](super::quiet).
     Quiet(Span),
     /// These are quiet no longer.
@@ -41,7 +41,7 @@ pub struct ReportCount {
     pub all: usize,
     /// Those of a revoked peer's edits, which this peer held.
     pub dropped: usize,
-    /// Of their ids and outcomes.
+    /// Of their ids and outcomes, and of which are final.
     pub digest: u64,
     /// The number of the newest notice of a new order, or zero.
     pub newest_reordering: u64,
@@ -53,28 +53,22 @@ pub(super) struct ReportLog {
     count: Option<ReportCount>,
     /// All of [`Entry::Settled`], once they have been read.
     settled: Version,
-    /// Those among them that were not `exact`, as of the last reading.
-    inexact: Version,
     /// The edits whose reports are quiet, once that has been read.
     quiet: Option<Version>,
 }
 
 impl ReportLog {
-    /// One for each edit, oldest first. An edit has its newest outcome, unless that would take back a conflict.
-    pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
+    /// One for each edit, oldest first. An edit has its newest outcome, but `unchecked` takes back no conflict that was seen.
+    pub(super) fn read(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         self.settled = Version::default();
-        let (mut forgotten, mut corrected) = (Version::default(), Version::default());
+        let mut corrected = Version::default();
         for entry in store.load_all(SLOT) {
             let mut report = match entry {
                 Entry::Report(report) => report,
                 Entry::Settled { ids, inexact } => {
                     corrected.merge(&documents.renames.all_original(inexact).without(&self.settled));
                     self.settled.merge(&documents.renames.all_original(ids));
-                    continue;
-                }
-                Entry::Forgotten(ids) => {
-                    forgotten.merge(&ids);
                     continue;
                 }
                 Entry::Quiet(_) | Entry::Told(_) => continue,
@@ -84,20 +78,16 @@ impl ReportLog {
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
             let ids = documents.renames.current(report.ids);
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
-                (report.outcome, report.remains) = (outcomes.of(ids), Vec::new());
-            }
-            // A lost report may have been the only record of a move, and this one be of the new version.
-            if report.outcome == Outcome::Exact && forgotten.covers(report.ids) && !self.settled.covers(report.ids) {
-                report.outcome = Outcome::Unchecked;
+                (report.outcome, report.remains) = (Outcome::Unchecked, Vec::new());
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
             let Some(earlier) = reports.get_mut(place) else {
                 reports.push(report);
                 continue;
             };
-            if self.settled.covers(report.ids) || earlier.outcome.is_a_conflict() && report.outcome != Outcome::Refused
-            {
-                report.outcome = earlier.outcome;
+            let was_a_conflict = matches!(earlier.outcome, Outcome::Moved | Outcome::AlreadyGone);
+            if self.settled.covers(report.ids) || was_a_conflict && report.outcome == Outcome::Unchecked {
+                (report.outcome, report.moved_by, report.cause) = (earlier.outcome, earlier.moved_by, earlier.cause);
             }
             if report.id.is_empty() {
                 report.id = std::mem::take(&mut earlier.id);
@@ -107,21 +97,26 @@ impl ReportLog {
         for report in reports.iter_mut().filter(|it| it.outcome == Outcome::Exact && corrected.covers(it.ids)) {
             report.outcome = Outcome::Unchecked;
         }
-        self.inexact = corrected;
         let ordinary = reports.iter().filter(|report| report.is_for_clients());
         let dropped = ordinary.clone().filter(|report| !documents.is_ours(report.ids)).count();
-        let quiet = self.quiet(store);
+        let quiet = self.quiet(store).clone();
         let told = ordinary.filter(|report| !quiet.covers(report.ids));
-        let digest = told.clone().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
+        let digest = told.clone().fold(0, |sum, it| {
+            FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8, self.settled.covers(it.ids)))
+        });
         self.count = Some(ReportCount { all: told.count(), dropped, digest, newest_reordering: 0 });
         reports
     }
 
-    pub(super) fn count(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> ReportCount {
+    pub(super) fn count(&mut self, store: &mut Store, documents: &Documents) -> ReportCount {
         if self.count.is_none() {
-            self.read(store, documents, outcomes);
+            self.read(store, documents);
         }
-        ReportCount { newest_reordering: documents.reorderings.newest(), ..self.count.expect("reading counts them") }
+        let count = self.count.expect("reading counts them");
+        // Any report may have become `absent`.
+        let write_offs = documents.progress.write_offs(Index(0), documents.progress.held().index).len();
+        let digest = count.digest.wrapping_add((count.all * write_offs) as u64);
+        ReportCount { digest, newest_reordering: documents.reorderings.newest(), ..count }
     }
 
     /// Whether the edit has had its last look. The reports must have been read since the start.
@@ -129,16 +124,11 @@ impl ReportLog {
         self.settled.covers(documents.renames.original(ids))
     }
 
-    /// Whether its last look found it `exact`. The reports must have been read since that look.
-    pub(super) fn was_found_exact(&self, documents: &Documents, ids: Span) -> bool {
-        self.is_settled(documents, ids) && !self.inexact.touches(documents.renames.original(ids))
-    }
-
-    /// Makes the reports of these edits final. Only those among `exact` may say so.
-    pub(super) fn settle(&mut self, store: &mut Store, documents: &Documents, ids: Version, exact: &Version) {
+    /// Makes the reports final of the edits that were saved with these ids. Only those among `exact` may say so.
+    pub(super) fn settle(&mut self, store: &mut Store, ids: Version, exact: &Version) {
         if !ids.is_empty() {
-            let inexact = documents.renames.all_original(ids.without(exact));
-            let ids = documents.renames.all_original(ids);
+            let inexact = ids.without(exact);
+            self.count = None;
             self.settled.merge(&ids);
             store.push(SLOT, &Entry::Settled { ids, inexact });
         }
@@ -150,7 +140,7 @@ impl ReportLog {
             for entry in store.load_all(SLOT) {
                 match entry {
                     Entry::Quiet(ids) => quiet.insert(ids),
-                    Entry::Told(ids) | Entry::Forgotten(ids) => quiet = quiet.without(&ids),
+                    Entry::Told(ids) => quiet = quiet.without(&ids),
                     Entry::Report(_) | Entry::Settled { .. } => {}
                 }
             }
@@ -174,38 +164,49 @@ impl ReportLog {
         }
     }
 
-    /// The positions that it reports are those in `copy`.
+    /// The places that it reports are those in `copy`.
     pub(super) fn write(
         &mut self,
         store: &mut Store,
         documents: &Documents,
         receipts: &Receipts,
         doc: DocId,
-        changes: Vec<(Change, Outcome)>,
+        judged: Vec<(Case, Verdict)>,
         copy: &Document,
     ) {
-        self.count.take_if(|_| !changes.is_empty());
-        let astray = changes.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
-        self.tell(store, &astray.map(|(change, _)| documents.renames.original(change.span())).collect());
+        if judged.is_empty() {
+            return;
+        }
+        self.count = None;
+        let astray =
+            judged.iter().filter(|(_, (outcome, _))| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
+        self.tell(store, &astray.map(|(case, _)| case.ids).collect());
+        let refused = judged.iter().filter(|(_, (outcome, _))| *outcome == Outcome::Refused);
+        let landmarks = Landmarks::of(copy, &refused.map(|(case, _)| case.change.span()).collect());
         let mut beyond = copy.len() + 1;
-        for (change, outcome) in changes {
-            let (ids, mut text, mut place) = (documents.renames.original(change.span()), String::new(), None);
-            for edit in &change.edits {
-                match edit {
-                    Edit::Insert { id, text: inserted, .. } => {
-                        text.push_str(inserted);
-                        place = place.or(Some(*id));
-                    }
-                    Edit::Delete { targets, .. } => place = place.or(targets.first().map(|target| target.start)),
-                }
-            }
+        for (Case { ids, change, cause, .. }, (outcome, moved_by)) in judged {
+            let inserts = change.edits.iter().filter_map(|edit| match edit {
+                Edit::Insert { id, text, .. } => Some((*id, text.as_str())),
+                Edit::Delete { .. } => None,
+            });
+            let (text, receipt) = (inserts.clone().map(|(_, text)| text).collect(), receipts.for_ids(store, ids));
+            // A later version of the change may name fewer.
+            let intent = receipt.and_then(|receipt| receipt.intent.as_ref());
+            let targets: Vec<_> = intent.map_or_else(|| change.targets().collect(), |intent| intent.targets.to_vec());
+            let own_ids = Vec::from_iter(inserts.map(|(id, _)| id).chain(targets.iter().map(|target| target.start)));
             // Without a receipt, an empty change only created the document.
-            let Some(id) = receipts.name_of(store, ids).or(place.map(|_| String::new())) else { continue };
+            let id = receipt.map(|receipt| receipt.id.clone());
+            let Some(id) = id.or(own_ids.first().map(|_| String::new())) else { continue };
             // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
-            let outcome = if place.is_none() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
+            let outcome =
+                if own_ids.is_empty() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
             let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };
-            let (doc, position) = (documents.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
-            store.push(SLOT, &Entry::Report(Report { id, ids, doc, outcome, text, position, remains }));
+            let position = own_ids.iter().find_map(|&id| copy.position_of(id));
+            let end = |start| copy.stretches_of(change.span()).first().map_or(start, |text| text.end.max(start));
+            let neighbours = position.map(|start| landmarks.around(start..end(start)));
+            let doc = documents.name(doc).to_string();
+            let report = Report { id, ids, doc, outcome, text, targets, cause, moved_by, neighbours, remains };
+            store.push(SLOT, &Entry::Report(report));
         }
     }
 }

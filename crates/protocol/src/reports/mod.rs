@@ -6,35 +6,33 @@
 //! - a *report* says what became of an edit that the fleet lacked after a removal or a restore;
 //! - a *loss* says what damage to the disk has cost.
 //!
-//! A report comes about in one of two ways. `stranded` makes it for a change that died, when [`recovery`](crate::recovery)
-//! lets go of that. `survivors` makes it for one that never died. Both find the outcome with `judge`,
-//! and `survivors` takes the last look at either kind.
+//! An edit that needs a report becomes one of the `cases`. In `looks`, the one function of `judge` holds its receipt against
+//! the fleet's copy, until a cut has the edit. Who carried it, and how often, does not matter.
 
 mod absence;
+mod cases;
 mod given_up;
 mod judge;
 mod lapse;
 mod log;
+mod looks;
 mod losses;
-mod outcomes;
+pub mod place;
 mod quiet;
 mod receipts;
+mod refusals;
 mod retries;
 mod rivalled;
 mod run;
 mod state;
-mod stranded;
 mod stubs;
-mod survivors;
-mod unreported;
 mod written_off;
 
-pub use judge::add_followers;
+pub use cases::Case;
 pub use log::{Entry as ReportEntry, ReportCount, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
-pub use receipts::{Ground, Receipt};
+pub use receipts::Receipt;
 pub use retries::FirstTry;
 pub use rivalled::Redo;
 pub use state::Reports;
-pub use stranded::Restored;
 pub use stubs::{RequestHash, Stub};

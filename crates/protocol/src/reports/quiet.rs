@@ -15,7 +15,7 @@ impl Reports {
     /// For an edit that is about to be stranded from birth.
     pub fn keep_quiet_if_bystander(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ids: Span) {
         let is_in_good_standing =
-            self.absence.last_removal.is_none() && self.absence.for_good.is_none() && !self.lapse.may_be_old();
+            !self.absence.was_ever_removed() && self.absence.for_good.is_none() && !self.lapse.may_be_old();
         let Some(stranded) = documents.stranded.get(doc).filter(|_| is_in_good_standing) else { return };
         let quiet = self.log.quiet(store);
         let is_all_for_others = stranded.ids.spans().all(|span| !documents.is_ours(span) || quiet.covers(span));

@@ -1,13 +1,13 @@
-//! Which client edits have been saved, so that a retry takes effect once and a report can name its edit.
+//! Which client edits have been saved, so that a retry takes effect once and a report can judge its edit.
 //!
 //! Receipts are filed in bundles, and only a four-byte hint of each stays in memory. They age by this peer's running
 //! time, which can only fall short of real time, so a wrong wall clock cannot expire one early.
 
 use crate::api::Revision;
-use crate::change::{DocId, Index};
+use crate::change::DocId;
 use crate::store::{Kind, Store};
 use crate::time::Time;
-use driftline_text::{Span, Version};
+use driftline_text::{Intent, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
@@ -31,24 +31,16 @@ pub struct Receipt {
     pub ids: Span,
     /// Of the text that it led to.
     pub revision: Revision,
-    /// What it was made on.
-    pub ground: Ground,
-    running_seconds: u64,
-}
-
-/// What a retry must know of the text that the first try met.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Ground {
-    /// Any give-up of the document after this place in the ledger has taken the edit with it.
-    pub edition: Index,
-    /// Unused. Stored receipts have it.
-    pub doomed: Option<u32>,
+    /// Where it was typed, and what it deleted. None if the first release saved it, and it was compacted by the upgrade.
+    pub intent: Option<Intent>,
+    /// How long the peer had run by then.
+    pub(crate) running_seconds: u64,
 }
 
 impl Receipt {
     /// It is dated when it is filed.
-    pub fn new(id: String, doc: DocId, ids: Span, revision: Revision, ground: Ground) -> Receipt {
-        Receipt { id, doc, ids, revision, ground, running_seconds: 0 }
+    pub fn new(id: String, doc: DocId, ids: Span, revision: Revision, intent: Intent) -> Receipt {
+        Receipt { id, doc, ids, revision, intent: Some(intent), running_seconds: 0 }
     }
 }
 
@@ -58,8 +50,17 @@ struct Bundle {
     ids: Version,
     first_seconds: u64,
     last_seconds: u64,
-    /// The clients' names for its edits, while reports are being made. Each document's would read it again.
-    names: OnceCell<FxHashMap<Span, String>>,
+    /// All of them, while reports are being made. Each document's would read it again.
+    by_ids: OnceCell<FxHashMap<Span, Receipt>>,
+}
+
+impl Bundle {
+    fn by_ids(&self, store: &mut Store) -> &FxHashMap<Span, Receipt> {
+        self.by_ids.get_or_init(|| {
+            let filed = store.load_all::<Receipt>(Kind::Receipts.slot(self.number));
+            filed.into_iter().map(|receipt| (receipt.ids, receipt)).collect()
+        })
+    }
 }
 
 /// The receipts of the last day, and of every edit that may yet need a report.
@@ -116,20 +117,23 @@ impl Receipts {
         filed.filter(|receipt| ids.touches(receipt.ids)).collect()
     }
 
-    /// The client's name for the edit that was saved with these ids.
-    pub(super) fn name_of(&self, store: &mut Store, ids: Span) -> Option<String> {
-        self.bundles.iter().rev().filter(|bundle| bundle.ids.touches(ids)).find_map(|bundle| {
-            let names = bundle.names.get_or_init(|| {
-                let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
-                filed.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect()
-            });
-            names.get(&ids).cloned()
-        })
+    /// That of the edit that was saved with these ids.
+    pub(super) fn for_ids(&self, store: &mut Store, ids: Span) -> Option<&Receipt> {
+        self.bundles.iter().rev().filter(|it| it.ids.touches(ids)).find_map(|bundle| bundle.by_ids(store).get(&ids))
     }
 
-    /// Frees what [`Receipts::name_of`] has read.
-    pub fn forget_names(&mut self) {
-        self.bundles.iter_mut().for_each(|bundle| drop(bundle.names.take()));
+    /// Those of these edits and of all later ones, with some earlier, in no order.
+    pub(super) fn since_first_of<'a>(
+        &'a self,
+        store: &'a mut Store,
+        ids: &'a Version,
+    ) -> impl Iterator<Item = &'a Receipt> {
+        self.bundles.iter().skip_while(|it| !it.ids.overlaps(ids)).flat_map(|bundle| bundle.by_ids(store).values())
+    }
+
+    /// Frees what was read for reports.
+    pub fn put_away(&mut self) {
+        self.bundles.iter_mut().for_each(|bundle| drop(bundle.by_ids.take()));
     }
 
     /// Adds one, in the same commit as its change.
@@ -148,7 +152,7 @@ impl Receipts {
     pub(super) fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
         let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
         self.at_hand.clear();
-        self.forget_names();
+        self.put_away();
         for slot in self.bundles.iter().map(|bundle| Kind::Receipts.slot(bundle.number)) {
             let filed = store.load_all::<Receipt>(slot);
             if filed.iter().any(is_void) {
@@ -189,13 +193,13 @@ impl Receipts {
                 ids,
                 first_seconds,
                 last_seconds: 0,
-                names: OnceCell::new(),
+                by_ids: OnceCell::new(),
             });
         }
         let bundle = self.bundles.back_mut().expect("pushed above");
         bundle.hints.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
-        bundle.names.get_mut().into_iter().for_each(|names| _ = names.insert(receipt.ids, receipt.id.clone()));
+        bundle.by_ids.get_mut().into_iter().for_each(|all| _ = all.insert(receipt.ids, receipt.clone()));
         bundle.last_seconds = receipt.running_seconds;
     }
 }
@@ -212,7 +216,7 @@ mod tests {
         let (mut receipts, doc) = (Receipts::new(now), DocId(0));
         for number in 0..5000 {
             let ids = Span::new(PeerId(0).stream(0), number..number + 1);
-            receipts.file(store, now, Receipt::new(number.to_string(), doc, ids, Revision(number), Ground::default()));
+            receipts.file(store, now, Receipt::new(number.to_string(), doc, ids, Revision(number), Intent::default()));
         }
         assert_eq!(receipts.find(store, doc, "10").unwrap().revision, Revision(10));
         assert_eq!(receipts.find(store, doc, "3000").unwrap().revision, Revision(3000));
@@ -231,14 +235,14 @@ mod tests {
             receipts.file(
                 store,
                 now,
-                Receipt::new(number.to_string(), DocId(number as u32), ids(number), Revision(0), Ground::default()),
+                Receipt::new(number.to_string(), DocId(number as u32), ids(number), Revision(0), Intent::default()),
             );
         }
-        assert_eq!(receipts.name_of(store, ids(0)).unwrap(), "0");
-        receipts.file(store, now, Receipt::new("100".into(), DocId(0), ids(100), Revision(0), Ground::default()));
+        assert_eq!(receipts.for_ids(store, ids(0)).unwrap().id, "0");
+        receipts.file(store, now, Receipt::new("100".into(), DocId(0), ids(100), Revision(0), Intent::default()));
         store.delete(Kind::Receipts.slot(0));
-        assert!((1..=100).all(|number| receipts.name_of(store, ids(number)) == Some(number.to_string())));
-        receipts.forget_names();
-        assert_eq!(receipts.name_of(store, ids(1)), None);
+        assert!((1..=100).all(|number| receipts.for_ids(store, ids(number)).unwrap().id == number.to_string()));
+        receipts.put_away();
+        assert!(receipts.for_ids(store, ids(1)).is_none());
     }
 }

@@ -104,6 +104,7 @@ impl Reports {
         }
         for mut receipt in receipts {
             receipt.ids = renaming.span(receipt.ids);
+            receipt.intent.iter_mut().for_each(|intent| intent.rename(renaming));
             self.receipts.file(&mut env.store, env.now, receipt);
         }
     }

@@ -1,24 +1,25 @@
 //! The parts of [`Reports`], and what clients ask of them.
 
 use super::absence::Absence;
+use super::cases::Cases;
+use super::judge::{is_in_a_write_off, is_undone};
 use super::lapse::Lapse;
-use super::log::{Entry, ReportCount, ReportLog, SLOT};
+use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
-use super::outcomes::Outcomes;
 use super::receipts::Receipts;
 use super::rivalled::Rivalled;
 use super::run::Run;
 use super::stubs::Stubs;
-use super::unreported::Unreported;
 use crate::api::{Outcome, Report, RunId};
 use crate::change::{DocId, Index};
-use crate::documents::Documents;
+use crate::documents::{Documents, with_visible};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::store::Store;
 use driftline_text::{Span, Version};
 use rand::Rng;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 /// This peer's account of its own edits.
 pub struct Reports {
@@ -32,21 +33,19 @@ pub struct Reports {
     pub losses: Losses,
     /// Whether its disk may be an old one.
     pub lapse: Lapse,
-    /// What claims and re-issues have said of them.
-    pub outcomes: Outcomes,
-    /// The deletes that rest on another's.
+    /// The deletes that were issued again.
     pub rivalled: Rivalled,
     pub(super) log: ReportLog,
     pub(super) absence: Absence,
-    pub(super) unreported: Unreported,
+    pub(super) cases: Cases,
     pub(super) done: DoneSinceStart,
 }
 
 /// Work that need not be done again at every checkpoint. Doing it again after a start does no harm.
 #[derive(Default)]
 pub(super) struct DoneSinceStart {
-    /// The checkpoint that was held when the stranded changes were last judged.
-    pub(super) judged_at: Index,
+    /// The checkpoint that was held when the stranded changes were last held against the cut.
+    pub(super) carried_at: Index,
     /// For a peer that is out of the fleet: its ids in a cut, that it has kept for a look.
     pub(super) delivered: Version,
     /// For one that can never return: its ids outside the cut, that it has reported.
@@ -62,31 +61,43 @@ impl Reports {
             run: Run::begin(&mut env.store, RunId(env.rng.clone().random())),
             losses: Losses::load(&mut env.store),
             lapse: Lapse::load(&mut env.store),
-            outcomes: Outcomes::default(),
             rivalled: Rivalled::load(&mut env.store),
             log: ReportLog::default(),
             absence: Absence::default(),
-            unreported: Unreported::load(&mut env.store),
+            cases: Cases::load(&mut env.store),
             done: DoneSinceStart::default(),
         }
     }
 
     /// One report for each edit, oldest first.
-    pub fn all(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
-        let mut reports = self.log.read(store, documents, &self.outcomes);
-        for report in reports.iter_mut().filter(|report| report.outcome == Outcome::Exact) {
-            // It has had no last look, and will have none: the peer cannot catch up, or damage has taken the change.
+    pub fn all(&mut self, env: &mut Env, documents: &mut Documents) -> Vec<Report> {
+        let (mut reports, mut in_doubt) = (self.log.read(&mut env.store, documents), BTreeMap::<_, Vec<_>>::new());
+        for report in reports.iter_mut().filter(|report| report.outcome != Outcome::Refused) {
+            // It has had no last look, and will have none: the peer cannot catch up, or damage has taken the case.
             let lacks_a_look = !self.log.is_settled(documents, report.ids) && !self.is_provisional(documents, report);
-            // With no receipt, this disk may know the edit only in a later version, which has lost its first anchors.
-            if lacks_a_look || report.id.is_empty() {
+            if report.outcome == Outcome::Exact && lacks_a_look {
                 report.outcome = Outcome::Unchecked;
             }
+            let doc = documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, report.ids));
+            if self.losses.is_void(report.ids) {
+                (report.outcome, report.moved_by) = (Outcome::Absent, None);
+            } else if let Some(doc) = doc {
+                in_doubt.entry(doc).or_default().push(report);
+            }
+        }
+        for (doc, reports) in in_doubt {
+            with_visible(env, documents, doc, |documents, copy| {
+                for report in reports {
+                    if is_undone(documents, copy, report.ids, !report.text.is_empty(), &report.targets) {
+                        (report.outcome, report.moved_by) = (Outcome::Absent, None);
+                    }
+                }
+            });
         }
         reports
     }
 
-    /// Whether one of [`Reports::all`] may yet be corrected. Until a cut has the edit it can die again, since the peer may
-    /// have been removed once more without knowing. And unless it has run into another, it waits for its last look.
+    /// Whether one of [`Reports::all`] may yet be corrected, since its last look is to come.
     pub fn is_provisional(&self, documents: &Documents, report: &Report) -> bool {
         if report.outcome == Outcome::Refused {
             // A retired peer can never know that no shipmate will still deliver its edit.
@@ -95,31 +106,23 @@ impl Reports {
             return false;
         }
         let ids = documents.renames.current(report.ids);
-        let awaits_a_look = || {
-            let is_kept = documents.catalog.find(&report.doc).is_some_and(|doc| self.unreported.contains(doc));
-            is_kept || documents.stranded.touches(ids)
-        };
-        !documents.progress.newest().cut.covers(ids) || !report.outcome.is_a_conflict() && awaits_a_look()
-    }
-
-    /// At a start, once the receipts are loaded: damage has left a hole among the reports.
-    pub fn note_lost_reports(&self, store: &mut Store) {
-        store.push(SLOT, &Entry::Forgotten(self.receipts.ids()));
+        let is_open = documents.catalog.find(&report.doc).is_some_and(|doc| self.cases.is_open(doc, report.ids));
+        is_open || !documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids)
     }
 
     /// It reads them only if there are new ones.
     pub fn count(&mut self, store: &mut Store, documents: &Documents) -> ReportCount {
-        self.log.count(store, documents, &self.outcomes)
+        self.log.count(store, documents)
     }
 
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
-        self.unreported.awaits_a_first_look()
+        self.cases.await_a_first_look()
     }
 
     /// For a document whose slots are being deleted.
     pub fn forget(&mut self, doc: DocId) {
-        self.unreported.forget(doc);
+        self.cases.forget(doc);
     }
 
     /// After new damage, reports each saved edit that is gone.
@@ -146,11 +149,11 @@ impl Reports {
         }
     }
 
-    /// Drops old receipts, unless a report may yet need one to name its edit.
+    /// Drops old receipts, unless a report may yet need one.
     pub fn expire_receipts(&mut self, env: &mut Env, documents: &Documents) {
         self.stubs.expire(&mut env.store, self.receipts.running_seconds(env.now));
         self.run.expire(&mut env.store, &documents.progress.purged().cut);
-        if documents.stranded.is_empty() && !self.are_owed() {
+        if documents.stranded.is_empty() && self.cases.docs().next().is_none() {
             let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());
             done.merge(self.losses.given_up());

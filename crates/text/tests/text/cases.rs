@@ -2,7 +2,7 @@
 
 use crate::{id, spliced};
 use driftline_rules::Rule;
-use driftline_text::{Carrying, Document, Edit, Error, Outcome, Span, StreamId, Undo, Version};
+use driftline_text::{Carrying, Document, Edit, Error, Span, StreamId, Undo, Version};
 
 fn holding(edits: &[&Edit]) -> Document {
     let mut document = Document::new();
@@ -146,11 +146,8 @@ fn a_stranded_passage_reads_the_same_after_its_anchor_has_gone() {
     new.purge(&settled);
 
     let before = new.clone();
-    let reissued =
-        new.reanchor(&old, &stranded.map(Result::unwrap), &mut Carrying { settled, ..Carrying::default() }).unwrap();
+    new.reanchor(&old, &stranded.map(Result::unwrap), &Carrying { settled, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "wind gusting, rising");
-    let outcomes: Vec<Outcome> = reissued.iter().map(|(_, outcome)| *outcome).collect();
-    assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact, Outcome::AlreadyGone]);
     assert_eq!(before.splices_to(&new).len(), 1);
 }
 
@@ -212,9 +209,8 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
     new.insert(passage.id(), 5, "calm").unwrap();
     let carried = Version::from_iter([passage.span()]);
     assert!(new.reordered(&old).includes(&carried));
-    let reissued = new.reanchor(&old, &[heading, sequel], &mut Carrying { carried, ..Carrying::default() }).unwrap();
+    new.reanchor(&old, &[heading, sequel], &Carrying { carried, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "# wind calm sea40 kn");
-    assert_eq!(Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome)), [Outcome::Exact, Outcome::Moved]);
 }
 
 #[test]
@@ -226,7 +222,7 @@ fn an_insert_stays_inside_the_passage_that_it_was_typed_into() {
     let stranded = [old.insert(id(3, 0), 8, "4 kn ").unwrap(), old.insert(id(3, 5), 9, "0").unwrap()];
 
     new.insert(passage.id(), 0, "NW ").unwrap();
-    new.reanchor(&old, &stranded, &mut Carrying { carried: version(&[&passage]), ..Carrying::default() }).unwrap();
+    new.reanchor(&old, &stranded, &Carrying { carried: version(&[&passage]), ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "NW 40 kn wind ");
     assert!(new.reordered(&old).includes(&version(&[&stranded[0], &stranded[1]])));
 }
@@ -241,13 +237,13 @@ fn an_insert_whose_anchor_is_gone_stays_with_the_passage_before_that() {
 
     new.insert(passage.id(), 0, "NW?").unwrap();
     new.delete(id(2, 3), 2, 1).unwrap();
-    let mut carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
-    let reissued = new.reanchor(&old, &stranded, &mut carrying).unwrap();
-    assert_eq!((new.text(), reissued[0].1), ("NW 40 kn wind ".into(), Outcome::Moved));
+    let carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
+    new.reanchor(&old, &stranded, &carrying).unwrap();
+    assert_eq!(new.text(), "NW 40 kn wind ");
 }
 
 #[test]
-fn an_insert_has_not_moved_if_its_anchor_has_passed_only_text_that_is_deleted() {
+fn an_insert_stays_at_an_anchor_that_has_passed_only_text_that_is_deleted() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind 40").unwrap();
     let mut old = new.clone();
@@ -255,25 +251,9 @@ fn an_insert_has_not_moved_if_its_anchor_has_passed_only_text_that_is_deleted() 
     let stranded = [old.delete(id(3, 0), 5, 2).unwrap(), old.insert(id(3, 1), 9, " sea").unwrap()];
 
     new.insert(passage.id(), 5, "calm").unwrap();
-    let mut carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
-    let reissued = new.reanchor(&old, &stranded, &mut carrying).unwrap();
-    assert_eq!((new.text(), reissued[1].1), ("wind calm sea".into(), Outcome::Exact));
-}
-
-#[test]
-fn an_insert_that_is_deleted_later_has_moved_if_it_shows_beyond_its_first_right_neighbour() {
-    let mut new = Document::new();
-    new.insert(id(1, 0), 0, "wind 40").unwrap();
-    let mut old = new.clone();
-    let passage = old.insert(id(2, 0), 7, " kn").unwrap();
-    let stranded = [old.insert(id(3, 0), 7, "?").unwrap(), old.delete(id(3, 1), 7, 1).unwrap()];
-
-    new.insert(passage.id(), 0, " kn").unwrap();
-    let mut carrying = Carrying { carried: version(&[&passage]), is_private: true, ..Carrying::default() };
-    let mut refreshed = new.clone();
-    assert_eq!(refreshed.reanchor(&old, &stranded, &mut carrying).unwrap()[0].1, Outcome::Exact);
-    carrying.is_private = false;
-    assert_eq!(new.reanchor(&refreshed, &stranded, &mut carrying).unwrap()[0].1, Outcome::Moved);
+    let carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
+    new.reanchor(&old, &stranded, &carrying).unwrap();
+    assert_eq!(new.text(), "wind calm sea");
 }
 
 #[test]
@@ -286,8 +266,8 @@ fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
 
     for (seen, text) in [(Version::default(), "wind 40 NW kn"), (version(&[&stranded[0]]), "wind NW 40 kn")] {
         let mut new = new.clone();
-        let reissued = new.reanchor(&old, &stranded, &mut Carrying { seen, ..Carrying::default() }).unwrap();
-        assert_eq!((new.text().as_str(), reissued[0].1), (text, Outcome::Exact));
+        new.reanchor(&old, &stranded, &Carrying { seen, ..Carrying::default() }).unwrap();
+        assert_eq!(new.text(), text);
     }
 }
 
@@ -302,7 +282,7 @@ fn an_insert_stays_behind_one_that_others_have_seen_whichever_is_issued_first() 
 
     for stranded in [[unseen.clone(), seen.clone()], [seen.clone(), unseen]] {
         let mut new = new.clone();
-        new.reanchor(&old, &stranded, &mut Carrying { seen: version(&[&seen]), ..Carrying::default() }).unwrap();
+        new.reanchor(&old, &stranded, &Carrying { seen: version(&[&seen]), ..Carrying::default() }).unwrap();
         assert_eq!(new.text(), "wind NW 40 kn");
     }
 }
@@ -317,10 +297,10 @@ fn a_refreshed_copy_keeps_an_insert_behind_text_whose_delete_is_never_issued() {
     let delete = old.delete(id(3, 0), 4, 3).unwrap();
 
     let (mut refreshed, mut carrying) = (new.clone(), Carrying { is_private: true, ..Carrying::default() });
-    refreshed.reanchor(&old, &[delete, insert.clone()], &mut carrying).unwrap();
+    refreshed.reanchor(&old, &[delete, insert.clone()], &carrying).unwrap();
     assert_eq!(refreshed.text(), "wind kn");
     carrying.is_private = false;
-    new.reanchor(&refreshed, &[insert], &mut carrying).unwrap();
+    new.reanchor(&refreshed, &[insert], &carrying).unwrap();
     assert_eq!(new.text(), "wind 40 kn");
 }
 

@@ -3,7 +3,7 @@
 use crate::fleet::{Fleet, Replica, for_seeds};
 use crate::naive::Naive;
 use driftline_rules::Rule;
-use driftline_text::{Carrying, Document, Edit, Id, Outcome, Span, Version, with_markers_of};
+use driftline_text::{Carrying, Document, Edit, Id, Span, Version, with_markers_of};
 use rand::Rng;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -71,11 +71,11 @@ fn stranded_edits_are_reissued_as_the_model_does() {
         fleet.run(400);
         let new = &mut fleet.replicas[0];
         let settled = fleet.checkpoints[new.purged].cut.clone();
-        let mut carrying = Carrying { settled: settled.clone(), ..Carrying::default() };
+        let carrying = Carrying { settled: settled.clone(), ..Carrying::default() };
         // In two goes, so that the second finds some of its old neighbours re-issued already.
         for stranded in old.log[shared..].chunks(25) {
             for (original, result) in
-                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &mut carrying).unwrap())
+                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &carrying).unwrap())
             {
                 check_reissue(&old.naive, &mut new.naive, &settled, original, result);
             }
@@ -85,18 +85,16 @@ fn stranded_edits_are_reissued_as_the_model_does() {
     });
 }
 
-fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edit, (edit, outcome): (Edit, Outcome)) {
+fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edit, edit: Edit) {
     assert_eq!(edit.span(), original.span());
     let live: Version = new.live().map(|item| Span::from(item.id)).collect();
     let (named, originally): (Version, Version) = (edit.names().collect(), original.names().collect());
     if let Edit::Insert { id, anchor, .. } = edit {
         let left: Vec<Id> = old.0.iter().map(|item| item.id).take_while(|&other| other != id).collect();
         assert_eq!(anchor, left.into_iter().rfind(|&id| live.contains(id)));
-        assert_eq!(outcome, if live.includes(&originally) { Outcome::Exact } else { Outcome::Moved });
     } else {
         let kept = Version::from_iter(new.0.iter().map(|item| Span::from(item.id)).chain(settled.spans()));
         assert_eq!(named, kept.intersection(&originally));
-        assert_eq!(outcome, if live.overlaps(&originally) { Outcome::Exact } else { Outcome::AlreadyGone });
     }
     new.apply(&edit);
 }

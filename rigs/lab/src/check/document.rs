@@ -88,7 +88,7 @@ impl Case<'_> {
                     // A write-off has brought these back, and whoever had deleted them too may not have read of it yet.
                     postponed.merge(&self.targets_of(|original| void.covers(original.ids)));
                 }
-                let replica = Replica::new(history, &holds, read, discardable, &postponed);
+                let replica = Replica::new(history, &holds, read, discardable, &postponed, &void);
                 (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
             // A document that is given up stays, though it may have no edit.

@@ -113,6 +113,20 @@ impl FleetRecord {
         void_in(doc, checkpoint, &self.agreed()).covers(ids)
     }
 
+    /// All the ids that [are void](FleetRecord::is_void) there.
+    pub fn void(&self, doc: &str, checkpoint: Index) -> Version {
+        void_in(doc, checkpoint, &self.agreed())
+    }
+
+    pub fn is_in_a_write_off(&self, ids: Span) -> bool {
+        self.agreed().write_offs.values().any(|it| it.cut.covers(ids))
+    }
+
+    /// None until some peer has told it.
+    pub fn cut_of(&self, checkpoint: Index) -> Option<Arc<Version>> {
+        self.agreed().cuts.get(&checkpoint).cloned()
+    }
+
     /// The ledger closes this document `at` that index, and these are among its edits.
     pub fn give_up(&self, doc: &Arc<str>, at: Index, ids: impl IntoIterator<Item = Span>) {
         self.agreed().give_ups.entry(doc.clone()).or_insert((at, Version::default())).1.extend(ids);

@@ -76,8 +76,10 @@ pub struct LastLook {
     pub markers: u64,
     pub stranded: usize,
     pub reports: Vec<Report>,
-    /// Those of them that clients are told of. None if this is a client's look, which has no others.
-    pub told: Option<Version>,
+    /// Those of them that clients are told of.
+    pub told: Version,
+    /// False if this is a client's look.
+    pub sees_hidden: bool,
     pub losses: Vec<Loss>,
     /// The name in each removal or revocation that its roster's history announces.
     pub removals: Vec<String>,
@@ -86,6 +88,6 @@ pub struct LastLook {
 impl LastLook {
     /// A client's look has no hidden documents, and no reports of them.
     pub fn can_see(&self, doc: &str) -> bool {
-        self.told.is_some() || !is_hidden(doc)
+        self.sees_hidden || !is_hidden(doc)
     }
 }

@@ -104,6 +104,8 @@ pub struct Record {
     pub(super) lacked: Version,
     /// Its own edits that were stranded as they were made.
     pub(super) born_stranded: Version,
+    /// Those of each edit that inserts, unless they are the same as for the last one of its stream.
+    footings: BTreeMap<Id, Box<[Id]>>,
     pub(super) arrivals: Arrivals,
     pub(super) assurances: Vec<Assurance>,
     /// Those of its present disk.
@@ -155,6 +157,7 @@ impl Record {
             audits: Vec::new(),
             lacked: Version::default(),
             born_stranded: Version::default(),
+            footings: BTreeMap::new(),
             arrivals: Arrivals::default(),
             assurances: Vec::new(),
             returns: Vec::new(),
@@ -240,8 +243,12 @@ impl Record {
 
     pub fn observe(&mut self, fleet_record: &FleetRecord, at: Time, observation: &Observation) {
         match observation {
-            Observation::Issued { doc, change, stranded, .. } => {
+            Observation::Issued { doc, change, stranded, footings, .. } => {
                 let ids = change.span();
+                let first_ids = || footings.iter().flatten().map(|&id| self.renames.first_id(id));
+                if !footings.is_empty() && !first_ids().eq(self.footings_of(ids).iter().copied()) {
+                    self.footings.insert(ids.start, first_ids().collect());
+                }
                 self.born_stranded.extend(stranded.then_some(ids));
                 self.lacked.extend(self.is_removed.then_some(ids));
                 let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, self.renames.under_first_ids(change)));
@@ -282,6 +289,7 @@ impl Record {
                 }
             }
             Observation::MayDiscard { .. }
+            | Observation::Looked { .. }
             | Observation::Loosened { .. }
             | Observation::Withdrawn { .. }
             | Observation::Grew { .. } => {}
@@ -391,6 +399,20 @@ impl Record {
         self.read
     }
 
+    /// For an edit of its own that inserts.
+    pub(super) fn footings_of(&self, ids: Span) -> &[Id] {
+        self.footings
+            .range(Id { counter: 0, ..ids.start }..=ids.start)
+            .next_back()
+            .map_or(&[], |(_, footings)| footings)
+    }
+
+    /// Its edits that may have been made on a disk that is lost.
+    pub fn forgotten(&self) -> Version {
+        let made = self.saved.spans().chain(self.unclaimed.values().map(|(.., change)| change.span()));
+        Version::from_iter(made.filter(|_| self.lost_a_disk)).without(&self.remembered)
+    }
+
     /// Whether it saved these ids on its present disk.
     pub fn remembers(&self, ids: Span) -> bool {
         self.remembered.covers(ids)
@@ -461,11 +483,11 @@ impl Record {
     }
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.
-    pub fn readmitted(&mut self, at: Index, cut: &Version, elsewhere: &Version) {
+    pub fn readmitted(&mut self, cut: &Version, elsewhere: &Version) {
         let cut = &*self.renames.first_ids(cut);
         self.lacked.merge(&self.saved.without(elsewhere));
         let edits = self.returns.iter().fold(self.remembered.without(cut), |edits, back| edits.without(&back.edits));
-        self.returns.push(Return { at, edits, cut: cut.clone(), held: self.had_aboard() });
+        self.returns.push(Return { edits, cut: cut.clone() });
     }
 
     /// It has read that this checkpoint is stable. Only what it acknowledged before `now` counts as earlier.
@@ -478,19 +500,10 @@ impl Record {
         }
     }
 
-    /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
+    /// It has read the ledger this far.
     pub fn has_read(&mut self, now: Time, read: Index, stable: &Checkpoint) {
         self.read_stable(now, stable);
-        // What came in the poll in which it read of its return may have come first.
-        let read = std::mem::replace(&mut self.read, read).min(read);
-        if self.returns.last().is_some_and(|back| back.at > read) {
-            let aboard = self.had_aboard();
-            self.returns.iter_mut().filter(|back| back.at > read).for_each(|back| back.held.merge(&aboard));
-        }
-    }
-
-    fn had_aboard(&self) -> Version {
-        self.entrusted.spans().chain(self.in_old_copies.spans()).collect()
+        self.read = read;
     }
 
     /// All that it is known to have had on its present disk, and on earlier ones.

@@ -1,7 +1,7 @@
 //! The checker knows each edit by its first ids. One that has moved to another stream is only another version of it.
 
 use driftline_protocol::change::Change;
-use driftline_text::{Renaming, Version};
+use driftline_text::{Id, Renaming, Version};
 use std::borrow::Cow;
 
 /// What undoes each renaming that one peer has read, oldest first.
@@ -19,6 +19,10 @@ impl Renames {
 
     pub fn first_ids<'a>(&self, ids: &'a Version) -> Cow<'a, Version> {
         self.0.iter().rfold(Cow::Borrowed(ids), |ids, inverse| Cow::Owned(inverse.version(&ids)))
+    }
+
+    pub fn first_id(&self, id: Id) -> Id {
+        self.0.iter().rfold(id, |id, inverse| inverse.id(id))
     }
 
     pub fn under_first_ids(&self, change: &Change) -> Change {

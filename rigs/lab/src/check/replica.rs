@@ -35,14 +35,15 @@ pub struct Replica {
 
 impl Replica {
     /// Of the changes that `holds` has, in the versions of a peer that has `read` that far. Markers of the deletes in
-    /// `discardable` may be gone. A re-issued delete may have left out `postponed` targets. Fails if no peer can hold
-    /// just those changes.
+    /// `discardable` may be gone. A re-issued delete may have left out `postponed` targets, and may name
+    /// `void` ones. Fails if no peer can hold just those changes.
     pub fn new(
         history: &History,
         holds: &Version,
         read: Index,
         discardable: &Version,
         postponed: &Version,
+        void: &Version,
     ) -> Result<Replica, String> {
         let mut replica =
             Replica { items: vec![Item { next: END, character: ' ', life: Life::Live }], inserts: Vec::new() };
@@ -72,7 +73,7 @@ impl Replica {
         }
         for (delete, as_made) in deletes {
             let life = if discardable.contains(delete.id()) { Life::Forgettable } else { Life::Marker };
-            if !replica.delete(delete, life) {
+            if !void.includes(&replica.delete(delete, life)) {
                 return Err(format!("holds the delete {}, but not all that it deletes", show(delete.span())));
             }
             // A re-issue may leave out what is gone already. If that turns out to be there, the delete was lost.
@@ -116,15 +117,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether all its targets were there.
-    fn delete(&mut self, delete: &Edit, life: Life) -> bool {
-        let mut whole = true;
+    /// Returns the targets that were not there.
+    fn delete(&mut self, delete: &Edit, life: Life) -> Version {
+        let mut missing = Version::default();
         for id in delete.names().flat_map(|span| (0..span.len).map(move |offset| span.start.plus(offset))) {
             match self.find(id) {
                 Some(item) => self.items[item].life = self.items[item].life.max(life),
-                None => whole = false,
+                None => missing.insert(id.into()),
             }
         }
-        whole
+        missing
     }
 }

@@ -4,9 +4,8 @@ use super::history::{History, Origin, Original};
 use super::survival::Fates;
 use super::write_off::deleted_by;
 use super::{Evidence, LastLook, edit_id, show};
-use driftline_protocol::api::{Lost, Outcome, Report, State};
+use driftline_protocol::api::{Cause, Lost, MovedBy, Outcome, Report, State};
 use driftline_protocol::change::Index;
-use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,13 +13,10 @@ use std::sync::Arc;
 /// A peer's admission after a removal.
 #[derive(Clone)]
 pub struct Return {
-    pub at: Index,
     /// Its edits that no cut held by then, leaving out those of earlier returns.
     pub edits: Version,
     /// What the fleet had by then.
     pub cut: Version,
-    /// What this peer had had when it read of it.
-    pub held: Version,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +61,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
 #[derive(Default)]
 struct Deletions {
     by_others: Version,
-    /// For each of its returns, by edits that the fleet had then leaving out its shipmates'.
+    /// For each of its returns, by edits that the fleet had then.
     unseen: Vec<Version>,
     /// The same for some cuts, by their checkpoints.
     in_cut: BTreeMap<Index, Version>,
@@ -81,32 +77,23 @@ impl Case<'_> {
         let record = &self.evidence.records[peer];
         let stable = record.renames.first_ids(&record.passed_by);
         let purged = self.history.originals.iter().filter(|original| stable.covers(original.ids));
+        // Text also goes with its revoked author or with a write-off, and can be missing for a time after damage.
+        let is_spoilt = |ids| self.evidence.records.iter().any(|it| it.ever_spoilt.covers(ids));
+        let missing = self.history.originals.iter().map(|it| it.ids);
+        let missing =
+            missing.filter(|&ids| !self.fates.held.covers(ids) || self.fates.void.covers(ids) || is_spoilt(ids));
         Deletions {
-            by_others: Vec::from_iter(strangers.flat_map(|original| targets(&original.entry.edits))).into(),
-            unseen: record
-                .returns
-                .iter()
-                .map(|back| self.unseen(peer, &back.cut, |ids| back.held.covers(ids)))
-                .collect(),
+            by_others: Vec::from_iter(strangers.flat_map(|it| targets(&it.entry.edits)).chain(missing)).into(),
+            unseen: record.returns.iter().map(|back| self.unseen(peer, &back.cut)).collect(),
             in_cut: BTreeMap::new(),
             passed_by: Vec::from_iter(purged.flat_map(|original| targets(&original.entry.edits))).into(),
         }
     }
 
-    /// What others' edits in `cut` deleted, leaving out its shipmates'.
-    fn unseen(&self, peer: usize, cut: &Version, was_held: impl Fn(Span) -> bool) -> Version {
-        let may_be_aboard = |original: &Original| {
-            let was_removed = original.author.is_some_and(|author| self.fates.was_removed[author]);
-            let is_shipmate = |author: usize| {
-                let both = [author, peer].map(|it| &self.evidence.records[it]);
-                both[0].site == both[1].site || both.iter().any(|it| it.left_its_site != Time::NEVER)
-            };
-            original.author.is_some_and(is_shipmate)
-                && was_held(original.ids)
-                && (was_removed || self.history.was_reissued(original))
-        };
+    /// What others' edits in `cut` deleted.
+    fn unseen(&self, peer: usize, cut: &Version) -> Version {
         let others = self.history.originals.iter().filter(|original| original.author != Some(peer));
-        let unseen = others.filter(|original| cut.covers(original.ids) && !may_be_aboard(original));
+        let unseen = others.filter(|original| cut.covers(original.ids));
         let unseen = unseen.filter(|original| !self.fates.void.covers(original.ids));
         // A cut has only the last version, which may be newer than the admission and lack targets that had not come.
         Vec::from_iter(unseen.flat_map(|original| targets(self.history.version(original, Index(u64::MAX))))).into()
@@ -123,7 +110,7 @@ impl Case<'_> {
         let in_cut = self.cuts[..lacking]
             .last()
             .filter(|_| is_known)
-            .map(|(index, cut)| &*deleted.in_cut.entry(*index).or_insert_with(|| self.unseen(peer, cut, |_| true)));
+            .map(|(index, cut)| &*deleted.in_cut.entry(*index).or_insert_with(|| self.unseen(peer, cut)));
         first_return.map(|at| &deleted.unseen[at]).into_iter().chain(in_cut).collect()
     }
 
@@ -132,14 +119,13 @@ impl Case<'_> {
         !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
     }
 
-    /// A damaged author may know an edit that a write-off has kept only by its receipt, and by those of its characters that
+    /// An author may know an edit that a write-off has kept only by its receipt, and by those of its characters that
     /// nobody has deleted. These are they.
     fn left_by_a_write_off(&self, original: &Original, author: usize) -> Option<String> {
         let agreed = self.evidence.fleet_record.agreed();
         let is_put_back = |claim| agreed.write_offs.get(claim).is_some_and(|it| it.cut.covers(original.ids));
         let is_kept = agreed.write_offs.keys().any(is_put_back) && self.history.claims_of(original).all(is_put_back);
-        let record = &self.evidence.records[author];
-        (is_kept && record.damage.is_any && !record.has_written_off).then(|| {
+        (is_kept && !self.evidence.records[author].has_written_off).then(|| {
             let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
             inserted(original).chars().filter(|it| !deleted.contains(it)).collect()
         })
@@ -149,7 +135,7 @@ impl Case<'_> {
         let text = inserted(original);
         let has_all_of = |left: String| {
             let is_part = text.chars().filter(|&it| report.text.contains(it)).eq(report.text.chars());
-            is_part && report.outcome == Outcome::Unchecked && left.chars().all(|it| report.text.contains(it))
+            is_part && report.cause == Cause::WriteOff && left.chars().all(|it| report.text.contains(it))
         };
         report.text == text || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
     }
@@ -157,19 +143,10 @@ impl Case<'_> {
     /// A report may be quiet only if its edit was stranded from birth, kept its place, and was not lacked at a removal.
     fn is_told_if_due(&self, report: &Report, peer: usize, look: &LastLook) -> bool {
         let record = &self.evidence.records[peer];
-        look.told.as_ref().is_none_or(|told| told.covers(report.ids))
-            || matches!(report.outcome, Outcome::Exact | Outcome::AlreadyGone)
+        look.told.covers(report.ids)
+            || matches!(report.outcome, Outcome::Exact | Outcome::AlreadyGone | Outcome::Absent)
                 && record.born_stranded.covers(report.ids)
                 && !record.lacked.covers(report.ids)
-    }
-
-    /// It only waited with another's edit, and `exact` would be true of it. A client does not see such a report.
-    fn is_a_bystanders(&self, original: &Original, author: usize) -> bool {
-        let record = &self.evidence.records[author];
-        record.born_stranded.covers(original.ids)
-            && !(self.fates.was_removed[author] || record.lost_a_disk || record.damage.is_any)
-            && !(self.deleted_before(original, author, &mut Deletions::default()).iter())
-                .any(|deleted| lost_an_anchor(&original.entry.edits, deleted))
     }
 
     /// Its author, if the fleet lacked it. And if it is a revoked peer's text, each member that showed and dropped it.
@@ -177,12 +154,11 @@ impl Case<'_> {
         let (Case { evidence, fates, .. }, ids) = (*self, original.ids);
         let author = original.author.filter(|&author| {
             let (record, Some(look)) = (&evidence.records[author], &evidence.looks[author]) else { return false };
-            let is_quiet = || look.told.is_none() && self.is_a_bystanders(original, author);
             let is_owed = match look.state {
                 State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ if record.lacked.covers(ids) => true,
-                _ if !self.history.was_reissued(original) || is_quiet() => false,
+                _ if !self.history.was_reissued(original) => false,
                 _ if look.losses.iter().all(|loss| loss.what != Lost::Unknown) => true,
                 _ => self.left_by_a_write_off(original, author).is_none_or(|left| !left.is_empty()),
             };
@@ -216,15 +192,26 @@ impl Case<'_> {
             _ => true,
         };
         let is_member = self.evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
-        let is_late =
-            lost_an_anchor(edits, &deleted.passed_by) || targets(edits).any(|it| deleted.passed_by.touches(it));
-        let (has_rival, has_rivals) = (lost_an_anchor(edits, &deleted.by_others), is_moot(edits, &deleted.by_others));
+        let footings = if inserted(original).is_empty() { &[] } else { record.footings_of(original.ids) };
+        let lost_a_footing = |deleted: &Version| footings.iter().any(|&it| deleted.contains(it));
+        let is_late = lost_an_anchor(edits, &deleted.passed_by)
+            || lost_a_footing(&deleted.passed_by)
+            || targets(edits).any(|it| deleted.passed_by.touches(it));
+        let has_a_reason = match report.moved_by {
+            Some(MovedBy::NeighbourGone) => lost_an_anchor(edits, &deleted.by_others),
+            Some(MovedBy::FootingGone) => lost_a_footing(&deleted.by_others),
+            Some(MovedBy::ChangedSides) => {
+                record.damage.is_any || self.history.newest_claim(Index(u64::MAX)) > Index(0)
+            }
+            None => false,
+        };
+        let has_rivals = is_moot(edits, &deleted.by_others);
         // One that is kept away may be in mid-return, with reports that are provisional.
         let is_out =
             self.evidence.looks[peer].as_ref().is_some_and(|it| matches!(it.state, State::Retired | State::Revoked));
         let unseen = if is_member || is_out { self.deleted_before(original, peer, deleted) } else { Vec::new() };
-        let is_as_made = !self.history.was_reissued(original);
         let is_gone = self.fates.destroyed.covers(original.ids) || !self.fates.held.covers(original.ids);
+        let is_written_off = self.fates.void.covers(original.ids) && !self.fates.given_up.covers(original.ids);
         match report.outcome {
             _ if report.ids != original.ids || !is_named => Some("under the wrong id"),
             Outcome::Refused => None,
@@ -233,11 +220,15 @@ impl Case<'_> {
             _ if is_member && !self.fates.held.covers(original.ids) && !self.fates.given_up.covers(original.ids) => {
                 Some("though no member holds it")
             }
-            Outcome::Moved if is_as_made && !has_rival => {
-                Some("though it was never issued again, and nobody else deleted its anchor")
+            Outcome::Absent if !self.evidence.fleet_record.is_in_a_write_off(original.ids) => {
+                Some("though no write-off covers it")
             }
-            Outcome::AlreadyGone if is_as_made && !has_rivals => {
-                Some("though it was never issued again, and nobody else deleted all that")
+            Outcome::Absent => None,
+            _ if is_member && is_written_off && !report.text.is_empty() => Some("though it is written off"),
+            Outcome::Moved if !has_a_reason => Some("though that has not happened"),
+            Outcome::AlreadyGone if !has_rivals => Some("though nobody else deleted all that"),
+            Outcome::Exact if unseen.iter().any(|unseen| lost_a_footing(unseen) && !lost_an_anchor(edits, unseen)) => {
+                Some("though the fleet had deleted its footing")
             }
             Outcome::Exact if unseen.iter().any(|unseen| lost_an_anchor(edits, unseen)) => {
                 Some("though the fleet had deleted its anchor")

@@ -21,16 +21,16 @@ impl Fleet {
             let ledger = inspector.ledger().filter(|ledger| ledger.history().len() > known)?;
             let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == EpochKind::Returned);
             let members = returns.flat_map(|epoch| &epoch.peers).filter_map(|&id| ledger.roster().get(id));
-            let returned = Vec::from_iter(members.map(|it| (FleetSetup::peer_of(&it.profile.key), it.admitted)));
+            let returned = Vec::from_iter(members.map(|it| FleetSetup::peer_of(&it.profile.key)));
             Some((ledger.history().len(), ledger.newest().cut.clone(), returned))
         });
         let Some(Some((epochs, cut, returned))) = news else { return };
         self.epochs_read = epochs;
         self.machines[reader].host.entrust_all();
-        for (peer, admitted) in returned {
+        for peer in returned {
             let others = self.machines.iter().filter(|machine| machine.host.number != peer);
             let elsewhere = others.flat_map(|machine| machine.host.record.ever_held()).collect();
-            self.machines[peer].host.record.readmitted(admitted, &cut, &elsewhere);
+            self.machines[peer].host.record.readmitted(&cut, &elsewhere);
         }
     }
 
@@ -156,7 +156,7 @@ impl Fleet {
         }
     }
 
-    fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
+    fn check_orders(&mut self, peer: usize, outputs: &[Output]) {
         use Observation::{Grew, Issued, Withdrawn};
         let Machine { host, client, .. } = &mut self.machines[peer];
         let changed = outputs.iter().filter_map(|output| match output {
@@ -167,24 +167,20 @@ impl Fleet {
         let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().stranded) > Some(0);
         for doc in &BTreeSet::from_iter(changed.chain(self.changes.keys().filter(|_| is_untold)).cloned()) {
             self.check_order(peer, doc);
-            let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
-            self.texts.entry(doc.clone()).or_default().extend(text.flatten());
         }
     }
 
     pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
         self.note_give_ups(peer, outputs);
-        self.note_issues(peer, outputs);
+        self.note_edits(peer, outputs);
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
             let Output::Observation(observation) = output else { continue };
             match observation {
                 Observation::Issued { doc, change, .. } => {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
-                    self.versions.add(doc, &change.edits, None);
                 }
-                Observation::Reissued { doc, change, claim } => {
-                    self.versions.add(doc, &change.edits, Some(*claim));
+                Observation::Reissued { doc, change, .. } => {
                     for edit in change.edits.iter().filter(|_| self.loosened.contains(&(peer, doc.clone()))) {
                         if let Edit::Insert { text, .. } = edit {
                             self.loose_text.extend(text.chars());
@@ -216,7 +212,10 @@ impl Fleet {
                 }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Observation::Loosened { doc } => _ = self.loosened.insert((peer, doc.clone())),
-                Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
+                Observation::Looked { .. }
+                | Observation::Renamed(_)
+                | Observation::WrittenOff { .. }
+                | Observation::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();
@@ -227,7 +226,9 @@ impl Fleet {
         self.check_assurances(peer);
         self.check_delivery(peer);
         self.check_previews(peer, outputs);
-        self.note_texts(peer, outputs);
+        self.check_footings(peer, outputs);
+        self.check_orders(peer, outputs);
+        self.check_outcomes(peer, outputs);
         let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;

@@ -75,8 +75,6 @@ pub(super) struct Client {
     pub shown: BTreeMap<Arc<str>, Version>,
     /// What the peer has withdrawn, and nobody has issued again.
     pub withdrawn: Version,
-    /// What each document read after the peer last withdrew some of it.
-    pub after_withdrawal: BTreeMap<Arc<str>, Arc<str>>,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
 }

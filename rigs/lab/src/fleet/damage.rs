@@ -121,6 +121,10 @@ impl Fleet {
         self.machines[peer].client.has_lost_stubs |= after.has_loss || after.damaged.contains(&Kind::Stubs);
         self.harm_receipts(peer);
         self.note_lost_notices(peer, after.newest_notice);
+        let records = [Kind::Receipts, Kind::Reports, Kind::Unreported, Kind::Metadata];
+        if after.has_loss || after.damaged.iter().any(|kind| records.contains(kind)) {
+            self.machines[peer].told.note_damaged_records();
+        }
         let is_running = self.machines[peer].host.is_running();
         let harmed = before.unreported.iter().filter(|&it| !after.unreported.contains(it));
         let unreported = self.changes_to(&Vec::from_iter(harmed.map(|(doc, _)| doc.clone())));

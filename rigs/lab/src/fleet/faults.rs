@@ -190,6 +190,7 @@ impl Fleet {
         self.say(format_args!("{peer} gets an old or empty disk"));
         self.machines[peer].host.restore(backup);
         self.machines[peer].orders = Default::default();
+        self.machines[peer].told.start_over();
         self.harm_receipts(peer);
     }
 

@@ -6,19 +6,17 @@
 mod after_poll;
 mod client;
 mod damage;
+mod edits;
 mod faults;
 mod give_ups;
-mod issues;
 mod modems;
 mod names;
 mod orders;
+mod outcomes;
 mod settings;
 mod trace;
 mod verdict;
-mod versions;
 mod waits;
-
-pub(crate) use issues::{Issue, IssueKind};
 
 pub use client::Reading;
 pub use faults::{Crash, Weather};
@@ -114,6 +112,7 @@ struct Machine {
     /// Its disk has been damaged on purpose.
     is_damaged: bool,
     orders: orders::Orders,
+    told: outcomes::Told,
     /// What the trace last said of it.
     traced: trace::Traced,
 }
@@ -143,14 +142,9 @@ pub struct Fleet {
     pub loosened: BTreeSet<(usize, Arc<str>)>,
     /// What those peers have issued again there.
     pub loose_text: BTreeSet<char>,
-    pub(crate) versions: versions::Versions,
-    pub(crate) issues: Vec<Issue>,
-    /// By any peer.
-    pub(crate) ever_withdrawn: Version,
+    edits: edits::Edits,
     /// The ids of every change ever made to each document.
-    changes: BTreeMap<Arc<str>, Vec<Span>>,
-    /// Every text that a peer would have shown, by document.
-    pub texts: BTreeMap<Arc<str>, BTreeSet<String>>,
+    pub(crate) changes: BTreeMap<Arc<str>, Vec<Span>>,
 }
 
 /// All that one poll said.
@@ -192,6 +186,7 @@ impl Fleet {
                 frozen: None,
                 is_damaged: false,
                 orders: orders::Orders::default(),
+                told: outcomes::Told::default(),
                 traced: trace::Traced::default(),
             }
         };
@@ -211,12 +206,9 @@ impl Fleet {
             epochs_read: 0,
             vanished: Version::default(),
             loosened: BTreeSet::new(),
-            issues: Vec::new(),
-            ever_withdrawn: Version::default(),
             loose_text: BTreeSet::new(),
-            versions: versions::Versions::new(&setup.fleet_record),
+            edits: edits::Edits::default(),
             changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
-            texts: BTreeMap::new(),
             setup,
             plan,
         };

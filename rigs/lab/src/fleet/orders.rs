@@ -3,31 +3,56 @@
 use super::Fleet;
 use driftline_protocol::api::{Reordering, SwappedPassage};
 use driftline_protocol::naming::is_hidden;
-use driftline_text::{Id, Span};
+use driftline_text::{Id, Span, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// What one peer's present disk last showed of each document, and the newest notice that it had by then.
+/// What one peer's present disk last showed of each document, and the notices that it had by then.
 #[derive(Default)]
-pub(super) struct Orders(BTreeMap<Arc<str>, (Order, u64)>);
+pub(super) struct Orders(BTreeMap<Arc<str>, (Order, Heeded)>);
+
+/// Damage can take notices, and their numbers are then used again.
+#[derive(Default)]
+struct Heeded {
+    newest: u64,
+    notices: Vec<Reordering>,
+}
+
+impl Orders {
+    pub(super) fn last_shown(&self, doc: &str) -> Option<&Order> {
+        self.0.get(doc).map(|(order, _)| order)
+    }
+}
 
 /// Runs of ids, by their first: the length and the position of each.
 #[derive(Clone)]
-struct Order(BTreeMap<Id, (u64, u64)>);
+pub(super) struct Order(BTreeMap<Id, (u64, u64)>);
 
 impl Order {
-    fn of(runs: impl IntoIterator<Item = Span>) -> Order {
+    pub(super) fn of(runs: impl IntoIterator<Item = Span>) -> Order {
         let place = |at: &mut u64, run: Span| Some((run.start, (run.len, std::mem::replace(at, *at + run.len))));
         Order(runs.into_iter().scan(0, place).collect())
     }
 
-    fn position(&self, id: Id) -> Option<u64> {
+    pub(super) fn position(&self, id: Id) -> Option<u64> {
         let (first, &(len, at)) = self.0.range(..=id).next_back()?;
         (id < first.plus(len)).then(|| at + id.counter - first.counter)
     }
 
+    pub(super) fn ids(&self) -> Version {
+        self.0.iter().map(|(&start, &(len, _))| Span { start, len }).collect()
+    }
+
+    /// The nearest of `ids` on the left of this position.
+    pub(super) fn last_before(&self, end: u64, ids: &Version) -> Option<Id> {
+        let before = self.0.iter().filter(|(_, (_, at))| *at < end);
+        let before = before.map(|(&start, &(len, at))| (at, Span { start, len: len.min(end - at) }));
+        let (_, run) = before.filter(|&(_, run)| ids.touches(run)).max_by_key(|&(at, _)| at)?;
+        (0..run.len).rev().map(|offset| run.start.plus(offset)).find(|&id| ids.contains(id))
+    }
+
     /// The pairs that stand the other way round in `later`, the earlier left one first. A run's first id stands for it all.
-    fn turned_pairs(&self, later: &Order) -> Vec<[Id; 2]> {
+    pub(super) fn turned_pairs(&self, later: &Order) -> Vec<[Id; 2]> {
         let firsts = self.0.keys().chain(later.0.keys().filter(|id| !self.0.contains_key(id)));
         let mut both = Vec::from_iter(firsts.filter_map(|&id| Some((self.position(id)?, later.position(id)?, id))));
         both.sort_unstable();
@@ -38,7 +63,7 @@ impl Order {
         pairs.filter(|(left, right)| left.1 > right.1).map(|(left, right)| [left.2, right.2]).collect()
     }
 
-    fn has_in_order(&self, left: Id, right: Id) -> bool {
+    pub(super) fn has_in_order(&self, left: Id, right: Id) -> bool {
         self.position(left).zip(self.position(right)).is_some_and(|(left, right)| left < right)
     }
 }
@@ -74,27 +99,30 @@ impl Fleet {
     /// Follows every poll that may have changed the document.
     pub(super) fn check_order(&mut self, peer: usize, doc: &Arc<str>) {
         let machine = &mut self.machines[peer];
-        let heeded = machine.orders.0.get(doc).map(|&(_, number)| number);
+        let heeded = machine.orders.0.get(doc).map(|(_, heeded)| heeded.newest);
         let seen = machine.host.inspect(|it| {
             let (order, newest) =
                 (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.report_count().newest_reordering);
             Some((order, newest, if heeded == Some(newest) { Vec::new() } else { it.reorderings() }))
         });
         let Some(Some((order, newest, mut notices))) = seen else { return };
-        if let Some((earlier, heeded)) = machine.orders.0.get(doc) {
-            notices.retain(|it| it.number > *heeded && it.doc.as_deref().is_none_or(|name| name == &**doc));
+        let (earlier, heeded) = machine.orders.0.remove(doc).unzip();
+        let mut heeded = Heeded { newest, ..heeded.unwrap_or_default() };
+        notices.retain(|it| !heeded.notices.contains(it) && it.doc.as_deref().is_none_or(|name| name == &**doc));
+        if let Some(earlier) = &earlier {
             let fault = match notices.iter().map(|it| it.passages.as_deref()).collect::<Option<Vec<_>>>() {
                 Some(swaps) => fault(earlier, &swaps, &order),
                 None => (!machine.is_damaged).then(|| "calls its order a guess, with no damage".into()),
             };
             fault.into_iter().for_each(|fault| machine.host.record.fail(self.now, format!("in {doc} {fault}")));
         }
-        machine.orders.0.insert(doc.clone(), (order, newest));
+        heeded.notices.extend(notices);
+        machine.orders.0.insert(doc.clone(), (order, heeded));
     }
 
     /// Damage has left the peer no notice beyond this one, so its numbers go on from there.
     pub(super) fn note_lost_notices(&mut self, peer: usize, newest: u64) {
-        self.machines[peer].orders.0.values_mut().for_each(|(_, heeded)| *heeded = newest.min(*heeded));
+        self.machines[peer].orders.0.values_mut().for_each(|(_, heeded)| heeded.newest = newest.min(heeded.newest));
     }
 
     pub fn reorderings(&mut self, peer: usize) -> Vec<Reordering> {

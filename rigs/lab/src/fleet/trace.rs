@@ -74,6 +74,9 @@ fn tell(output: &Output) -> Option<String> {
                 docs.iter().map(|(doc, kept)| format!("{doc} at {} with [{}]", kept.checkpoint.0, ids(&kept.ids)));
             format!("holds the write-off {}: {}", checkpoint.0, Vec::from_iter(kept).join(", "))
         }
+        Output::Observation(Observation::Looked { doc, level, .. }) => {
+            format!("looks at its edits to {doc} at {}", level.0)
+        }
         Output::Changed { doc, splices, .. } => format!("changes {doc}: {splices:?}"),
         Output::Reply { result: Ok(Reply::Text { text, .. }), .. } => format!("reads {text:?}"),
         Output::Reply { result: Err(why), .. } => format!("rejects: {why}"),

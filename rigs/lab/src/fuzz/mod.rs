@@ -1,8 +1,6 @@
 //! Small fleets and their faults, drawn from a seed. A seed replays exactly.
 
 mod backups;
-mod followers;
-mod moves;
 mod places;
 mod removal_races;
 mod storm;

@@ -30,7 +30,7 @@ const STEPS: [&str; 10] = [
     "preview",
     "old copy refreshed",
     "old copy merged with a shipmate's",
-    "returned unharmed",
+    "first report",
 ];
 
 const BESIDE_A_PREVIEW: &str = " BESIDE A PREVIEW";
@@ -506,6 +506,7 @@ impl Voyages {
                 Outcome::Exact => "report: exact",
                 Outcome::Moved => "report: moved",
                 Outcome::AlreadyGone => "report: already gone",
+                Outcome::Absent => "report: absent",
                 Outcome::Refused => "report: refused",
                 Outcome::Unchecked if is_expelled => "report: unchecked, on a retired or revoked peer",
                 Outcome::Unchecked => "report: unchecked",

@@ -140,7 +140,8 @@ impl Host {
                 markers: health.markers,
                 stranded: health.stranded,
                 reports: inspector.all_reports(),
-                told: Some(inspector.reports().iter().map(|it| it.ids).collect()),
+                sees_hidden: true,
+                told: inspector.reports().iter().map(|it| it.ids).collect(),
                 losses: inspector.losses().cloned().collect(),
                 removals: inspector.ledger().map(|ledger| removals(ledger, &setup)).unwrap_or_default(),
             }

@@ -6,8 +6,9 @@ use crate::report::{document_multiple, peer_multiple};
 use anyhow::Result;
 use driftline::Client;
 use driftline::client::document_path;
-use driftline::http::documents::{self, Document, Listed, Progress};
+use driftline::http::documents::{Document, Listed, Progress};
 use driftline::http::fleet::Fleet;
+use driftline::http::reports;
 use driftline::http::status::{Holdings, Memory, Status};
 use driftline_node::ids::Ids;
 use driftline_protocol::api::{Report, State};
@@ -60,10 +61,24 @@ pub async fn last_look(
     let Status { state, markers, stranded, .. } = status;
     let (reports, removals) = match state {
         State::Joining => Default::default(),
-        _ => (reports(client).await?, removals(client).await?),
+        _ => (reports(client, true).await?, removals(client).await?),
     };
-    let (told, losses) = (None, Vec::new());
-    Ok(LastLook { island, state, have, read, documents, markers, stranded, reports, told, losses, removals })
+    let told = if reports.is_empty() { Vec::new() } else { self::reports(client, false).await? };
+    let (told, losses) = (told.iter().map(|it| it.ids).collect(), Vec::new());
+    Ok(LastLook {
+        island,
+        state,
+        have,
+        read,
+        documents,
+        markers,
+        stranded,
+        reports,
+        told,
+        sees_hidden: false,
+        losses,
+        removals,
+    })
 }
 
 async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
@@ -87,17 +102,12 @@ async fn still_shown(client: &Client, saved: &[(usize, Span)]) -> Result<Version
     Ok(shown)
 }
 
-async fn reports(client: &Client) -> Result<Vec<Report>> {
-    let report = |documents::Report { id, ids, doc, outcome, text, position, remains, .. }| Report {
-        id,
-        ids: ids.0,
-        doc,
-        outcome,
-        text,
-        position,
-        remains,
+async fn reports(client: &Client, all: bool) -> Result<Vec<Report>> {
+    let report = |reports::Report { id, ids, doc, outcome, cause, moved, text, remains, .. }| {
+        let (ids, moved_by) = (ids.0, moved.and_then(|moved| moved.by));
+        Report { id, ids, doc, outcome, text, targets: Vec::new(), cause, moved_by, neighbours: None, remains }
     };
-    Ok(client.get::<Vec<documents::Report>>("/v1/reports").await?.into_iter().map(report).collect())
+    Ok(client.get::<Vec<reports::Report>>(&format!("/v1/reports?all={all}")).await?.into_iter().map(report).collect())
 }
 
 async fn removals(client: &Client) -> Result<Vec<String>> {

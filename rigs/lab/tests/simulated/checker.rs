@@ -34,6 +34,8 @@ impl Case<'_> {
             change: change.clone(),
             stranded: false,
             read: Index(0),
+            settled: Index(1),
+            footings: vec![None],
         });
         change
     }
@@ -144,7 +146,7 @@ fn a_removal_is_asked_for_and_announced() {
 #[test]
 fn each_edit_that_the_fleet_lacked_has_one_true_report() {
     finds("has no report", |case| case.looks[SHIP].reports.clear());
-    finds("to no client", |case| case.looks[SHIP].told = Some(Version::default()));
+    finds("to no client", |case| case.looks[SHIP].told = Version::default());
     finds("twice", |case| case.looks[SHIP].reports.extend_from_within(..));
     finds("with the wrong text", |case| case.looks[SHIP].reports[0].text.clear());
     finds("under the wrong id", |case| case.looks[SHIP].reports[0].id.clear());

@@ -925,15 +925,13 @@ fn an_edit_that_goes_along_with_a_move_that_the_claim_did_not_foresee_is_reporte
 }
 
 #[test]
-#[should_panic(expected = "it has passed the sun")]
-fn known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported() {
+fn an_edit_that_the_carrier_lacked_is_moved_with_its_passage() {
     a_claim_does_not_foresee_a_move(Hail::MateUnseenByTheCarrier);
 }
 
 /// Each line ashore has a note of the ship's, and the mate has typed on in that. The base deletes three lines a second.
 #[test]
-#[should_panic(expected = "waits for as long as the deletes go on")]
-fn known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside() {
+fn a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside() {
     let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
     let (mut fleet, [base, ship, mate]) =
         (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
@@ -1052,7 +1050,7 @@ fn meet(fleet: &mut Fleet, peers: [usize; 2]) {
 
 /// The camp has the ice before its sun, and the mate, which carries it, has no sun.
 #[test]
-fn an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_its_anchor() {
+fn an_edit_that_is_deleted_before_its_passage_changes_sides_has_not_moved() {
     let (mut fleet, [base, ship, mate, camp]) = a_moved_passage_waits();
     meet(&mut fleet, [ship, mate]);
     fleet.insert_after(camp, "Day 1.", " Sun.");
@@ -1065,14 +1063,14 @@ fn an_edit_that_follows_a_moved_passage_is_reported_though_it_is_deleted_with_it
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Sun. Ie. Calm.");
-    assert_eq!(outcomes(&mut fleet, camp), [("y".into(), Outcome::Moved)], "it has passed the sun");
+    assert_eq!(outcomes(&mut fleet, camp), []);
+    assert_eq!(fleet.swaps(camp), [[" Sun.", " Ie."]]);
     fleet.assert_promises_kept();
 }
 
 /// One edit of the mate's types in two places, and only one of them is in the passage that moves.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_follows_a_move_that_another_part_of_its_anchors_edit_has_made() {
+fn an_edit_does_not_follow_a_move_that_another_part_of_its_anchors_edit_has_made() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);
     fleet.append(ship, " Ice");
@@ -1099,8 +1097,7 @@ fn known_issue_an_edit_follows_a_move_that_another_part_of_its_anchors_edit_has_
 
 /// The same, but the mate's edit has itself lost an anchor.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_is_moved_because_another_part_of_its_anchors_edit_lost_its_anchor() {
+fn an_edit_is_exact_though_another_part_of_its_anchors_edit_lost_its_anchor() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);
     let now = fleet.read(mate, Fleet::LOG).unwrap();
@@ -1156,8 +1153,7 @@ fn an_edit_follows_an_unclaimed_one_of_which_another_part_follows_a_claimed_move
 }
 
 #[test]
-#[should_panic(expected = "its anchor has moved")]
-fn known_issue_an_edit_that_follows_an_unclaimed_move_is_exact() {
+fn an_edit_that_follows_an_unclaimed_move_is_moved() {
     let told = follows_an_unclaimed_move(Splice { position: 19, deleted: 1, inserted: "".into() });
     assert_eq!(told, Outcome::Moved, "its anchor has moved");
 }
@@ -1298,7 +1294,7 @@ fn wait_after_an_outdated_claim(is_watched: bool) -> Duration {
         fleet.run_for(Duration::from_secs(600));
         fleet.heal();
         let before = newest_claim(&mut fleet);
-        while newest_claim(&mut fleet) == before {
+        while newest_claim(&mut fleet) == before && !fleet.text(base).contains(" Ice") {
             fleet.delete(base, lines.next().unwrap());
             fleet.run_for(Duration::from_millis(300));
         }
@@ -1312,8 +1308,7 @@ fn wait_after_an_outdated_claim(is_watched: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "the next claim waits")]
-fn known_issue_an_outdated_claim_costs_a_crew_two_minutes() {
+fn no_delete_ashore_outdates_a_claim() {
     let [watched, unwatched] = [true, false].map(wait_after_an_outdated_claim);
     assert!(watched < Duration::from_secs(60), "it takes {watched:?} though the document is open");
     assert!(unwatched < Duration::from_secs(60), "the next claim waits: {unwatched:?}, against {watched:?}");

@@ -309,8 +309,7 @@ fn a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit() {
 
 /// Nothing in the mate's delete says whether it had seen the ship's edit.
 #[test]
-#[should_panic(expected = "a final `exact` beside a deleted anchor")]
-fn known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it() {
+fn an_edit_is_moved_by_the_delete_of_a_shipmate_that_had_not_seen_it() {
     let (mut fleet, [_, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
     fleet.isolate(&[mate]);
@@ -321,7 +320,8 @@ fn known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_see
     assert!(fleet.run_until(|fleet| fleet.text(ship) == "Day 1. Ice."));
     call_ashore(&mut fleet, ship);
     fleet.settle();
-    assert_ne!(told(&mut fleet, ship), [(Exact, false)], "a final `exact` beside a deleted anchor");
+    assert_eq!(told(&mut fleet, ship), [(Moved, false)]);
+    fleet.assert_promises_kept();
 }
 
 /// The ship's delete gets ashore just before its removal, and just after the base's. It holds a cut with both while it is removed, and
@@ -442,7 +442,7 @@ fn a_delete_is_already_gone_if_a_shipmate_had_deleted_what_the_shore_had_not() {
     fleet.settle();
     fleet.heal();
     fleet.settle();
-    assert_eq!([ship, mate].map(|peer| told(&mut fleet, peer)), [[(AlreadyGone, false)], [(Exact, false)]]);
+    assert_eq!([ship, mate].map(|peer| told(&mut fleet, peer)), [[(AlreadyGone, false)]; 2]);
     fleet.assert_promises_kept();
 }
 

@@ -750,7 +750,8 @@ fn a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report() {
             if !text.contains("Day 4.") {
                 let is_handed_back = |what: &Lost| matches!(what, Lost::Text(text) if text.contains("Day 4."));
                 assert!(fleet.losses(bo).iter().any(|loss| is_handed_back(&loss.what)));
-                assert_eq!(fleet.reports(bo).iter().find(|it| it.text == "Day 4."), None, "seed {seed}");
+                let told = fleet.reports(bo).into_iter().find(|it| it.text == "Day 4.");
+                assert_eq!(told.map(|it| it.outcome), Some(Outcome::Absent), "seed {seed}");
                 losses += 1;
             }
             fleet.assert_promises_kept();
@@ -794,34 +795,30 @@ fn told_after_a_write_off(edit: impl FnOnce(&mut Fleet, usize), dies: bool, camp
 }
 
 #[test]
-fn a_sound_author_has_no_report_of_a_carried_edit_that_is_written_off() {
-    assert_eq!(told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), true, true), []);
+fn a_carried_edit_that_is_written_off_is_absent() {
+    assert_eq!(told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), true, true), [Outcome::Absent]);
 }
 
 #[test]
-#[should_panic(expected = "it is written off")]
-fn known_issue_a_stranded_edit_that_is_written_off_is_exact_once_cleanup_has_passed() {
+fn a_stranded_edit_that_is_written_off_is_absent_though_cleanup_has_passed() {
     let told = told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), true, false);
-    assert!(!told.contains(&Outcome::Exact), "it is written off");
+    assert_eq!(told, [Outcome::Absent]);
 }
 
 #[test]
-#[should_panic(expected = "it is written off")]
-fn known_issue_an_edit_that_never_died_is_exact_though_it_is_written_off() {
+fn an_edit_that_never_died_is_absent_if_it_is_written_off() {
     let told = told_after_a_write_off(|fleet, bo| fleet.append(bo, " Ice."), false, true);
-    assert!(!told.contains(&Outcome::Exact), "it is written off");
+    assert_eq!(told, [Outcome::Absent]);
 }
 
 #[test]
-#[should_panic(expected = "it is written off")]
-fn known_issue_a_delete_is_exact_though_a_write_off_has_brought_its_text_back() {
+fn a_delete_is_absent_if_a_write_off_has_brought_its_text_back() {
     let told = told_after_a_write_off(|fleet, bo| fleet.delete(bo, " Fog."), false, true);
-    assert!(!told.contains(&Outcome::Exact), "it is written off");
+    assert_eq!(told, [Outcome::Absent]);
 }
 
 #[test]
-#[should_panic(expected = "it is written off")]
-fn known_issue_an_exact_from_before_a_write_off_stands() {
+fn an_exact_from_before_a_write_off_becomes_absent() {
     let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
     fleet.agree(ada, Order::SetVoters(vec![ada]));
     fleet.settle();
@@ -835,7 +832,8 @@ fn known_issue_an_exact_from_before_a_write_off_stands() {
     write_off_without_the_author(&mut fleet, peers);
     assert_eq!(fleet.text(bo), "Day 1.");
     assert!(fleet.losses(bo).iter().any(|loss| loss.what == Lost::Text("Day 2.".into())));
-    assert!(fleet.reports(bo).iter().all(|it| it.outcome != Outcome::Exact), "it is written off");
+    assert_eq!(fleet.reports(bo)[0].outcome, Outcome::Absent);
+    fleet.assert_promises_kept();
 }
 
 #[test]
@@ -859,7 +857,12 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
             continue;
         }
         assert!(fleet.text(bo) == "Day 1.Day 3." && !fleet.losses(bo).is_empty());
-        let told = Vec::from_iter(fleet.reports(bo).into_iter().map(|it| (it.text, it.outcome, it.position)));
+        let told = Vec::from_iter(
+            fleet
+                .reports(bo)
+                .into_iter()
+                .map(|it| (it.text.clone(), it.outcome, fleet.inspect(bo, |peer| peer.position_of(&it)).flatten())),
+        );
         assert_eq!(told, [("Day 3.".into(), Outcome::Moved, Some(6))], "seed {seed}");
         fleet.assert_promises_kept();
         moves += 1;
@@ -902,7 +905,7 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_aw
     assert!(moves > 0);
 }
 
-/// The leader stops before it has compacted the edit. Its author has, and so no longer knows its anchor.
+/// The leader stops before it has compacted the edit. Its author has, so only its receipt has its anchor.
 #[test]
 fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written_off() {
     let (mut outcomes, entry) = (Vec::new(), "Day 3.".repeat(100));
@@ -937,7 +940,7 @@ fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written
             outcomes.push(fleet.reports(bo).first().expect("it is not told").outcome);
         }
     }
-    assert!(outcomes.contains(&Outcome::Unchecked) && !outcomes.contains(&Outcome::Exact), "{outcomes:?}");
+    assert!(!outcomes.is_empty() && outcomes.iter().all(|&it| it == Outcome::Moved), "{outcomes:?}");
 }
 
 /// The only voter is peer 0. It has written "Ice." too, which the ship had before it was switched off.
@@ -986,7 +989,10 @@ fn assert_that_a_sound_author_is_told_of_a_move(after: Duration) {
         fleet.run_for(Duration::from_secs(3600));
         write_off_without_the_author(&mut fleet, peers);
         if fleet.text(bo) == format!("Day 1.Ice.{entry}") {
-            assert_ne!(fleet.reports(bo).first().expect("it is not told").outcome, Outcome::Exact);
+            match fleet.reports(bo).first() {
+                Some(report) => assert_eq!(report.outcome, Outcome::Moved),
+                None => assert!(after > Duration::from_secs(86_400) && !fleet.losses(bo).is_empty(), "it is not told"),
+            }
             moves += 1;
         }
     }
@@ -999,9 +1005,9 @@ fn a_sound_author_is_told_of_a_move_though_the_writer_of_the_lost_text_has_other
     assert_that_a_sound_author_is_told_of_a_move(Duration::from_secs(600));
 }
 
+/// Nothing on its disk says any longer which edit the text came from.
 #[test]
-#[should_panic(expected = "it is not told")]
-fn known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired() {
+fn an_author_whose_receipt_has_expired_is_told_of_the_write_off_that_moves_its_edit() {
     assert_that_a_sound_author_is_told_of_a_move(Duration::from_secs(2 * 86_400));
 }
 

@@ -4,7 +4,7 @@ use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Cause, MovedBy, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
@@ -139,7 +139,7 @@ fn reports_are_the_same_whether_or_not_a_member_is_silent() {
             fleet.start(ship);
         }
         fleet.settle();
-        let due = [("NOT ", Moved), ("", AlreadyGone), ("HALF ", Exact), (" banks", Exact)];
+        let due = [("NOT ", Moved), ("", AlreadyGone), ("HALF ", Exact), (" banks", Moved)];
         assert_eq!(outcomes(&mut fleet, ship), due.map(|(text, outcome)| (text.to_owned(), outcome)));
         let report = fleet.judge();
         assert!(report.passed && (report.figures.reanchored == 0) == is_silent, "{report}");
@@ -249,7 +249,7 @@ fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_late
 }
 
 #[test]
-fn what_a_peer_saw_on_catching_up_is_reported_though_the_markers_go_before_a_shipmate_has_carried_its_edits() {
+fn a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);
     fleet.delete(ship, " Fog.");
@@ -269,7 +269,7 @@ fn what_a_peer_saw_on_catching_up_is_reported_though_the_markers_go_before_a_shi
     assert_eq!(fleet.markers(base), 0);
     fleet.start(ship);
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [("".into(), AlreadyGone)]);
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Unchecked)]);
     fleet.assert_promises_kept();
 }
 
@@ -425,7 +425,7 @@ fn an_edit_that_is_folded_before_its_author_returns_is_reported() {
 
 /// Damage strands the delete, and a shipmate hands it in unclaimed. So the fleet has it at the second removal.
 #[test]
-fn what_a_peer_saw_on_its_first_return_is_reported_after_a_second() {
+fn a_delete_is_unchecked_if_a_shipmate_hands_it_in_and_its_markers_go_during_a_second_removal() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.keep_away(Some(camp));
     fleet.isolate(&[ship, mate]);
@@ -447,7 +447,7 @@ fn what_a_peer_saw_on_its_first_return_is_reported_after_a_second() {
     fleet.settle();
     fleet.start(ship);
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [("".into(), AlreadyGone)]);
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Unchecked)]);
     fleet.assert_promises_kept();
 }
 
@@ -770,7 +770,7 @@ fn a_carried_delete_is_not_judged_by_a_preview() {
     fleet.settle();
     fleet.heal();
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact), (" Mine.".into(), Outcome::Refused)]);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Mine.".into(), Outcome::Refused), ("".into(), Exact)]);
     fleet.assert_promises_kept();
 }
 
@@ -915,4 +915,76 @@ fn a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_chang
         shown
     });
     assert!(shown[0].ends_with(" Fog. Ice.") && shown[1].ends_with(" Ice. Fog."));
+}
+
+/// The ship deletes a line. Its markers go, and then one neighbour after the other.
+#[test]
+fn a_report_points_at_its_place_for_as_long_as_any_id_holds_that() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Sun.\nFog.\nIce.\n");
+    fleet.isolate(&[ship]);
+    fleet.delete(ship, "Fog.\n");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    let edits = [(0..0, "Day 1.\n"), (16..17, ""), (0..7, ""), (9..10, "")];
+    let marked = edits.map(|(range, text)| {
+        fleet.settle();
+        fleet.splice(base, range, text);
+        fleet.settle();
+        assert!(fleet.run_until(Fleet::is_at_rest));
+        let (report, mut text) = (fleet.reports(ship).remove(0), fleet.text(ship));
+        fleet.inspect(ship, |it| it.position_of(&report)).flatten().into_iter().for_each(|at| text.insert(at, '|'));
+        text
+    });
+    assert_eq!(
+        marked,
+        ["Day 1.\nLog. Sun.\n|Ice.\n", "Day 1.\nLog. Sun.|Ice.\n", "Log. Sun.|Ice.\n", "Log. Sun.ce.\n"]
+    );
+}
+
+#[test]
+fn a_report_names_its_true_cause() {
+    for cause in [Cause::Removal, Cause::Revocation, Cause::OldCopy, Cause::Damage, Cause::Expulsion] {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+        if cause == Cause::OldCopy {
+            let backup = fleet.backup(ship);
+            fleet.splice(base, 0..0, "Log. ");
+            fleet.settle();
+            fleet.restore(ship, &backup);
+        }
+        fleet.isolate(&[ship, if cause == Cause::Revocation { mate } else { ship }]);
+        fleet.start(ship);
+        fleet.append(if cause == Cause::Revocation { mate } else { ship }, " Soundings taken.");
+        fleet.settle();
+        fleet.insert_after(ship, " Soundings", " not");
+        match cause {
+            Cause::Removal => remove_and_outrun(&mut fleet, &[ship]),
+            Cause::Revocation => fleet.agree(base, Order::Revoke(vec![mate])),
+            Cause::Expulsion => fleet.agree(base, Order::Retire(vec![ship])),
+            Cause::Damage => fleet.flip_a_bit(ship, " Soundings taken."),
+            _ => {}
+        }
+        fleet.start(ship);
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.reports(ship).iter().find(|it| it.text == " not").map(|it| it.cause), Some(cause));
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_passage_moves_with_its_footing_whoever_typed_it_and_a_mended_typo_moves_nothing() {
+    let (mut fleet, [_, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice");
+    fleet.settle();
+    fleet.append(mate, " ahead.");
+    fleet.insert_after(mate, "Day 1", "2");
+    fleet.delete(mate, "1");
+    remove_and_delete(&mut fleet, &[ship, mate], " Fog.");
+    fleet.heal();
+    fleet.settle();
+    let told = [ship, mate].map(|peer| Vec::from_iter(fleet.reports(peer).iter().map(|it| (it.outcome, it.moved_by))));
+    assert_eq!(told[0], [(Moved, Some(MovedBy::NeighbourGone))]);
+    assert_eq!(told[1], [(Moved, Some(MovedBy::FootingGone)), (Exact, None), (Exact, None)]);
+    fleet.assert_promises_kept();
 }

@@ -66,7 +66,7 @@ fn a_thief_writes_through_a_ship_that_has_not_heard() {
     fleet.settle();
 
     assert_eq!([fleet.text(base), fleet.text(ship)], [" At sea.Day 1."; 2]);
-    assert_eq!(outcomes(&mut fleet, ship), [(" At sea.".into(), Outcome::Moved), ("thief".into(), Outcome::Refused)]);
+    assert_eq!(outcomes(&mut fleet, ship), [("thief".into(), Outcome::Refused), (" At sea.".into(), Outcome::Moved)]);
     assert!(fleet.read(ship, "ransom").is_none());
     fleet.crash(ship, Crash::PowerLoss);
     fleet.start(ship);

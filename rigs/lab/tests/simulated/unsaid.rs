@@ -118,7 +118,7 @@ fn no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed
 
 /// Only its report said that the edit had moved. Damage takes that, and strands the new version, which has a sound anchor.
 #[test]
-fn an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew() {
+fn a_report_that_is_damaged_is_made_anew_from_its_receipt() {
     let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
     fleet.splice(ship, 0..0, "Petrel. ");
@@ -136,7 +136,7 @@ fn an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew() {
     // The document, the outcome and the text, as only a report has them.
     fleet.flip_a_bit(ship, "log\x01\x05 Ice.");
     come_home(&mut fleet, ship);
-    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Moved)]);
     fleet.assert_promises_kept();
 }
 

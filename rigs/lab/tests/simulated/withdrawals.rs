@@ -210,8 +210,7 @@ fn an_edit_has_not_moved_if_its_passage_only_changes_sides_with_deleted_text() {
 
 /// The passage loses a neighbour that it only got after the last edit was typed.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_is_moved_because_text_came_and_went_before_its_passage() {
+fn an_edit_is_exact_though_text_came_and_went_before_its_passage() {
     let comes_and_goes = |fleet: &mut Fleet, camp| {
         fleet.insert_after(camp, "Day 1.", " Bay.");
         fleet.run_for(Duration::from_secs(60));
@@ -257,10 +256,9 @@ fn told_of_the_last_edit(mut fleet: Fleet, ship: usize) -> Outcome {
     told
 }
 
-/// Nothing moves.
+/// The ship cannot tell whether that was before its edit came home or after. Either way, what it typed beside has gone.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_was_home() {
+fn an_edit_is_moved_if_its_footing_goes_before_its_author_has_looked() {
     let told = [None, Some(" 1.")].map(|deleted| {
         let (mut fleet, [base, ship, mate]) = a_moved_passage_dies_again();
         call_ashore(&mut fleet, mate);
@@ -269,14 +267,12 @@ fn known_issue_an_edit_is_moved_because_text_before_its_passage_went_after_it_wa
         deleted.into_iter().for_each(|words| fleet.delete(base, words));
         told_of_the_last_edit(fleet, ship)
     });
-    assert_eq!(told[0], Outcome::Exact);
-    assert_eq!(told[1], Outcome::Exact, "it is where it was typed");
+    assert_eq!(told, [Outcome::Exact, Outcome::Moved]);
 }
 
 /// The last edit is typed into a passage whose left neighbour the mate has deleted aboard. The shore deletes that too.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_is_moved_though_a_shipmate_had_deleted_the_text_before_its_passage() {
+fn an_edit_is_exact_if_a_shipmate_had_deleted_the_text_before_its_passage() {
     let told = [false, true].map(|is_deleted_ashore| {
         let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
         let is_stranded = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().stranded) > Some(0);
@@ -487,8 +483,7 @@ fn an_edit_that_dies_again_has_moved_if_what_it_was_typed_after_is_gone() {
 
 /// The ice is typed at the very start. Its first issue anchors it in the fog, which came to stand before it meanwhile.
 #[test]
-#[should_panic(expected = "it is where it was typed")]
-fn known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw() {
+fn an_edit_that_dies_twice_is_not_moved_with_an_anchor_that_its_author_never_saw() {
     let told = [false, true].map(|dies_twice| {
         let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1.");
         let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);

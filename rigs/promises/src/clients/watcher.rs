@@ -30,6 +30,9 @@ impl<'a> Watcher<'a> {
         if got.losses > last.as_ref().map_or(0, |last| last.losses) {
             self.record.note(Event::OwnedUp { peer });
         }
+        if got.reorderings != last.as_ref().map_or(0, |last| last.reorderings) {
+            self.record.note(Event::Reorderings { peer, notices: api.get("/v1/reorderings").ok()? });
+        }
         if got.state != "joining" {
             if last.as_ref().is_none_or(|last| last.epoch != got.epoch) {
                 self.record.note(Event::History { peer, epochs: self.peer.history()? });

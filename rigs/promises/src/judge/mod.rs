@@ -8,6 +8,7 @@ mod exact;
 mod facts;
 mod markers;
 mod memory;
+mod notices;
 mod order;
 mod reach;
 mod reports;
@@ -88,6 +89,7 @@ pub fn judge(entries: &[Entry]) -> Verdict {
     order::check(&facts, &orphans, &mut verdict);
     markers::check(&facts, &mut verdict);
     reach::check(&facts, &mut verdict);
+    notices::check(&facts, &mut verdict);
     reports::check(&facts, &mut verdict);
     exact::check(&facts, &mut verdict);
     absence::check(&facts, &mut verdict);

@@ -95,7 +95,7 @@ fn find_flaw(
     fate: &Fate,
     report: &Report,
     at: Moment,
-    movable: &mut FxHashSet<Moment>,
+    movable: &mut FxHashSet<(Moment, String)>,
 ) -> Option<&'static str> {
     let edit = fate.edit;
     let sorted = |mut numbers: Vec<_>| {
@@ -109,15 +109,16 @@ fn find_flaw(
         return Some("has another text");
     }
     let was_final = fate.exact_since.is_some_and(|since| since < at && !facts.lost_a_disk_after(edit.peer, since));
+    let by = report.moved.as_ref().and_then(|moved| moved.by.as_deref()).unwrap_or_default();
     match report.outcome.as_str() {
         "moved" | "already-gone" | "unchecked" if was_final => Some("takes back an `exact` that was not provisional"),
         "exact" => (was_final && report.provisional).then_some("is provisional, and was final"),
         "unchecked" => (!may_lack_evidence(facts, fate, at)).then_some("says unchecked, and the markers were there"),
-        "moved" if movable.contains(&fate.sent) || has_reason_to_move(facts, fate, at) => {
-            movable.insert(fate.sent);
+        "moved" if movable.contains(&(fate.sent, by.into())) || has_moved_by(facts, fate, by, at) => {
+            movable.insert((fate.sent, by.into()));
             None
         }
-        "moved" => Some("says moved, and it kept its neighbour and its order"),
+        "moved" => Some("says moved, for a reason that is not so"),
         "already-gone" => {
             (!fate.deleted.iter().any(|&it| was_gone(facts, it))).then_some("says gone, and nobody else deleted that")
         }
@@ -130,39 +131,53 @@ fn was_gone(facts: &Facts, character: CharNo) -> bool {
     facts.characters[character].deleters.len() > 1 || facts.may_be_void(facts.origin(character))
 }
 
-/// It lost a neighbour, changed sides with something, or hangs on an edit that is reported as moved. If that edit's author can
-/// no longer say, it must have such a reason itself.
-fn has_reason_to_move(facts: &Facts, fate: &Fate, at: Moment) -> bool {
-    let (mut passage, mut met, mut done) = (vec![fate], FxHashSet::from_iter([fate.sent]), 0);
-    while let Some(&fate) = passage.get(done) {
-        done += 1;
-        let Some(made) = fate.made else { return true };
-        // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
-        // something that a later patch of the same edit deleted. Or it was issued again, `exact`, and that version died too.
-        let was_exact = fate.outcomes.first() == Some(&"exact");
-        let earlier = facts.views.iter().take_while(|view| was_exact && Some(view.at) < fate.first_reported);
-        let pairs = earlier.chain([&facts.views[made]]).flat_map(|view| view.text.windows(2));
-        let leads_in = |pair: &&[CharNo]| fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]);
-        let neighbours = pairs.filter(leads_in).map(|pair| (pair[0], facts.may_be_gone(pair[0], at)));
-        let deleted = fate.deleted.iter().filter(|_| fate.edit.patches.len() > 1).map(|&it| (it, was_gone(facts, it)));
-        for (neighbour, is_gone) in deleted.chain(neighbours) {
-            let origin = facts.origin(neighbour);
-            if is_gone || origin.was("moved") {
-                return true;
-            } else if cannot_say(facts, origin) && met.insert(origin.sent) {
-                passage.push(origin);
-            }
+/// Whether the reason that a report gives can be true.
+fn has_moved_by(facts: &Facts, fate: &Fate, by: &str, at: Moment) -> bool {
+    // Its neighbour may be something that a later patch of the same edit deleted.
+    let lost_a_hidden_one = fate.edit.patches.len() > 1 && fate.deleted.iter().any(|&it| was_gone(facts, it));
+    let has_gone = |&it: &CharNo| facts.may_be_gone(it, at);
+    match by {
+        "neighbour-gone" | "footing-gone" | "changed-sides" if fate.made.is_none() => true,
+        "neighbour-gone" => lost_a_hidden_one || lead_ins(facts, fate).any(|left| left.last().is_some_and(has_gone)),
+        "footing-gone" => {
+            lead_ins(facts, fate).any(|left| footings(facts, fate, left).iter().rev().skip(1).any(has_gone))
+                || fate.edit.patches.len() > 1 && lead_ins(facts, fate).any(|left| left.last().is_some_and(has_gone))
         }
+        "changed-sides" => was_reordered(facts, fate),
+        "" => ["neighbour-gone", "footing-gone", "changed-sides"].iter().any(|by| has_moved_by(facts, fate, by, at)),
+        _ => false,
     }
-    passage.iter().any(|fate| was_reordered(facts, fate))
 }
 
-/// Its author's disk is lost, or it is retired or revoked.
-fn cannot_say(facts: &Facts, fate: &Fate) -> bool {
-    facts.lost_its_disk(fate) || facts.is_expelled(fate.edit.peer, fate.sent..Moment::MAX)
+/// For each of its inserts, all that stood on its left once it was saved. Its author may not have seen all of that.
+fn lead_ins<'f>(facts: &'f Facts, fate: &'f Fate) -> impl Iterator<Item = &'f [CharNo]> {
+    let text = fate.made.map_or(&[][..], |view| &facts.views[view].text);
+    let starts = (1..text.len()).filter(|&at| {
+        fate.inserted.contains(&text[at]) && text[at - 1] + 1 != text[at]
+            || fate.edit.inserts.iter().any(|insert| insert.text.starts_with(facts.characters[text[at]].glyph))
+    });
+    starts.map(|at| &text[..at])
 }
 
-/// Its author cannot catch up, or has lost a disk. Or the edit names what its own side deleted, and cleanup has passed that.
+/// The end of `left` that has the footing: back to the first character that its author had shown three checkpoints earlier.
+fn footings<'t>(facts: &Facts, fate: &Fate, left: &'t [CharNo]) -> &'t [CharNo] {
+    let mut rises =
+        Vec::from_iter(facts.events[..fate.sent].iter().enumerate().filter_map(|(at, event)| match event {
+            Event::Status { peer, got } if *peer == fate.edit.peer && got.state == "member" && got.stranded == 0 => {
+                Some((got.checkpoint, at))
+            }
+            _ => None,
+        }));
+    rises.dedup_by_key(|&mut (checkpoint, _)| checkpoint);
+    let then = rises.iter().nth_back(3).map_or(0, |&(_, at)| at);
+    let mut earlier = facts.views[..facts.views.partition_point(|view| view.at < then)].iter();
+    let settled = earlier.rfind(|view| view.peer == fate.edit.peer && view.doc == fate.edit.doc);
+    let is_settled =
+        |it: &CharNo| settled.is_some_and(|view| view.text.contains(it)) && facts.origin(*it).outcomes.is_empty();
+    &left[left.iter().rposition(is_settled).unwrap_or(0)..]
+}
+
+/// Its author cannot catch up, or has lost the disk with its receipt. Or the edit rests on what its author deleted, and cleanup has passed that.
 fn may_lack_evidence(facts: &Facts, fate: &Fate, at: Moment) -> bool {
     let author = fate.edit.peer;
     let (mut is_out, mut newest, mut has_passed) = (false, 0, false);
@@ -174,17 +189,12 @@ fn may_lack_evidence(facts: &Facts, fate: &Fate, at: Moment) -> bool {
             _ => {}
         }
     }
-    let is_own_sides = |&character: &usize| {
-        let mut deleters = facts.characters[character].deleters.iter().map(|&edit| &facts.edits[edit]);
-        deleters.any(|it| it.edit.peer == author || facts.is_owed_a_report(it) || !it.outcomes.is_empty())
+    let is_own = |&character: &usize| {
+        facts.characters[character].deleters.iter().any(|&edit| facts.edits[edit].edit.peer == author)
     };
-    let hangs_on_it = |view: usize| {
-        let mut pairs = facts.views[view].text.windows(2);
-        pairs
-            .any(|pair| fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]) && is_own_sides(&pair[0]))
-    };
+    let hangs_on_it = |_| lead_ins(facts, fate).any(|left| footings(facts, fate, left).iter().any(is_own));
     let names_it = !fate.deleted.is_empty() || fate.made.is_none_or(hangs_on_it);
-    is_out || facts.lost_a_disk_after(author, 0) || has_passed && names_it
+    is_out || facts.lost_its_disk(fate) || has_passed && names_it
 }
 
 /// A report of another's edit keeps the text that was dropped because its author is revoked.

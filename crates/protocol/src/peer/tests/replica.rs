@@ -88,8 +88,8 @@ impl Shelf {
     }
 
     fn image(&mut self) -> Option<NetChange> {
-        let Replica { documents, reports, net_changes, .. } = &mut self.replica;
-        net_changes.encoder.image(&mut self.env, documents, reports, LOG)
+        let Replica { documents, net_changes, .. } = &mut self.replica;
+        net_changes.encoder.image(&mut self.env, documents, LOG)
     }
 
     fn journalled(&mut self, ids: Span) -> Change {
@@ -148,8 +148,9 @@ impl Shelf {
 
     fn outcomes(&mut self) -> Vec<(Span, Outcome)> {
         let Replica { documents, reports, .. } = &mut self.replica;
+        reports.take_looks(&mut self.env, documents);
         let count = reports.count(&mut self.env.store, documents).all;
-        let reports = reports.all(&mut self.env.store, documents);
+        let reports = reports.all(&mut self.env, documents);
         assert_eq!(count, reports.len());
         reports.iter().map(|report| (report.ids, report.outcome)).collect()
     }
@@ -202,7 +203,7 @@ fn a_claim_waits_for_a_damaged_base_instead_of_calling_everything_moved() {
     let (at, bytes) = (shelf.ledger.newest().clone(), text_by(PeerId(0), "ice").snapshot_fast());
     let (since, purged) = Default::default();
     shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: bytes.into() }).unwrap();
-    assert!(shelf.claim(FRESH).is_some_and(|claim| claim.ids.covers(ids) && claim.moved.is_empty()));
+    assert!(shelf.claim(FRESH).is_some_and(|claim| claim.ids.covers(ids)));
 }
 
 #[test]
@@ -471,7 +472,7 @@ fn a_busy_open_document_does_not_keep_another_old_copy_from_its_refresh() {
 }
 
 #[test]
-fn an_edit_that_was_given_up_and_lived_on_is_not_called_moved() {
+fn an_edit_that_was_given_up_and_lived_on_is_judged_like_any_other() {
     let mut shelf = Shelf::new();
     let [theirs, deleter, later] = [0, 1, 2].map(|number| Id { stream: OTHER.stream(number << 32), counter: 0 });
     let theirs = shelf.receive(theirs, Some(0), "pack ");
@@ -488,7 +489,8 @@ fn an_edit_that_was_given_up_and_lived_on_is_not_called_moved() {
     assert_eq!(shelf.take(&original), Arrival::New);
     shelf.receive(theirs.start, Some(1), "pack ");
     shelf.receive(later.start, Some(2), "!");
-    assert_eq!((shelf.claim(FRESH), shelf.outcomes()), (None, vec![(ours, Outcome::Exact)]));
+    assert_eq!((shelf.claim(FRESH), shelf.outcomes()), (None, vec![(ours, Outcome::Moved)]));
+    assert_eq!(shelf.journalled(ours), original);
 }
 
 #[test]
@@ -610,7 +612,7 @@ fn a_date_that_is_saved_after_a_compaction_does_not_hide_that_a_crash_undid_that
     shelf.ledger.record(1, shelf.ledger.all_in(shelf.replica.documents.have()));
     shelf.read_ledger();
     shelf.replica.advance_cleanup(&mut shelf.env, &shelf.ledger);
-    compact(&mut shelf.env, &mut shelf.replica.documents, &mut shelf.replica.reports, LOG).unwrap();
+    compact(&mut shelf.env, &mut shelf.replica.documents, LOG).unwrap();
     shelf.env.wall = Wall { unix_seconds: 3600 };
     shelf.append(" berg");
     shelf.env.store.commit().unwrap();

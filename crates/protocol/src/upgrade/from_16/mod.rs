@@ -2,6 +2,7 @@
 
 mod home;
 mod identities;
+mod reports;
 
 use crate::store::OldStore;
 
@@ -10,4 +11,5 @@ use crate::store::OldStore;
 pub const STEPS: &[fn(&mut OldStore)] = &[
     identities::convert,
     home::convert,
+    reports::convert,
 ];

@@ -294,7 +294,7 @@ fn a_lone_voter_on_a_copy_records_no_checkpoint() {
 }
 
 #[test]
-fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() {
+fn an_edit_that_is_issued_twice_is_not_moved_by_losing_the_neighbour_that_it_had_in_between() {
     let report = |outcome| {
         let mut report = json!({"id": "e1", "doc": "log.md", "outcome": outcome, "text": "x", "stretches": []});
         report["provisional"] = (outcome == "exact").into();
@@ -307,7 +307,7 @@ fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() 
         let made = json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[0, 0, "x"]], "id": "e1"});
         story.saves(1, "e1", "[x]a", "").then(made).saves(0, "e2", "[y]a", "").shows(0, "yxabc")
     };
-    story().then(report("exact")).saves(0, "e3", "", "y").then(report("moved")).breaks(&[]);
+    story().then(report("exact")).saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
     story().then(report("exact")).then(report("moved")).breaks(&["reports-true"]);
     story().saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
     story().reports(1, "e1", "exact", "x").saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
@@ -413,4 +413,20 @@ fn a_moved_insert_that_passes_goes_all_the_way_to_its_anchor() {
         ends(along).breaks(&[]);
     }
     ends("xaybc").breaks(&["between-neighbours"]);
+}
+
+#[test]
+fn a_change_of_order_needs_a_true_notice_from_that_peer() {
+    let got = json!({"text": "axybc", "version": "v", "confirmed": true, "markers": 0});
+    let story = || {
+        let story = Story::new().saves(0, "e1", "a[x]b", "").saves(1, "e2", "a[y]b", "").reports(1, "e2", "exact", "y");
+        let patches = json!([[1, 2, "yx"]]);
+        story
+            .then(json!({"is": "read", "peer": 2, "doc": 0, "asked": 0, "is_live": true, "got": got}))
+            .then(json!({"is": "changed", "peer": 2, "doc": 0, "version": "w", "patches": patches, "id": null}))
+    };
+    let notice = |peer: usize, after: [&str; 2]| json!({"is": "reorderings", "peer": peer, "notices": [{"before": ["x", "y"], "after": after}]});
+    story().then(notice(2, ["y", "x"])).settles().breaks(&[]);
+    story().then(notice(1, ["y", "x"])).settles().breaks(&["order-told"]);
+    story().then(notice(2, ["x", "y"])).settles().breaks(&["order-told"]);
 }

@@ -1,0 +1,166 @@
+//! Which edits get a report, and when they are judged.
+//!
+//! An edit gets one if the fleet lacked it at a removal, or if it was stranded. The peer first looks at it once the fleet's
+//! copy has it and has caught up. That copy may lack the newest deletes, so there is a *last look* once the document holds a
+//! cut with the edit, which can then die no more. That look comes before the peer acknowledges the checkpoint, so cleanup
+//! waits for it, and the markers still say who deleted what.
+
+use super::cases::{Case, Due};
+use super::judge::{Evidence, Verdict};
+use super::state::Reports;
+use crate::api::{Cause, Observation, Outcome};
+use crate::change::{Change, DocId};
+use crate::documents::{Documents, Metadata, journal, stranded};
+use crate::env::Env;
+use crate::ledger::{Ledger, Member};
+use crate::store::Store;
+use driftline_text::{Id, Span, Version};
+use rustc_hash::FxHashMap;
+
+impl Reports {
+    /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
+    pub fn read_return(&mut self, env: &mut Env, documents: &mut Documents, ledger: &Ledger, me: &Member) {
+        // What is due from its last return must not wait for another, by when the markers may have gone.
+        self.take_looks(env, documents);
+        let admitted = documents.progress.admitted();
+        self.absence.read(ledger, me.id, admitted);
+        let may_be_old = self.lapse.may_be_old() || documents.progress.held().index < ledger.row(me.id);
+        if !me.is_member() || me.admitted > admitted || may_be_old {
+            self.tell_all_beyond(&mut env.store, &documents.progress.held().cut);
+        }
+        if !me.is_member() {
+            // Others may still bring some of its changes into a cut, and the next base may lack the markers.
+            let ours: Version = ledger.newest().cut.spans().filter(|&span| documents.is_ours(span)).collect();
+            let held = self.absence.first_removal.as_ref().map(|removal| removal.held.clone()).unwrap_or_default();
+            let new = ours.without(&self.done.delivered).without(&held);
+            self.done.delivered = ours;
+            if !new.is_empty() {
+                self.open_survivors(&mut env.store, documents, |span| new.covers(span));
+            }
+        }
+        if !me.standing.is_final() && me.admitted > admitted {
+            self.open_survivors(&mut env.store, documents, |_| true);
+            self.absence.first_removal.take_if(|_| me.is_member());
+        }
+    }
+
+    /// For the journalled changes that the fleet lacked at this peer's removal. Usually none has died, since some other
+    /// member is nearly always silent, and so cleanup has not passed the removed peer.
+    fn open_survivors(&mut self, store: &mut Store, documents: &Documents, wanted: impl Fn(Span) -> bool) {
+        let Some(removal) = &self.absence.first_removal else { return };
+        let has_ours = |meta: &Metadata| meta.journal.tips.iter().any(|&tip| documents.is_ours(tip.into()));
+        let is_owed = |span| documents.is_ours(span) && wanted(span) && !removal.held.covers(span);
+        for doc in documents.catalog.docs_where(has_ours) {
+            let mut cases = Vec::new();
+            journal::for_each(store, doc, is_owed, |change| cases.push(Case::new(documents, change, Cause::Removal)));
+            self.cases.add(store, doc, cases.into_iter(), Due::OnCatchingUp);
+        }
+    }
+
+    /// For changes that are about to leave the stranded list, since the fleet's copy holds them again.
+    pub fn note_restored(&mut self, store: &mut Store, documents: &Documents, doc: DocId, mut changes: Vec<Change>) {
+        changes.retain(|change| documents.is_ours(change.span()));
+        self.rivalled.keep(store, documents, doc, &changes);
+        self.open_stranded(store, documents, doc, changes);
+    }
+
+    fn open_stranded(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ours: Vec<Change>) {
+        let case = |change| {
+            let cause = match documents.stranded[doc].provenance.cause {
+                Cause::Waited | Cause::Unknown if self.absence.fleet_lacked(&change) => Cause::Removal,
+                // Its copy was from before its first admission.
+                Cause::Removal if !self.absence.was_ever_removed() => Cause::OldCopy,
+                cause => cause,
+            };
+            Case::new(documents, change, cause)
+        };
+        self.cases.add(store, doc, ours.into_iter().map(case), Due::Now);
+    }
+
+    /// A stranded change that another peer has carried stays on the list with the rest of its document's. It cannot wait
+    /// for those once a cut has it, since the markers may go.
+    fn open_carried(&mut self, store: &mut Store, documents: &Documents) {
+        let held = documents.progress.held().index;
+        if std::mem::replace(&mut self.done.carried_at, held) == held {
+            return;
+        }
+        for doc in documents.stranded.docs().filter(|&doc| documents.has_stranded_own(doc)) {
+            let back = documents.stranded[doc].ids.intersection(&documents.level(doc).cut);
+            if back.spans().any(|ids| documents.is_ours(ids)) {
+                let mut changes = stranded::changes(store, doc);
+                changes.retain(|change| documents.is_ours(change.span()) && back.covers(change.span()));
+                self.open_stranded(store, documents, doc, changes);
+            }
+        }
+    }
+
+    /// Takes the looks that are due, even if the peer has been removed again. One that can never return goes by what it has.
+    pub fn take_looks(&mut self, env: &mut Env, documents: &mut Documents) {
+        self.open_carried(&mut env.store, documents);
+        let due = if self.absence.for_good.is_some() { self.cases.docs().collect() } else { self.cases.due(documents) };
+        if !due.is_empty() {
+            let reports = self.log.read(&mut env.store, documents).into_iter();
+            let told =
+                FxHashMap::from_iter(reports.map(|report| (report.ids.start, (report.outcome, report.moved_by))));
+            due.into_iter().for_each(|doc| self.look(env, documents, doc, &told));
+        }
+    }
+
+    fn look(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, told: &FxHashMap<Id, Verdict>) {
+        let is_last_chance = self.absence.for_good.is_some();
+        let (has_markers, copy) = match documents.is_whole(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
+            Some(copy) => (true, copy),
+            // Nobody will mend its damage, or bring its preview's markers.
+            None if is_last_chance => (false, documents.visible_copy(env, doc).unwrap_or_default()),
+            None => return,
+        };
+        let (store, level) = (&mut env.store, documents.level(doc));
+        if has_markers {
+            env.effects.observe(|| Observation::Looked {
+                doc: documents.name(doc).clone(),
+                holds: documents.shown_ids(doc),
+                text: documents.renames.original_runs(copy.runs(0..copy.len())),
+                level: level.index,
+                purged: documents.purge_level(doc).cut.clone(),
+                notice: documents.reorderings.newest(),
+                is_last: is_last_chance,
+            });
+        }
+        let mut cases = self.cases.read(store, documents, doc);
+        // A lost commit can take a report, and leave the later word that it is settled.
+        cases.retain(|case| !(self.log.is_settled(documents, case.ids) && told.contains_key(&case.ids.start)));
+        let ids = Version::from(Vec::from_iter(cases.iter().map(|case| case.ids)));
+        let evidence = Evidence::gather(store, documents, &self.receipts, doc, &copy, &ids);
+
+        let (mut news, mut open, mut settled, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for mut case in cases {
+            let (span, told) = (case.change.span(), told.get(&case.ids.start).copied());
+            let is_stranded = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span)) && !is_last_chance;
+            if !documents.holds(doc, span) {
+                open.extend(is_stranded.then_some(case));
+                continue;
+            }
+            let (is_cut, receipt) = (level.cut.covers(span), self.receipts.for_ids(store, case.ids));
+            let verdict = match evidence.judge(case.ids, receipt.and_then(|it| it.intent.as_ref())) {
+                _ if is_last_chance && !(is_cut && has_markers) => (Outcome::Unchecked, None),
+                (Outcome::Unchecked, _) if case.was_cut && told == Some((Outcome::Exact, None)) => {
+                    (Outcome::Exact, None)
+                }
+                verdict => verdict,
+            };
+            env.counts.add("first report", u64::from(told.is_none()));
+            case.was_cut = is_cut;
+            news.extend((told != Some(verdict)).then(|| (case.clone(), verdict)));
+            // One that is stranded may yet be seen to change sides, when the old copy goes.
+            if is_cut && !is_stranded || is_last_chance {
+                settled.push(case.ids);
+                exact.extend((verdict.0 == Outcome::Exact).then_some(case.ids));
+            } else {
+                open.push(case);
+            }
+        }
+        self.log.write(store, documents, &self.receipts, doc, news, &copy);
+        self.log.settle(store, settled.into(), &exact.into());
+        self.cases.keep_only(store, doc, &open, level.index);
+    }
+}

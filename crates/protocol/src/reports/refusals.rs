@@ -1,0 +1,49 @@
+//! Reports for the stranded changes that will never be issued again.
+
+use super::cases::Case;
+use super::state::Reports;
+use crate::api::{Cause, Outcome};
+use crate::change::{Change, DocId};
+use crate::documents::{Documents, stranded};
+use crate::env::Env;
+use driftline_text::{Edit, Version};
+
+impl Reports {
+    /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
+    pub fn report_dropped(&mut self, env: &mut Env, documents: &Documents, doc: DocId, mut changes: Vec<Change>) {
+        changes.retain(|change| change.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. })));
+        if !changes.is_empty() {
+            env.counts.add("dropped with its revoked author", changes.len() as u64);
+            let copy = stranded::old_copy(&mut env.store, doc);
+            let refuse = |change| (Case::new(documents, change, Cause::Revocation), (Outcome::Refused, None));
+            let refused = changes.into_iter().map(refuse).collect();
+            self.log.write(&mut env.store, documents, &self.receipts, doc, refused, &copy);
+        }
+    }
+
+    /// For a peer that can never return. What `cut` holds was carried by others, to where this peer cannot see. The rest is
+    /// its user's to take back. So is a revoked author's text. Any other author's stays in view.
+    pub fn report_refused(&mut self, env: &mut Env, documents: &Documents, doc: DocId, cut: &Version) {
+        let ids = &documents.stranded[doc].ids;
+        let refused = ids.without(cut);
+        if self.done.refused.get(&doc) == Some(&refused) {
+            return;
+        }
+        let (changes, copy) = (stranded::changes(&mut env.store, doc), stranded::old_copy(&mut env.store, doc));
+        let (mut ours, mut dropped): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|it| documents.is_ours(it.span()));
+        // A look judges those that came back here in a cut.
+        ours.retain(|it| !(documents.level(doc).cut.covers(it.span()) && documents.holds(doc, it.span())));
+        let delivered = ours.iter().map(Change::span).filter(|&span| cut.covers(span)).collect();
+        let judge = |change: Change| {
+            let outcome = if cut.covers(change.span()) { Outcome::Unchecked } else { Outcome::Refused };
+            (Case::new(documents, change, Cause::Expulsion), (outcome, None))
+        };
+        self.log.write(&mut env.store, documents, &self.receipts, doc, ours.into_iter().map(judge).collect(), &copy);
+        dropped.retain(|change| documents.progress.is_void(change.span()));
+        self.report_dropped(env, documents, doc, dropped);
+        self.log.settle(&mut env.store, documents.renames.all_original(delivered), &Version::default());
+        env.counts.bump("refused");
+        self.done.refused.insert(doc, refused);
+    }
+}

@@ -1,0 +1,222 @@
+//! Works out each report's outcome from the record of what all clients did, and demands that its peer says just that.
+//!
+//! It reads no marker and no receipt. Of the peer it takes only which edits it held, and in what order, when it looked, and its notices, which
+//! `orders` has checked.
+
+use super::edits::Made;
+use super::orders::Order;
+use super::{Fleet, Machine};
+use driftline_protocol::api::{Cause, MovedBy, Observation, Outcome, Output, Report, State};
+use driftline_protocol::change::Index;
+use driftline_text::{Id, Span, Version};
+use std::collections::BTreeMap;
+
+type Verdict = (Outcome, Option<MovedBy>);
+
+const EXACT: Verdict = (Outcome::Exact, None);
+const UNCHECKED: Verdict = (Outcome::Unchecked, None);
+
+/// What one peer has said of its edits so far.
+#[derive(Default)]
+pub(super) struct Told {
+    digest: u64,
+    starts: u64,
+    /// Each with whether it was provisional.
+    verdicts: BTreeMap<Id, (Verdict, bool)>,
+    has_damaged_records: bool,
+    /// The edits from before damage to its receipts, cases or reports.
+    unprovable: Version,
+}
+
+impl Told {
+    pub(super) fn start_over(&mut self) {
+        self.verdicts.clear();
+    }
+
+    pub(super) fn note_damaged_records(&mut self) {
+        self.has_damaged_records = true;
+    }
+}
+
+/// What was so in one peer's copy of one document when it looked.
+struct Facts {
+    /// It had read by then that it can never return.
+    is_last: bool,
+    /// The edits that had any effect there.
+    held: Version,
+    cut: Version,
+    text: Order,
+    deleted_by_others: Version,
+    /// What deletes whose markers had gone were to delete: any of them, and those of the peer's that it has receipts for.
+    purged: Version,
+    purged_by_own: Version,
+    /// What its notices had named.
+    swapped: Version,
+}
+
+impl Facts {
+    fn has_gone(&self, id: Id) -> Option<bool> {
+        let is_missing = !self.held.contains(id) || self.purged.contains(id);
+        (!is_missing || !self.purged_by_own.contains(id)).then(|| is_missing || self.deleted_by_others.contains(id))
+    }
+
+    fn verdict(&self, made: &Made) -> Verdict {
+        if made.inserts.is_empty() {
+            let targets = made.targets[&Index(0)].spans().flat_map(|it| (0..it.len).map(move |at| it.start.plus(at)));
+            let gone = Vec::from_iter(targets.map(|id| self.has_gone(id)));
+            return match (gone.contains(&Some(false)), gone.contains(&None)) {
+                (true, _) => EXACT,
+                (_, true) => UNCHECKED,
+                _ => (Outcome::AlreadyGone, None),
+            };
+        }
+        let anchors = Vec::from_iter(made.inserts.iter().filter_map(|it| it.anchor).map(|id| self.has_gone(id)));
+        let footings = Vec::from_iter(made.inserts.iter().filter_map(|it| it.footing).map(|id| self.has_gone(id)));
+        let precedes_its_anchor =
+            made.inserts.iter().any(|it| it.anchor.is_some_and(|anchor| self.text.has_in_order(it.id, anchor)));
+        if anchors.contains(&Some(true)) {
+            (Outcome::Moved, Some(MovedBy::NeighbourGone))
+        } else if footings.contains(&Some(true)) {
+            (Outcome::Moved, Some(MovedBy::FootingGone))
+        } else if self.swapped.touches(made.ids) || precedes_its_anchor {
+            (Outcome::Moved, Some(MovedBy::ChangedSides))
+        } else if anchors.contains(&None) || footings.contains(&None) {
+            UNCHECKED
+        } else {
+            EXACT
+        }
+    }
+}
+
+impl Fleet {
+    /// For each look that the peer took at this document in one poll. `has_receipt` says which own deletes it knows of.
+    fn facts(&mut self, peer: usize, doc: &str, outputs: &[Output], has_receipt: &dyn Fn(Span) -> bool) -> Vec<Facts> {
+        let host = &mut self.machines[peer].host;
+        let seen = host.inspect(|it| {
+            let (notices, ledger) = (it.reorderings(), it.ledger()?);
+            Some((
+                notices,
+                ledger.index(),
+                Vec::from_iter(ledger.write_offs_after(Index(0)).map(|it| (it.index, it.ids.clone()))),
+            ))
+        });
+        let ((notices, read, write_offs), renames) = (seen.flatten().unwrap_or_default(), &host.record.renames);
+        let of_look = |output: &Output| {
+            let Output::Observation(Observation::Looked { doc: name, holds, text, level, purged, notice, is_last }) =
+                output
+            else {
+                return None;
+            };
+            let (all, fleet_record) = (self.edits.0.get(doc).filter(|_| **name == *doc)?, &self.setup.fleet_record);
+            let (held, stable) =
+                (renames.first_ids(holds).without(&fleet_record.void(doc, *level)), renames.first_ids(purged));
+            let (mut by_others, mut purged, mut by_own) = (Vec::new(), Vec::new(), Vec::new());
+            for made in all.values() {
+                let (_, targets) = made.targets.range(..=read).next_back()?;
+                if held.covers(made.ids) {
+                    by_others.extend(targets.spans().filter(|_| made.author != peer));
+                    purged.extend(targets.spans().filter(|_| stable.covers(made.ids)));
+                }
+                let is_in_doubt =
+                    write_offs.iter().any(|(at, ids)| at <= level && renames.first_ids(ids).covers(made.ids));
+                if made.author == peer && (stable.covers(made.ids) || is_in_doubt) && has_receipt(made.ids) {
+                    by_own.extend(made.targets[&Index(0)].spans());
+                }
+            }
+            let passages = notices.iter().filter(|it| it.number <= *notice).flat_map(|it| it.passages.iter().flatten());
+            Some(Facts {
+                is_last: *is_last,
+                held,
+                text: Order::of(text.iter().copied()),
+                cut: Version::clone(&fleet_record.newest_up_to(*level).cut),
+                deleted_by_others: by_others.into(),
+                purged: purged.into(),
+                purged_by_own: by_own.into(),
+                swapped: passages.flat_map(|it| it.ids.iter().copied()).collect(),
+            })
+        };
+        outputs.iter().filter_map(of_look).collect()
+    }
+
+    /// Follows every poll, and judges each report that it has made, corrected or made final.
+    pub(super) fn check_outcomes(&mut self, peer: usize, outputs: &[Output]) {
+        let Machine { host, told, .. } = &mut self.machines[peer];
+        let has_started = told.starts != host.starts();
+        let has_looked = outputs.iter().any(|it| matches!(it, Output::Observation(Observation::Looked { .. })));
+        let news = host.inspect(|it| {
+            let digest =
+                Some(it.report_count().digest).filter(|&digest| digest != told.digest || has_started || has_looked)?;
+            let reports = Vec::from_iter(it.all_reports().into_iter().map(|one| (it.is_provisional(&one), one)));
+            Some((digest, reports, matches!(it.state(), State::Retired | State::Revoked)))
+        });
+        let Some(Some((digest, reports, is_expelled))) = news else { return };
+        if told.has_damaged_records {
+            let made = self.edits.0.values().flat_map(BTreeMap::values);
+            told.unprovable = made.filter(|it| it.author == peer).map(|it| it.ids).collect();
+        }
+        told.has_damaged_records &= !has_started;
+        (told.digest, told.starts) = (digest, host.starts());
+        for (is_provisional, report) in reports.into_iter().filter(|(_, it)| it.outcome != Outcome::Refused) {
+            let says = (report.outcome, report.moved_by);
+            let earlier = self.machines[peer].told.verdicts.insert(report.ids.start, (says, is_provisional));
+            // A start finds reports whose look a crash has hidden. The checker judges those, with all others, at the end.
+            if earlier == Some((says, is_provisional)) || has_started {
+                continue;
+            }
+            let due = self.due(peer, &report, earlier.map(|(verdict, _)| verdict), is_expelled, outputs);
+            if !due.contains(&says) {
+                self.machines[peer].host.record.fail(self.now, format!("should report {due:?}, and has {report:?}"));
+            }
+        }
+    }
+
+    /// The outcome that is due. There are several only after two looks in one poll, or damage to the peer's records.
+    fn due(
+        &mut self,
+        peer: usize,
+        report: &Report,
+        earlier: Option<Verdict>,
+        is_expelled: bool,
+        outputs: &[Output],
+    ) -> Vec<Verdict> {
+        let Machine { host, told, .. } = &mut self.machines[peer];
+        let text = host.inspect(|it| Some(Order::of(it.peek_ids(&report.doc).ok()?))).flatten();
+        let (unprovable, forgotten) = (told.unprovable.clone(), host.record.forgotten());
+        let mut looks = self.facts(peer, &report.doc, outputs, &|_| true);
+        if !unprovable.is_empty() || !forgotten.is_empty() {
+            looks.extend(
+                self.facts(peer, &report.doc, outputs, &|ids| !unprovable.covers(ids) && !forgotten.covers(ids)),
+            );
+        }
+        let Some(made) = self.edits.0.get(report.doc.as_str()).and_then(|all| all.get(&report.ids.start)) else {
+            return Vec::new();
+        };
+        let targets = &made.targets[&Index(0)];
+        let (live, record) = (text.as_ref().map(Order::ids).unwrap_or_default(), &self.machines[peer].host.record);
+        let is_undone = !made.inserts.is_empty() && !live.touches(made.ids) || live.overlaps(targets);
+        let is_void = self.setup.fleet_record.is_void(&report.doc, made.ids, Index(u64::MAX));
+        if report.outcome == Outcome::Absent
+            && (is_void || is_undone && self.setup.fleet_record.is_in_a_write_off(made.ids))
+        {
+            return vec![(Outcome::Absent, None)];
+        } else if made.inserts.is_empty() && targets.is_empty() {
+            return vec![(Outcome::AlreadyGone, None)];
+        }
+        let verdict = |facts: &Facts| match is_expelled && facts.is_last && !facts.cut.covers(made.ids) {
+            true => UNCHECKED,
+            false => facts.verdict(made),
+        };
+        let is_closed = report.cause == Cause::GiveUp && self.setup.fleet_record.closed_at(&report.doc).is_some();
+        let mut due = Vec::from_iter(looks.iter().map(verdict));
+        if report.id.is_empty() && (!record.remembers(made.ids) || unprovable.covers(made.ids)) {
+            due = vec![UNCHECKED];
+        } else if unprovable.covers(made.ids) || is_closed || looks.is_empty() && (is_expelled || is_void) {
+            due.push(UNCHECKED);
+        }
+        // What an earlier look saw stands, if the evidence has gone since.
+        if due.contains(&UNCHECKED) {
+            due.extend(earlier);
+        }
+        due
+    }
+}

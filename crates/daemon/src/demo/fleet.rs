@@ -2,6 +2,7 @@
 
 use super::samples;
 use crate::Client;
+use crate::http::documents::Listed;
 use crate::http::status::Status;
 use crate::local::{Process, Scratch};
 use anyhow::{Result, ensure};
@@ -10,6 +11,7 @@ use driftline_node::problem::{Code, Problem};
 use driftline_node::{Settings, found_fleet};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::Policy;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::net::{Ipv4Addr, UdpSocket};
@@ -106,12 +108,13 @@ impl Fleet {
 
     pub async fn view(&self) -> Vec<SiteView> {
         let statuses = self.statuses().await;
+        let markers = self.markers().await;
         let roster = statuses.iter().flatten().max_by_key(|status| status.epoch);
         let site = |(site, &(name, link, crew)): (usize, &(&'static str, LinkSpec, [&'static str; CREW]))| {
             let peer = |(peer, name): (usize, _)| {
                 let (client, status): (&Client, _) = (&self.clients[peer], statuses[peer].as_ref());
                 let (url, token) = (format!("http://{}", client.address), client.token.clone());
-                PeerView { name, url, token, state: status.map(|it| it.state), markers: status.map(|it| it.markers) }
+                PeerView { name, url, token, state: status.map(|it| it.state), markers: markers[peer] }
             };
             let (cut, traffic) = self.emulator.fabric(|fabric| (fabric.is_cut(site), fabric.site_traffic(site)));
             SiteView {
@@ -151,13 +154,23 @@ impl Fleet {
     }
 
     async fn statuses(&self) -> Vec<Option<Status>> {
-        let mut statuses = Vec::new();
+        self.ask_each("/v1/status").await
+    }
+
+    /// Those in the documents. A status also counts purged ones until the disk is compacted, which steady typing puts off.
+    async fn markers(&self) -> Vec<Option<u64>> {
+        let listings = self.ask_each::<Vec<Listed>>("/v1/docs").await;
+        listings.into_iter().map(|listed| Some(listed?.iter().map(|doc| doc.markers).sum())).collect()
+    }
+
+    async fn ask_each<T: DeserializeOwned>(&self, path: &str) -> Vec<Option<T>> {
+        let mut answers = Vec::new();
         for client in &self.clients {
             // The curious do freeze a peer.
-            let asked = tokio::time::timeout(Duration::from_secs(2), client.get("/v1/status")).await;
-            statuses.push(asked.ok().and_then(Result::ok));
+            let asked = tokio::time::timeout(Duration::from_secs(2), client.get(path)).await;
+            answers.push(asked.ok().and_then(Result::ok));
         }
-        statuses
+        answers
     }
 }
 

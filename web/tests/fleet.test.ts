@@ -4,7 +4,7 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Fleet, Status } from "../src/peer/types";
 import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
-import { freePort, lonePeer, Peer, stationAndShip } from "./support/fleet";
+import { lonePeer, shipmate, stationAndShip } from "./support/fleet";
 
 /** The fleet view of a peer whose answers are changed on their way. */
 async function viewOf(status: Partial<Status>, rewrite = (fleet: Fleet) => fleet): Promise<Page> {
@@ -19,10 +19,7 @@ async function viewOf(status: Partial<Status>, rewrite = (fleet: Fleet) => fleet
 
 test("a retired laptop with the last copy of a shipmate's log gets the warning that `status` gives", async () => {
   const { station, ship, link } = await stationAndShip();
-  const address = `127.0.0.1:${await freePort()}`;
-  const aboard = ["--listen", address, "--advertise", "none"];
-  const mate = await new Peer("cy", "aurora").setUp("join", await station.command("invite"), ...aboard);
-  await ship.restartWith((settings) => settings.replace("[addresses]", `[addresses]\ncy = "${address}"`));
+  const mate = await shipmate(station, ship);
   await station.create("log.md", "Day 1.");
   for (const peer of [ship, mate]) await peer.comesToShow("log.md", "Day 1.");
   await expect.poll(async () => (await ship.status()).in_contact).toBe(3);

@@ -2,7 +2,7 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import type { Fleet, Reordering, Report, Status } from "../src/peer/types";
 import { comesToSay, comesToShow, newProfile, openDoc, visit } from "./support/browser";
-import { lonePeer, stationAndShip } from "./support/fleet";
+import { lonePeer, shipmate, stationAndShip } from "./support/fleet";
 
 const DOC = "plan.md";
 const PLAN = "Tide gauge at 08:00.\nGlider at 14:00.\nRadio at 20:00.";
@@ -54,6 +54,43 @@ test("an operator removes a ship, which returns and is told where its edits went
   expect(await page.locator(".notice").count()).toBe(0);
   for (const key of ["Delete", "Enter", "!"]) await page.keyboard.press(key);
   for (const peer of [ship, station]) await peer.comesToShow(DOC, merged.replace("flat.", "flat.!"));
+});
+
+test("the mark of a deleted line is never inside other text, though a line is added above it after cleanup", async () => {
+  const { station, ship, link, page } = await shipAtSea();
+  await ship.edit(DOC, [PLAN.indexOf("Glider"), "Glider at 14:00.\n".length, ""]);
+  await station.command("remove", "bo");
+  link.isCut = false;
+  const left = "Tide gauge at 08:00.\nRadio at 20:00.";
+  await station.comesToShow(DOC, left);
+  await comesToSay(page, "See what became of");
+  for (const peer of [station, ship]) await expect.poll(async () => (await peer.status()).markers).toBe(0);
+  await station.edit(DOC, [0, 0, "Wind 40 kn.\n"]);
+  await ship.comesToShow(DOC, `Wind 40 kn.\n${left}`);
+  await page.getByRole("link", { name: "See what became of" }).click();
+  expect(await page.locator(".excerpt del").evaluate((mark) => mark.nextSibling!.textContent)).toBe("Radio at 20:00.");
+  await page.getByRole("link", { name: "Go there" }).click();
+  await page.locator(".cm-content:focus").pressSequentially("\n!");
+  await ship.comesToShow(DOC, `Wind 40 kn.\n${left.replace("Radio", "!Radio")}`);
+});
+
+test("typing inside a line whose laptop is then revoked is put down to the revocation", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const mate = await shipmate(station, ship);
+  await station.create(DOC, "Day 1.\n");
+  for (const peer of [ship, mate]) await peer.comesToShow(DOC, "Day 1.\n");
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(3);
+  link.isCut = true;
+  await mate.edit(DOC, [7, 0, "Fuel is low."]);
+  await ship.comesToShow(DOC, "Day 1.\nFuel is low.");
+  await ship.edit(DOC, [15, 0, "very "]);
+  await mate.kill();
+  await station.command("revoke", "cy");
+  link.isCut = false;
+  await station.comesToShow(DOC, "Day 1.\nvery ");
+  const page = await visit(ship, "#/report");
+  await comesToSay(page, "a laptop that was then revoked");
+  expect(await page.locator("main").innerText()).not.toContain("older copy");
 });
 
 test("a revoked laptop's user is told, and can copy what was refused", async () => {
@@ -131,6 +168,7 @@ async function withReport(rewrite = (fleet: Fleet) => fleet) {
     author: null,
     text: "Calm.",
     outcome: "exact",
+    cause: "old-copy",
     provisional: false,
     ...place,
   };
@@ -202,7 +240,7 @@ test("the report remembers that refused text was added, though it has been corre
 });
 
 test("reports that may be from an earlier removal are not put down to the last", async () => {
-  const { open } = await withReport((fleet) => {
+  const { open, report } = await withReport((fleet) => {
     const removal = { ...fleet.history[0], event: "removed", by: "cy" } as const;
     return {
       ...fleet,
@@ -212,6 +250,7 @@ test("reports that may be from an earlier removal are not put down to the last",
       ],
     };
   });
+  report.cause = "removal";
   expect(await (await open("#/report")).locator(".story").textContent()).toContain("removed 2 times");
 });
 

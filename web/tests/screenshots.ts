@@ -122,7 +122,7 @@ test("a station and a ship", async () => {
   link.isCut = false;
   await comesToSay(page, "Catching up");
   await shoot(page, "returning");
-  await comesToSay(page, "You are back");
+  await comesToSay(page, "There is a new report");
   await shoot(page, "back");
   await page.getByRole("link", { name: "See what became" }).click();
   await page.locator(".excerpt").first().waitFor();

@@ -5,7 +5,7 @@ import { Some } from "../parts/some";
 import type { Report } from "../peer/types";
 import { docLink } from "../route";
 import { Excerpt } from "./excerpt";
-import { type Passage, sizeOf, summarise } from "./passages";
+import { type Passage, type Refused, sizeOf, summarise } from "./passages";
 import { linkTo, placedIn, readCopy } from "./places";
 import { Refusal } from "./refusal";
 
@@ -15,7 +15,7 @@ export function DocumentReport({ reports }: { reports: Report[] }) {
   const { doc, identity } = reports[0];
   const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(identity) }), reports);
   const copy = read?.copy;
-  const [{ kept, moved, unchecked, placelessUnchecked, refused, placeless, alreadyGone }] = useMemo(
+  const [{ kept, moved, unchecked, placelessUnchecked, refused, absent, placeless, alreadyGone }] = useMemo(
     () => summarise(read ? read.reports.map((report) => placedIn(read.copy, report)) : reports),
     [read ?? reports],
   );
@@ -39,18 +39,20 @@ export function DocumentReport({ reports }: { reports: Report[] }) {
       }
     </Some>
   );
+  const missing = (list: Refused[], label: string) => (
+    <Some name={`${label} ${doc}`} of={list} first={5}>
+      {(shown) =>
+        shown.map((passage) => <Refusal key={passage.ids} doc={identity} copy={copy} label={label} passage={passage} />)
+      }
+    </Some>
+  );
   return (
     <section class="card">
       <h2>
         <a href={docLink(identity)}>{doc}</a>
       </h2>
-      <Some name={`Refused ${doc}`} of={refused} first={5}>
-        {(shown) =>
-          shown.map((passage) => (
-            <Refusal key={passage.ids} doc={identity} copy={copy} label="Refused" passage={passage} />
-          ))
-        }
-      </Some>
+      {missing(refused, "Refused")}
+      {missing(absent, "Absent")}
       {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}
       {passages(
         unchecked,

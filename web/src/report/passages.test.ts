@@ -80,3 +80,9 @@ test("refused text is given back as its author last saw it", () => {
   const [{ refused }] = summarise([...typed(0, "Fuel", "refused"), ...corrected, ...typed(4, " left: ", "refused")]);
   expect(refused).toMatchObject([{ text: "Fuel left: 6 t", edits: 16 }]);
 });
+
+test("text that a write-off has taken is given back as it was typed, and a delete in between ends a passage", () => {
+  const [backspace] = typed(6, "x", "absent").map((report) => ({ ...report, text: "" }));
+  const [{ absent, kept }] = summarise([...typed(0, "Fuel 5", "absent"), backspace, ...typed(7, "6 t", "absent")]);
+  expect([absent.map(({ text }) => text), kept]).toEqual([["Fuel 5", "", "6 t"], []]);
+});

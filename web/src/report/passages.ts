@@ -3,6 +3,7 @@
 import { count } from "../format";
 import type { Report } from "../peer/types";
 import { countCodePoints } from "../sync/positions";
+import { parseSpan } from "../sync/runs";
 
 /** Edits this close together read as one passage. */
 const NEAR = 60;
@@ -36,6 +37,8 @@ export interface Summary {
   /** How many of those have no text to show. */
   placelessUnchecked: number;
   refused: Refused[];
+  /** Edits that went in, and that a write-off has taken out again. */
+  absent: Refused[];
   /** Edits that the fleet took, but that have no place to show: their text has since been deleted. */
   placeless: number;
   alreadyGone: number;
@@ -60,11 +63,13 @@ export function summarise(reports: Report[]): Summary[] {
       unchecked: join(runs(unchecked).kept),
       placelessUnchecked: unchecked.filter((report) => stretchesOf(report).length === 0).length,
       refused: refusals(reports.filter(({ outcome }) => outcome === "refused")),
+      absent: absences(reports.filter(({ outcome }) => outcome === "absent")),
       placeless: taken.length - placed.length,
       alreadyGone: reports.filter(({ outcome }) => outcome === "already-gone").length,
     };
   });
-  return summaries.sort((a, b) => b.refused.length - a.refused.length || b.moved.length - a.moved.length);
+  const missing = ({ refused, absent }: Summary) => refused.length + absent.length;
+  return summaries.sort((a, b) => missing(b) - missing(a) || b.moved.length - a.moved.length);
 }
 
 function groupByDoc(reports: Report[]): Map<string, Report[]> {
@@ -134,4 +139,18 @@ function refusals(all: Report[]): Refused[] {
     passages[0].edits += reports.filter(({ remains }) => remains.length === 0).length;
     return passages;
   });
+}
+
+/** Nothing says where these stood, so edits that were made in a row are given in the order of their typing. */
+function absences(reports: Report[]): Refused[] {
+  const passages: Refused[] = [];
+  let expected = "";
+  for (const { ids, text } of reports) {
+    const { stream, counter, length } = parseSpan(ids);
+    if (expected !== `${stream} ${counter} ${text === ""}`) passages.push({ ids, edits: 0, text: "" });
+    passages.at(-1)!.edits++;
+    passages.at(-1)!.text += text;
+    expected = `${stream} ${counter + length} ${text === ""}`;
+  }
+  return passages;
 }

@@ -121,6 +121,8 @@ function Tally({ summaries }: { summaries: Summary[] }) {
   ];
   const unchecked = total((each) => editsIn(each.unchecked) + each.placelessUnchecked);
   if (unchecked > 0) tally.push({ tone: "moved", label: "not checked", edits: unchecked });
+  const absent = total((each) => editsIn(each.absent));
+  if (absent > 0) tally.push({ tone: "refused", label: "absent since a write-off", edits: absent });
   return (
     <dl class="tiles">
       {tally.map(({ tone, label, edits }) => (

@@ -62,7 +62,7 @@ export function Notices() {
         ))}
       {isBack && hasNewReports.value && route.value.path !== "/report" && (
         <Notice tone="calm">
-          {peer.dropped === 0 ? <b>You are back in the fleet.</b> : <b>There is a new report.</b>}{" "}
+          <b>There is a new report.</b>{" "}
           <a href="#/report">See what became of {peer.dropped < peer.reports ? "your" : "a revoked laptop’s"} edits</a>
         </Notice>
       )}

@@ -170,3 +170,12 @@ export async function stationAndShip(voters = ["ada"]): Promise<{ station: Peer;
   await expect.poll(council).toEqual(voters);
   return { station, ship, link };
 }
+
+/** A second laptop on that ship, which stays in contact with the first when the link is cut. */
+export async function shipmate(station: Peer, ship: Peer): Promise<Peer> {
+  const address = `127.0.0.1:${await freePort()}`;
+  const aboard = ["--listen", address, "--advertise", "none"];
+  const mate = await new Peer("cy", "aurora").setUp("join", await station.command("invite"), ...aboard);
+  await ship.restartWith((settings) => settings.replace("[addresses]", `[addresses]\ncy = "${address}"`));
+  return mate;
+}

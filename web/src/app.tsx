@@ -2,6 +2,7 @@
 
 import { useComputed } from "@preact/signals";
 import { useRef } from "preact/hooks";
+import { ConflictsPage } from "./conflicts/conflicts-page";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
@@ -65,6 +66,7 @@ function TopBar() {
           <nav aria-label="Pages">
             {tab("/", "Documents", ["/", "/doc", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
+            {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
             {peer.reports > 0 && tab("/report", "Report", path === "/report")}
             {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
           </nav>
@@ -101,6 +103,7 @@ function Page() {
   if (path === "/doc" && name !== null) return <EditorPage key={editorKey(name)} name={name} />;
   if (path === "/trash") return <TrashPage />;
   if (path === "/collisions") return <CollisionsPage />;
+  if (path === "/conflicts") return <ConflictsPage />;
   if (path === "/fleet") return <FleetPage />;
   if (path === "/report") return <ReportPage />;
   return <DocumentsPage />;

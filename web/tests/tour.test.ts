@@ -18,6 +18,12 @@ async function followTheStory(page: Page, betweenSteps: () => Promise<unknown> =
   await takeStep(page, "Bring the ship back");
   await station.getByText("battery is flat").waitFor();
   await betweenSteps();
+  await takeStep(page, "Look at the pressure");
+  for (const laptop of [station, ship])
+    await expect.poll(() => laptop.locator(".conflict .wording").allTextContents()).toEqual(["55", "48", "58"]);
+  await takeStep(page, "Settle it as the station had it");
+  await ship.getByText("fuel pump to 48 psi").waitFor();
+  await ship.locator(".conflict").waitFor({ state: "detached" });
   await takeStep(page, "Show the ship’s report");
   const report = ship.locator(".report section").first();
   expect(await report.locator(".passage.moved mark").textContent()).toContain("battery is flat");

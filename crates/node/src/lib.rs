@@ -27,6 +27,7 @@ pub mod heap;
 pub mod ids;
 pub mod live;
 mod node;
+pub mod passage;
 pub mod problem;
 pub mod schema;
 pub mod ticket;

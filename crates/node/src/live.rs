@@ -1,6 +1,7 @@
 //! The messages of a live WebSocket. `docs/api.md` says what each means.
 
 use crate::ids::{Ids, Patch, RevisionTag, RunTag};
+use crate::passage::Passage;
 use crate::problem::{Code, Problem};
 use crate::schema;
 use driftline_protocol::api::Reach;
@@ -46,6 +47,9 @@ pub enum LiveRequest {
         run: Option<RunTag>,
         /// In order.
         patches: Vec<Patch>,
+        /// What its author meant, if it was typed on an older text than its `base`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        passages: Option<Vec<Passage>>,
     },
     /// Adds text at the end.
     Append {
@@ -84,6 +88,7 @@ struct Fields {
     base: Option<RevisionTag>,
     run: Option<RunTag>,
     patches: Option<Vec<Patch>>,
+    passages: Option<Vec<Passage>>,
     text: Option<String>,
     ids: Option<Ids>,
     tag: Option<u64>,
@@ -96,12 +101,15 @@ impl TryFrom<Fields> for FromClient {
         fn given<T>(name: &str, field: Option<T>) -> Result<T, String> {
             field.ok_or_else(|| format!("missing field `{name}`"))
         }
-        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, text, ids, tag } = fields;
+        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, passages, text, ids, tag } = fields;
         let request = match &*r#type {
             "watch" => LiveRequest::Watch { open, runs, expects },
             "unwatch" => LiveRequest::Unwatch,
             "ping" => LiveRequest::Ping,
-            "edit" => LiveRequest::Edit { id: given("id", id)?, base, run, patches: given("patches", patches)? },
+            "edit" if passages.is_some() && base.is_none() => return Err("an edit with passages needs a base".into()),
+            "edit" => {
+                LiveRequest::Edit { id: given("id", id)?, base, run, patches: given("patches", patches)?, passages }
+            }
             "append" => LiveRequest::Append { id: given("id", id)?, run, text: given("text", text)? },
             "recall" => LiveRequest::Recall { id: given("id", id)?, run },
             "await" => LiveRequest::Await { ids: given("ids", ids)?, tag: given("tag", tag)? },

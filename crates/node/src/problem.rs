@@ -30,6 +30,8 @@ pub enum Code {
     NoSuchDocument,
     /// No edit with that id is remembered.
     NoSuchEdit,
+    /// The conflict is settled, or its passage has changed.
+    NoSuchConflict,
     /// The roster has no such member or site.
     NoSuchMember,
     /// The API has no such path.
@@ -73,7 +75,7 @@ impl Code {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
-            NoSuchDocument | NoSuchEdit | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
+            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BaseTooOld | RunEnded | EditLost | NameTaken | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -142,6 +144,7 @@ impl From<Rejection> for Problem {
             Rejection::BadName | Rejection::OddName => Code::BadName,
             Rejection::NameTaken(_) | Rejection::LooksLike(_) => Code::NameTaken,
             Rejection::NotOperator => Code::NotOperator,
+            Rejection::NoSuchConflict => Code::NoSuchConflict,
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,

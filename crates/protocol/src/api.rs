@@ -11,7 +11,7 @@ mod filing;
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
 
 use crate::change::{Change, Index};
-use crate::identity::Key;
+use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Motion};
 use crate::naming::{has_the_names, is_hidden};
 use crate::time::Wall;
@@ -129,6 +129,13 @@ pub enum Request {
         /// Whether it begins with the text that can be read here, or empty.
         keep: bool,
     },
+    /// Ends a conflict for everyone, and answers `Done`.
+    Settle {
+        /// As it was listed.
+        conflict: ConflictId,
+        /// Takes the place of the passage. Without it, that stays as it reads.
+        text: Option<String>,
+    },
     /// Drops the reports of losses up to this number, and answers `Done`.
     Dismiss {
         /// A [`Loss::number`].
@@ -215,6 +222,9 @@ pub enum Rejection {
     /// A `Recall` found nothing.
     #[error("no edit with that id is remembered")]
     NoSuchEdit,
+    /// A `Settle` came too late, or named nothing.
+    #[error("no conflict has that id: it may be settled, or its passage may have changed")]
+    NoSuchConflict,
     /// The document's name is empty, too long, or has a control character.
     #[error("a document's name has 1 to 255 bytes and no control characters")]
     BadName,
@@ -621,6 +631,40 @@ pub enum RevertSign {
     Jump,
 }
 
+/// Names a conflict on every peer, for as long as its passage stays the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConflictId(pub u64);
+
+/// A passage that people changed while they were apart.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    /// For [`Request::Settle`].
+    pub id: ConflictId,
+    /// Where the passage begins.
+    pub position: usize,
+    /// The line that it begins in, from 1.
+    pub line: usize,
+    /// The passage as it reads now, which may be what nobody wrote.
+    pub text: String,
+    /// The character on its left. None at the start of the text.
+    pub after: Option<Id>,
+    /// The character on its right. None at the end of the text.
+    pub before: Option<Id>,
+    /// One may be missing until its author's peer has heard of the conflict.
+    pub sides: Vec<Side>,
+}
+
+/// How one peer had the passage of a [`Conflict`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Side {
+    /// None if nothing says who it was.
+    pub author: Option<PeerId>,
+    /// For all of the passage.
+    pub text: String,
+    /// Part of it has not got here, and `…` stands in its place.
+    pub is_partial: bool,
+}
+
 /// One line of the list of documents.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
@@ -704,6 +748,8 @@ pub struct Health {
     pub reach: Reach,
     /// Edits that wait to be issued again.
     pub stranded: usize,
+    /// The same, with those that peers made to hidden documents.
+    pub all_stranded: usize,
     /// Documents that a neighbour has yet to send, and how many there were when it began.
     pub behind: usize,
     /// See `behind`.

@@ -70,6 +70,11 @@ pub struct Fuzz {
     // Reaches forks and restored voters; the gain was not measured. Off, since it takes the place of the usual faults
     // and their stricter judge. Run it too after a change to the council. See journal/bugs/old-disks-decided.md.
     backups: bool,
+    /// Has people correct one text while they are apart, and demands a conflict over each word that nobody wrote.
+    #[arg(long, conflicts_with_all = ["voyages", "backups"])]
+    // The only seeds whose text has words. Off, since it takes the place of the usual faults. Run it too after a change to
+    // `seals`. See journal/seals.md.
+    corrections: bool,
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -110,6 +115,7 @@ impl Fuzz {
         let run_seed = match (self.voyages, self.backups) {
             (true, _) => fuzz::run_voyages,
             (_, true) => fuzz::run_backups,
+            _ if self.corrections => fuzz::run_corrections,
             _ => fuzz::run_seed,
         };
         if self.trace {

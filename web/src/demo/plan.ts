@@ -1,12 +1,13 @@
 // The document that the tour's story is about. Its visitor may type in it at any time.
 
 import { askAt, docPath, freshId, Problem } from "../peer/api";
-import type { Patch, Snapshot } from "../peer/types";
+import type { Conflict, Patch, Snapshot } from "../peer/types";
 import { countCodePoints } from "../sync/positions";
 import type { Site } from "./control";
 
 const LAUNCH = "- Launch the glider from the ice edge at 14:00.\n";
-const PLAN = `# Today\n\n- Read the tide gauge at 08:00.\n${LAUNCH}- Radio check at 20:00.\n`;
+const PUMP = "- Set the fuel pump to ";
+const PLAN = `# Today\n\n${PUMP}45 psi.\n- Read the tide gauge at 08:00.\n${LAUNCH}- Radio check at 20:00.\n`;
 const NOTE = "- The glider’s battery is flat.\n";
 
 /** That line, however it has been changed, as long as something of it is left. */
@@ -36,7 +37,7 @@ export async function sharePlan(doc: string, station: Site, ship: Site): Promise
 
 /**
  * The station deletes a line, unless the visitor has, while the ship adds one right under it and another elsewhere.
- * False if the visitor has deleted it on the ship.
+ * Each also corrects one digit of the pressure. False if the visitor has deleted it on the ship.
  */
 export async function disagree(doc: string, station: Site, ship: Site): Promise<boolean> {
   const isNoted = await edit(doc, ship, (text) => {
@@ -51,7 +52,27 @@ export async function disagree(doc: string, station: Site, ship: Site): Promise<
     const line = findLaunch(text);
     return line ? [[countCodePoints(text.slice(0, line.index)), countCodePoints(line[0]), ""]] : [];
   });
+  await edit(doc, ship, (text) => correctPressure(text, 0, "5"));
+  await edit(doc, station, (text) => correctPressure(text, 1, "8"));
   return true;
+}
+
+/** With the station's wording, unless the visitor has settled it already. */
+export async function settlePressure(doc: string, { peers: [peer] }: Site): Promise<void> {
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline;) {
+    const conflicts = await askAt<Conflict[]>(peer, "GET", `/conflicts?${new URLSearchParams({ doc })}`);
+    const conflict = conflicts.find(({ text }) => text.includes("58"));
+    if (!conflict) return;
+    const side = conflict.sides.find(({ author }) => author === peer.name);
+    if (side) return askAt(peer, "POST", `/conflicts/${conflict.id}/settle`, { text: side.text });
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+  throw new Problem("busy", "The station’s wording has not come. Settle the conflict on either laptop.");
+}
+
+function correctPressure(text: string, digit: number, to: string): Patch[] {
+  const line = text.indexOf(`${PUMP}45 `);
+  return line < 0 ? [] : [[countCodePoints(text.slice(0, line)) + PUMP.length + digit, 1, to]];
 }
 
 function findLaunch(text: string): RegExpExecArray | undefined {

@@ -2,9 +2,10 @@
 // or in the terminal, so the ship's state has the last word on which step is shown.
 
 import { command, type Site } from "./control";
-import { disagree, sharePlan } from "./plan";
+import { disagree, settlePressure, sharePlan } from "./plan";
 
-export type StepName = "together" | "apart" | "waiting" | "removed" | "returning" | "report" | "astray";
+export type StepName =
+  "together" | "apart" | "waiting" | "removed" | "returning" | "conflict" | "settled" | "report" | "astray";
 
 export interface Stage {
   doc: string;
@@ -41,7 +42,7 @@ export const STEPS: Record<StepName, Step> = {
   },
   apart: {
     title: "The ship is offline, and nobody stops writing",
-    text: "Each edit is safe on its own laptop. Now let the two sides disagree: the station deletes the glider’s launch, while the ship adds a note just under it.",
+    text: "Each edit is safe on its own laptop. Now let the two sides disagree: the station deletes the glider’s launch, while the ship adds a note just under it. Both correct the pump’s pressure, too.",
     button: "Make those edits",
     act: async ({ doc, station, ship }) => ((await disagree(doc, station, ship)) ? "waiting" : "astray"),
     overtakenBy: (ship) => (ship.removed ? "astray" : !ship.cut && "together"),
@@ -65,6 +66,19 @@ export const STEPS: Record<StepName, Step> = {
   returning: {
     title: "The ship returns",
     text: "It learns that it was removed, is let in again, and catches up. Then its edits are fitted into the text as it is now, and both sides agree again.",
+    button: "Look at the pressure",
+    act: async () => "conflict",
+    waitingFor: awaitingShip,
+  },
+  conflict: {
+    title: "Nobody wrote 58",
+    text: "The ship made it 55 psi and the station 48, and a merge keeps both keystrokes. So every reader is shown a conflict, with both wordings. Choose one on either laptop, or press the button.",
+    button: "Settle it as the station had it",
+    act: ({ doc, station }) => settlePressure(doc, station).then(() => "settled"),
+  },
+  settled: {
+    title: "One click settles it for everyone",
+    text: "The choice travels like any edit, and the warning goes with it. Had both sides made the same choice while they were apart, it would still stand only once.",
     button: "Show the ship’s report",
     act: async () => "report",
     waitingFor: awaitingShip,

@@ -110,11 +110,12 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
           {(shown) =>
             shown.length > 0 && (
               <ul class="rows card">
-                {shown.map(({ name, live_bytes, changed }) => (
+                {shown.map(({ name, live_bytes, changed, conflicts }) => (
                   <li key={name}>
                     <a class="listing" href={docLink(name)}>
                       <b>{splitName(name).file}</b>
                       <span class="faint">{splitName(name.slice(prefix.length)).folder}</span>
+                      {conflicts > 0 && <small class="tag in-conflict">{count(conflicts, "conflict")}</small>}
                       <small class="wide-only">{bytes(live_bytes)}</small>
                       <small>{ago(secondsSince(changed))}</small>
                     </a>

@@ -1,6 +1,7 @@
 import type { EditorView } from "@codemirror/view";
 import { effect, untracked, useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { ConflictPanel } from "../conflicts/panel";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
 import { NameTools, useName } from "../names/open-document";
@@ -135,6 +136,7 @@ export function EditorPage(props: { name: string }) {
           {refusal.code === "no-such-document" ? "If it is new, it will open as soon as it arrives." : refusal.detail}
         </Empty>
       )}
+      {view && <ConflictPanel view={view} session={session} isReadOnly={isReadOnly} />}
       <div class="editor" ref={host} hidden={isPreview} />
       {view &&
         (isPreview ? <Preview key={isReadOnly} view={view} name={name} top={top} /> : <PrintedText view={view} />)}

@@ -12,6 +12,7 @@ import {
   Transaction,
 } from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
+import { conflictMarks } from "../conflicts/marks";
 import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
@@ -70,6 +71,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       severalSelections,
       markdown,
       authorColours,
+      conflictMarks,
       search({ top: true }),
       placeholder("Start writing. Markdown works here."),
       EditorView.lineWrapping,

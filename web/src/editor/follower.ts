@@ -5,6 +5,7 @@ import { isolateHistory } from "@codemirror/commands";
 import { type ChangeDesc, ChangeSet } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
+import { markBlocks } from "../conflicts/marks";
 import { boxEdit } from "./checkboxes";
 import { followChanges } from "./editor";
 import { Renderer } from "./renderer";
@@ -86,6 +87,7 @@ export class Follower {
   private async follow(): Promise<void> {
     while (!this.ending.signal.aborted) {
       const ms = this.isDue || !this.undrawn.empty ? await this.draw() : 0;
+      if (this.undrawn.empty) markBlocks(this.sheet, this.view.state);
       await pause(Math.min(PAUSE_MS.most, Math.max(PAUSE_MS.least, 4 * ms)));
     }
   }

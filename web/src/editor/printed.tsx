@@ -1,11 +1,12 @@
 import type { EditorView } from "@codemirror/view";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { withConflictsNamed } from "../conflicts/marks";
 import { utc } from "../format";
 import { status } from "../peer/status";
 
 /** The editor draws only what is on the screen, so paper gets a plain copy of the whole text. */
 export function PrintedText({ view }: { view: EditorView }) {
-  return <OnPaper class="printed" text={() => view.state.doc.toString().replace(/\r(?!\n)/g, "[CR]")} />;
+  return <OnPaper class="printed" text={() => withConflictsNamed(view.state).replace(/\r(?!\n)/g, "[CR]")} />;
 }
 
 /** Paper goes out of date without saying so. */

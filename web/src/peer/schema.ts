@@ -17,6 +17,7 @@ export type Code =
   | "not-operator"
   | "no-such-document"
   | "no-such-edit"
+  | "no-such-conflict"
   | "no-such-member"
   | "not-found"
   | "method-not-allowed"
@@ -100,7 +101,7 @@ export type LossKind =
 export type ReorderingKind = "swapped" | "guessed";
 
 export type Topic =
-  "problem" | "losses" | "damaged" | "last-copy" | "carried" | "reads-wait" | "reports" | "collisions";
+  "problem" | "losses" | "damaged" | "last-copy" | "carried" | "reads-wait" | "conflicts" | "reports" | "collisions";
 
 export interface Acknowledgement {
   acked: number;
@@ -178,6 +179,23 @@ export interface Compared {
   runs: Ids[];
   text: string;
   version: Version;
+}
+
+export interface Conflict {
+  after: Ids | null;
+  before: Ids | null;
+  doc: string;
+  id: string;
+  line: number;
+  position: number;
+  sides: Side[];
+  text: string;
+}
+
+export interface Side {
+  author: string;
+  partial: boolean;
+  text: string;
 }
 
 export interface Cost {
@@ -367,6 +385,7 @@ export interface Invited {
 
 export interface Listed {
   changed: number;
+  conflicts: number;
   identity: string;
   live_bytes: number;
   markers: number;
@@ -473,6 +492,14 @@ export interface Saved {
   version: Version;
 }
 
+export interface Settle {
+  text: string | null;
+}
+
+export interface Settled {
+  id: string;
+}
+
 export interface SignInCode {
   code: string;
 }
@@ -485,6 +512,7 @@ export interface Status {
   checkpoint: number;
   collisions: number;
   confirmed: boolean;
+  conflicts: number;
   damaged: string[];
   disk_bytes: number;
   documents: number;

@@ -81,10 +81,12 @@ export function Notices() {
  */
 function PeerWarning({ topic, text }: Warning) {
   if (topic === "reports" || (topic === "carried" && route.value.path !== "/fleet")) return null;
+  // An open document shows its own.
+  if (topic === "conflicts" && route.value.path !== "/") return null;
   const isGrave = topic === "problem" || topic === "losses" || isFinal(status.peek()!.state);
   return (
     <Notice tone={isGrave ? "grave" : "waiting"}>
-      <Sentence text={text} />{" "}
+      <Sentence text={text} /> {topic === "conflicts" && <a href="#/conflicts">See the conflicts</a>}
       {topic === "losses" && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
       {topic === "collisions" && route.value.path !== "/collisions" && <a href="#/collisions">See who did what</a>}
     </Notice>

@@ -8,10 +8,11 @@
 
 import { ChangeSet, type Text } from "@codemirror/state";
 import { freshId } from "../peer/api";
-import type { Change, Edit, Watched } from "../peer/types";
+import type { Change, Edit, Passage, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";
 import { describe, type Hunk, identify, lengthOf, newestNamed, place, standIns } from "./hunks";
+import { crossedPassages } from "./late";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
 import { formatSpan, parseSpan, type Range, type Span } from "./runs";
@@ -67,6 +68,8 @@ export class Replica {
   private run?: string;
   private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
+  /** Where the typing that was last placed by id has met the changes of others. */
+  private crossed: Passage[] = [];
   private nextId: string;
   private readonly inheritedId?: string;
   private takeBacks: number;
@@ -156,7 +159,8 @@ export class Replica {
     // Woven anew from just what the peer will be told.
     this.table = new PieceTable(batch, rest);
     if (batch.empty) return undefined;
-    const request = { id: this.nextId, base: this.version, patches: toPatches(this.saved.text, batch) };
+    const request: Edit = { id: this.nextId, base: this.version, patches: toPatches(this.saved.text, batch) };
+    if (this.crossed.length > 0 && rest.empty) request.passages = this.crossed.splice(0);
     this.sent = { request, at: now };
     this.nextId = this.nextId.replace(/\d+$/, (count) => `${Number(count) + 1}`);
     return request;
@@ -317,6 +321,9 @@ export class Replica {
     // An id that was skipped has no receipt, so whoever goes on with an older draft would save it a second time.
     if (draft.sent && answer === "rejected") this.nextId = draft.sent.request.id;
     const { changes, ids, unplaced } = place(copy, hunks, answer === "forgotten", incomplete, earlier);
+    const placed = earlier.length > 0 ? new Set<Hunk>() : new Set(hunks);
+    for (const hunk of unplaced) placed.delete(hunk);
+    this.crossed = crossedPassages(copy, [...placed]);
     if (answer === "forgotten") unplaced.push(...this.deletesOfSent());
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;

@@ -1,7 +1,7 @@
 //! `ls`, `cat` and `search`.
 
-use super::words::{date, harmless, harmless_lines, table};
-use super::{Format, print};
+use super::words::{count, date, harmless, harmless_lines, table};
+use super::{Format, conflicts, print};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed};
 use crate::http::search::Found;
@@ -19,7 +19,11 @@ pub fn note_unless(confirmed: bool) {
 pub async fn list(peer: &Client, format: Format) -> Result<()> {
     note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
     format.print(&peer.get::<Vec<Listed>>("/v1/docs").await?, |all| {
-        let rows = all.iter().map(|it| [it.name.clone(), it.live_bytes.to_string(), date(it.changed)]);
+        let rows = all.iter().map(|it| {
+            let conflicts =
+                if it.conflicts > 0 { format!("  {}", count(it.conflicts, "conflict")) } else { String::new() };
+            [it.name.clone(), it.live_bytes.to_string(), date(it.changed) + &conflicts]
+        });
         table(["name", "bytes", "changed"], rows)
     })
 }
@@ -27,7 +31,8 @@ pub async fn list(peer: &Client, format: Format) -> Result<()> {
 pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
     let document: Document = peer.get(&document_path(doc)).await.with_context(|| format!("cannot read {doc}"))?;
     note_unless(document.confirmed);
-    print(&if std::io::stdout().is_terminal() { harmless_lines(&document.text) } else { document.text })
+    print(&if std::io::stdout().is_terminal() { harmless_lines(&document.text) } else { document.text })?;
+    conflicts::warn(peer, Some(doc)).await
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {

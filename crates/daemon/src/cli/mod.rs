@@ -1,6 +1,7 @@
 //! The command line. `init`, `join`, `run` and `doctor` work on a peer's folder; the rest are clients of its API.
 
 mod append;
+mod conflicts;
 mod decoding;
 mod doctor;
 mod documents;
@@ -91,6 +92,8 @@ enum Command {
     Edit { doc: String },
     /// Keep a folder of plain files and the documents in step, both ways, until stopped
     Mirror(files::Mirror),
+    /// List the passages that people changed while they were apart, or settle one
+    Conflicts(conflicts::Conflicts),
     /// Say what became of this peer's edits after a removal or a restore
     Reports(Format),
     /// Say what damage to a disk has cost this peer
@@ -174,6 +177,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Export(export) => export.run(&peer.await?).await,
         Command::Edit { doc } => files::edit(&folder, &peer.await?, &doc).await,
         Command::Mirror(mirror) => mirror.run(&folder, peer.await?).await,
+        Command::Conflicts(conflicts) => conflicts.run(&peer.await?).await,
         Command::Reports(format) => reports::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
         Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,

@@ -1,17 +1,19 @@
 //! Reading and editing documents.
 
 use super::names::{Filed, file, name_and_identity};
-use super::passage::Passage;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::ids::{Ids, Patch, RevisionTag, RunTag};
+use driftline_node::passage::Passage;
 use driftline_node::problem::Code;
 use driftline_node::schema;
+use driftline_protocol::Conflicts;
 use driftline_protocol::api::{self, Comparison, Reach, Reply, Request};
 use driftline_protocol::change::Index;
 use driftline_protocol::naming::pinned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,13 +35,16 @@ pub struct Listed {
     pub markers: u64,
     /// When it was last edited, by anyone, on this peer's clock. It can be a few minutes late.
     pub changed: u64,
+    /// Those that nobody has settled.
+    pub conflicts: usize,
 }
 
 /// List the documents
 #[utoipa::path(get, path = "/v1/docs", responses((status = OK, body = [Listed])))]
 pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
-    let mut listings =
-        app.engine.inspect(|node| Ok(node.peer.may_list().and_then(|()| node.peer.documents())?)).await?;
+    let (conflicts, mut listings) =
+        app.engine.inspect(|node| Ok((Conflicts(&mut node.peer).list(None)?, node.peer.documents()?))).await?;
+    let conflicts = BTreeMap::from_iter(conflicts.chunk_by(|a, b| a.0 == b.0).map(|all| (&all[0].0, all.len())));
     listings.sort_by(|a, b| a.name.cmp(&b.name));
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),
@@ -48,6 +53,7 @@ pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
         live_bytes: it.live_bytes,
         markers: it.markers,
         changed: it.changed.unix_seconds,
+        conflicts: conflicts.get(&it.name).copied().unwrap_or(0),
     });
     Ok(Json(listed.collect()))
 }

@@ -2,6 +2,7 @@
 
 pub mod attempts;
 mod cleanup;
+pub mod conflicts;
 pub mod documents;
 pub mod fleet;
 mod give_up;
@@ -11,7 +12,6 @@ mod metrics;
 pub mod names;
 pub mod operate;
 pub mod page;
-pub mod passage;
 pub(crate) mod proof;
 pub mod reorderings;
 pub mod reports;
@@ -94,6 +94,8 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(names::empty_one))
         .routes(routes!(names::take_back))
         .routes(routes!(names::collisions))
+        .routes(routes!(conflicts::conflicts))
+        .routes(routes!(conflicts::settle))
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))

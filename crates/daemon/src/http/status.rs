@@ -10,6 +10,7 @@ use driftline_node::engine::{NodeView, Sample};
 use driftline_node::ids::{Ids, RunTag};
 use driftline_node::schema;
 use driftline_node::{heap, hex};
+use driftline_protocol::Conflicts;
 use driftline_protocol::Registry;
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
@@ -45,6 +46,8 @@ pub struct Status {
     /// The newest that everyone holds.
     pub stable: u64,
     pub documents: usize,
+    /// Passages that people changed while they were apart, and that nobody has settled.
+    pub conflicts: usize,
     pub markers: u64,
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
     #[schema(schema_with = schema::one_of::<Reach>)]
@@ -132,6 +135,7 @@ impl Status {
         let (count, losses) = (node.peer.report_count(), node.peer.losses().count());
         let (reports, dropped) = (count.all, count.dropped);
         let reports_digest = format!("{:016x}", count.digest);
+        let conflicts = Conflicts(&mut node.peer).count();
         let (health, nothing) = (node.peer.health(), Ledger::default());
         let ledger = node.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&node.profile.key);
@@ -168,6 +172,7 @@ impl Status {
             held: health.held.0,
             stable: ledger.stable().index.0,
             documents: health.documents,
+            conflicts,
             markers: health.markers,
             reach: health.reach,
             carries_for: node.names_of(&carries_for),

@@ -24,6 +24,7 @@ pub enum Topic {
     /// The same where the authors are members at other sites, and so have a copy too. Most outages begin with this.
     Carried,
     ReadsWait,
+    Conflicts,
     Reports,
     Collisions,
 }
@@ -34,6 +35,7 @@ impl Topic {
         match self {
             Topic::Losses => Some("driftline losses"),
             Topic::Collisions => Some("driftline collisions"),
+            Topic::Conflicts => Some("driftline conflicts"),
             Topic::Reports => Some("driftline reports"),
             Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => None,
         }
@@ -75,6 +77,13 @@ pub(super) fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &
         warn(
             Topic::Collisions,
             format!("A rename or a deletion has crossed with someone else's work, in {documents}."),
+        );
+    }
+    if status.conflicts > 0 {
+        let passages = count(status.conflicts, "passage");
+        warn(
+            Topic::Conflicts,
+            format!("People changed the same text while they were apart, so {passages} may read wrongly."),
         );
     }
     if status.dropped > 0 {

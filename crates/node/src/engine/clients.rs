@@ -108,9 +108,20 @@ impl Clients {
                 return self.unwatch(supervisor, now, unwatch);
             }
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
-            LiveRequest::Edit { id, base, run, patches } => {
+            LiveRequest::Edit { id, base, run, patches, passages } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
-                (editor(&id), Request::Edit { doc: watched, id, base, patches }.in_run(run.map(|run| run.0)))
+                let editor = editor(&id);
+                let request = match base.zip(passages) {
+                    Some((base, passages)) => Request::LateEdit {
+                        doc: watched,
+                        id,
+                        base,
+                        patches,
+                        passages: passages.into_iter().map(Into::into).collect(),
+                    },
+                    None => Request::Edit { doc: watched, id, base, patches },
+                };
+                (editor, request.in_run(run.map(|run| run.0)))
             }
             LiveRequest::Append { id, run, text } => {
                 (editor(&id), Request::Append { doc: watched, id, text }.in_run(run.map(|run| run.0)))

@@ -88,6 +88,7 @@ impl Supervisor {
                 | Request::Append { .. }
                 | Request::AppendLines { .. }
                 | Request::BeginAnew { .. }
+                | Request::Settle { .. }
         ) {
             self.require_room()?;
         }

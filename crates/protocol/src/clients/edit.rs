@@ -12,6 +12,7 @@ use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
 use crate::reports::{Reports, RequestHash, Stub};
+use crate::seals::Issuer;
 use driftline_text::Splice;
 use serde::Serialize;
 
@@ -47,11 +48,11 @@ pub fn create(
 }
 
 /// Unless its id is known, or it was meant for an earlier run.
-pub fn save(
+pub fn save<'a>(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,
-    recovery: &mut Recovery,
+    issuer: impl Into<Issuer<'a>>,
     doc: DocId,
     Attempt { id, run }: Attempt,
     draft: Draft,
@@ -72,7 +73,7 @@ pub fn save(
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let patches = patches_of(env, documents, doc, draft)?;
-    let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(&id))?;
+    let (revision, ids) = issuer.into().issue(env, documents, reports, doc, patches, &id)?;
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
     let request = request.or_else(|| is_resent.then(|| RequestHash::of_resent(&name, &id)));

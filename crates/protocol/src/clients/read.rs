@@ -3,6 +3,7 @@
 use crate::api::{Comparison, Edition, Listing, Rejection};
 use crate::change::DocId;
 pub use crate::documents::look_at;
+pub use crate::documents::shows;
 use crate::documents::{Documents, Measurement, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
@@ -85,15 +86,6 @@ pub fn compare(
     let edition =
         Edition { ids: last_ids.into_iter().map(Span::from).collect(), read, held, term: trail.term_at(held) };
     Ok(Comparison { text, runs, revision: documents.catalog[doc].revision, edition, lacks, discarded, older_text })
-}
-
-/// Whether a read would include all that was saved under these ids.
-pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
-    let ids = documents.renames.current(ids);
-    if documents.shows_old_copy(doc) {
-        return documents.stranded[doc].shows(&documents.progress, ids);
-    }
-    documents.holds_all(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }
 
 /// In all documents, in memory or on disk. Deletes that are not compacted yet count in full.

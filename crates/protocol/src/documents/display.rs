@@ -52,6 +52,15 @@ pub fn with_visible<T>(
     }
 }
 
+/// Whether a read would include all that was saved under these ids.
+pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
+    let ids = documents.renames.current(ids);
+    if documents.shows_old_copy(doc) {
+        return documents.stranded[doc].shows(&documents.progress, ids);
+    }
+    documents.holds_all(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
+}
+
 impl Documents {
     /// Builds it if need be, which may evict others.
     pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {

@@ -53,7 +53,7 @@ mod view;
 pub use catalog::{BaseInfo, Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
-pub use display::{look_at, renew_revisions, with_visible};
+pub use display::{look_at, renew_revisions, shows, with_visible};
 pub use history::Shift;
 pub use progress::Progress;
 pub use renames::Renames;

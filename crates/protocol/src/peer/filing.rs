@@ -10,6 +10,7 @@ use crate::clients::retry::{self, Attempt};
 use crate::ledger::Motion;
 use crate::names::filing::{self, Plan};
 use crate::naming::{NAMES_LABEL, parts_of, unpinned};
+use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
 
@@ -85,6 +86,8 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
     let doc = documents.catalog.intern(env, &identity);
     let remains = if keep { repair::remains_of(env, documents, doc) } else { Default::default() };
     let successor = repair::make_successor(env, documents, reports, recovery, names, doc, &remains.text())?;
+    let _text_matters_more =
+        seals::carry_over(&mut Editor { env, documents, reports, recovery }, doc, &remains, successor);
     let [doc, successor] = [doc, successor].map(|doc| documents.name(doc).to_string());
     Ok(Reply::Begun(Box::new(Motion::Close { doc, successor })))
 }

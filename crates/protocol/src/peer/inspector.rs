@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
-pub struct Inspector<'a>(pub(super) &'a mut Peer, Lookup);
+pub struct Inspector<'a>(pub(super) &'a mut Peer, pub(super) Lookup);
 
 impl Peer {
     /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
@@ -119,6 +119,7 @@ impl Inspector<'_> {
         let damaged = BTreeSet::from_iter(
             documents.catalog.docs_where(Metadata::is_damaged).map(|doc| self.1.label(self.0, doc)),
         );
+        let told = documents.stranded.docs().filter(|&doc| !is_hidden(documents.name(doc)));
         Health {
             state: self.state(),
             confirmed: self.is_confirmed(),
@@ -129,7 +130,8 @@ impl Inspector<'_> {
                 + documents.views.iter().map(|(_, view)| view.heap_bytes()).sum::<usize>(),
             disk_bytes: store.disk_bytes(),
             reach: if has_stranded_own(documents) { Reach::ThisPeer } else { reach() },
-            stranded: documents.stranded.count(),
+            stranded: told.map(|doc| documents.stranded[doc].changes).sum(),
+            all_stranded: documents.stranded.count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
             damaged: Vec::from_iter(damaged),

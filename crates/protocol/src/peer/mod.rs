@@ -5,6 +5,7 @@
 
 mod access;
 mod comparison;
+mod conflicts;
 mod currency;
 mod events;
 mod examination;
@@ -27,6 +28,7 @@ mod submit;
 mod tests;
 mod waits;
 
+pub use conflicts::Conflicts;
 pub use examination::{Examination, Salvaged};
 pub use founding::{Founding, found};
 pub use inspector::Inspector;
@@ -123,7 +125,9 @@ impl Peer {
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
-        let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline()];
+        let seals =
+            self.me().filter(|me| !me.standing.is_final()).map_or(Time::NEVER, |_| self.replica.seals.deadline());
+        let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
         others.into_iter().fold(self.links_deadline, Time::min).min(self.env.store.scrub_deadline())
     }
 
@@ -179,6 +183,7 @@ impl Peer {
             return;
         }
         let events = self.env.effects.take_events();
+        events.iter().for_each(|event| self.replica.seals.note(&self.replica.documents, self.env.now, event));
         let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         for link in self.links.iter_mut() {
             events.iter().for_each(|event| link.pass_on(event, &mut cx));

@@ -19,6 +19,7 @@ use crate::recovery::{ParentLocation, Recovery};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
+use crate::seals::Seals;
 use crate::store::Kind;
 use crate::time::Time;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(super) struct Replica {
     pub(super) documents: Documents,
     pub(super) reports: Reports,
     pub(super) recovery: Recovery,
+    pub(super) seals: Seals,
     pub(super) names: Names,
     pub(super) sweeper: Sweeper,
     pub(super) cleanup: Cleanup,
@@ -49,8 +51,8 @@ impl Replica {
                 documents.read_base(env, doc, |_| Some(()));
             }
         }
-        let (names, sweeper) = Default::default();
-        Replica { documents, reports, recovery, names, sweeper, cleanup: Cleanup::new(env.now), net_changes }
+        let (seals, names, sweeper) = Default::default();
+        Replica { documents, reports, recovery, seals, names, sweeper, cleanup: Cleanup::new(env.now), net_changes }
     }
 
     /// As much of it as a link may touch.
@@ -92,13 +94,14 @@ impl Replica {
     }
 
     fn read_closings(&mut self, env: &mut Env, ledger: &Ledger) {
-        let Replica { documents, reports, names, net_changes, cleanup, .. } = self;
+        let Replica { documents, seals, reports, names, net_changes, cleanup, .. } = self;
         names.read_ledger(ledger);
         let read = documents.progress.read();
         for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at > read) {
             for identity in [closed, &*seals_of(closed)] {
                 let doc = documents.catalog.intern(env, identity);
                 net_changes.note_given_up(env, doc, identity);
+                seals.forget(&mut env.store, doc);
                 repair::close(env, documents, reports, ledger, doc);
             }
             cleanup.acknowledger.renew_row();
@@ -224,6 +227,7 @@ impl Replica {
                 Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
                 Kind::CutLog | Kind::LedgerChunks | Kind::SubscriptionChunks => env.store.delete(slot),
+                Kind::Seals | Kind::Wordings => self.seals.author.mend(&mut env.store, slot),
                 Kind::Kept => self.net_changes.kept.note_damaged(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.
                 _ => _ = env.store.read(slot),

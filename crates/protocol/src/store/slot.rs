@@ -51,6 +51,10 @@ pub enum Kind {
     LedgerChunks,
     /// The same of its long subscription.
     SubscriptionChunks,
+    /// The seals of a document's last edits here, until those have proved prompt or late.
+    Seals,
+    /// How this peer has had the passages of a document that it has edited.
+    Wordings,
 }
 
 /// The name of one thing in the store.

@@ -5,6 +5,7 @@ use crate::host::FleetSetup;
 use driftline_protocol::api::{Observation, Output, State};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
+use driftline_protocol::naming::is_hidden;
 use driftline_protocol::{Inspector, Transcript};
 use driftline_text::{Edit, Span, Version};
 use rand::Rng;
@@ -148,7 +149,7 @@ impl Fleet {
         for output in outputs {
             let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let stranded = host.inspect(|inspector| {
-                let fleets = (inspector.health().stranded > 0).then(|| inspector.shown(doc))??;
+                let fleets = (inspector.health().all_stranded > 0).then(|| inspector.shown(doc))??;
                 let changes = self.changes.get(doc)?.iter().copied();
                 Some(Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids) && !fleets.touches(ids))))
             });
@@ -164,8 +165,10 @@ impl Fleet {
             _ => None,
         });
         // The last poll before a crash may have saved an old copy, and had no time to tell of it.
-        let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().stranded) > Some(0);
-        for doc in &BTreeSet::from_iter(changed.chain(self.changes.keys().filter(|_| is_untold)).cloned()) {
+        let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().all_stranded) > Some(0);
+        for doc in &BTreeSet::from_iter(
+            changed.chain(self.changes.keys().filter(|_| is_untold)).filter(|doc| !is_hidden(doc)).cloned(),
+        ) {
             self.check_order(peer, doc);
         }
     }
@@ -247,7 +250,7 @@ impl Fleet {
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);
                 unseen
-                    .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc))
+                    .filter(|(doc, _)| inspector.health().all_stranded == 0 && !is_being_repaired(*doc))
                     .map(|(_, ids)| ids)
             };
             if let Some(Some(ids)) = host.inspect(unseen) {

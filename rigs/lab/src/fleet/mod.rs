@@ -5,6 +5,7 @@
 
 mod after_poll;
 mod client;
+mod conflicts;
 mod damage;
 mod edits;
 mod faults;

@@ -2,6 +2,7 @@
 
 use super::{Fleet, Heard, Packet};
 use crate::host::{Backup, Host};
+use driftline_protocol::api::{Observation, Output};
 use driftline_protocol::identity::Profile;
 use driftline_protocol::time::Time;
 use driftline_protocol::wait::Wait;
@@ -85,6 +86,13 @@ impl Fleet {
         // What it has is on a disk at the original's site, as `reach` may say.
         let have = host.inspect(|inspector| inspector.have().clone()).unwrap_or_default();
         self.machines[from].host.record.arrived(self.now, &have);
+        // Nobody edits on it, but it may write seals, as its original does.
+        for output in &heard.outputs {
+            if let Output::Observation(issued @ Observation::Issued { doc, change, .. }) = output {
+                self.machines[from].host.record.observe(&self.setup.fleet_record, self.now, issued);
+                self.changes.entry(doc.clone()).or_default().push(change.span());
+            }
+        }
         for (at, to, bytes) in heard.packets {
             self.send(at, Packet { from, to, bytes, is_from_twin: true });
         }

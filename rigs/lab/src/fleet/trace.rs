@@ -97,7 +97,7 @@ fn summary(inspector: &mut Inspector) -> String {
         )
     });
     let (state, held, stranded, behind, markers) =
-        (health.state, health.held.0, health.stranded, health.behind, health.markers);
+        (health.state, health.held.0, health.all_stranded, health.behind, health.markers);
     let (parent, have) = (inspector.network().parent().map(|id| id.0), ids(inspector.have()));
     format!(
         "is {state:?}: {ledger} held {held} stranded {stranded} behind {behind} markers {markers} parent {parent:?} has {have}"

@@ -101,7 +101,7 @@ impl Fleet {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
-                && health.stranded == 0
+                && health.all_stranded == 0
                 && health.damaged.is_empty()
                 && (health.confirmed || is_excused(peer));
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;

@@ -226,7 +226,7 @@ impl Weeks {
                 failures.push(format!("{side:?} name no fork, though the sides are {sides:?}"));
             }
             // Where the fleet is whole, so is each peer. On a side without a council, returns and claims may wait.
-            let is_settled = |it: &mut Inspector| it.state() == State::Member && it.health().stranded == 0;
+            let is_settled = |it: &mut Inspector| it.state() == State::Member && it.health().all_stranded == 0;
             let (settled, waiting): (Vec<usize>, Vec<usize>) =
                 side.iter().partition(|&&peer| self.fleet.inspect(peer, is_settled) == Some(true));
             if sides.len() == 1 && !waiting.is_empty() {

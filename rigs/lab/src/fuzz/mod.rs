@@ -1,6 +1,7 @@
 //! Small fleets and their faults, drawn from a seed. A seed replays exactly.
 
 mod backups;
+mod corrections;
 mod places;
 mod removal_races;
 mod storm;
@@ -51,6 +52,11 @@ pub fn run_voyages(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for fleets that are put back from backups.
 pub fn run_backups(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || backups::run(seed, trace))
+}
+
+/// Like [`run_seed`], for people who correct one text while they are apart.
+pub fn run_corrections(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || corrections::run(seed, trace))
 }
 
 fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str, u64>) + UnwindSafe) -> Tally {

@@ -206,7 +206,7 @@ impl Voyages {
             Vec::from_iter(documents.iter().map(|doc| fleet.inspect(peer, |it| it.peek(doc).unwrap_or_default())))
         };
         let is_home = |fleet: &mut Fleet| {
-            let is_back = |it: &mut Inspector| it.state() == State::Member && it.health().stranded == 0;
+            let is_back = |it: &mut Inspector| it.state() == State::Member && it.health().all_stranded == 0;
             fleet.has_failed()
                 || ashore
                     .iter()

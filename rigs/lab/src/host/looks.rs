@@ -102,7 +102,7 @@ impl Host {
     /// Records the text of one document, with the edits that `holds` says it shows, unless it may be an old copy.
     pub fn audit(&mut self, now: Time, doc: &str, holds: impl FnOnce(&Inspector) -> Option<Version>) {
         let audit = self.inspect(|inspector| {
-            (inspector.state() == State::Member && inspector.health().stranded == 0).then_some(())?;
+            (inspector.state() == State::Member && inspector.health().all_stranded == 0).then_some(())?;
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
@@ -138,7 +138,7 @@ impl Host {
                 read: how_far_read(inspector),
                 documents: island.map(|_| documents(inspector)).unwrap_or_default(),
                 markers: health.markers,
-                stranded: health.stranded,
+                stranded: health.all_stranded,
                 reports: inspector.all_reports(),
                 sees_hidden: true,
                 told: inspector.reports().iter().map(|it| it.ids).collect(),

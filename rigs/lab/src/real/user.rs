@@ -163,7 +163,13 @@ impl<'a> User<'a> {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
                 number = recorder.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
-                request = LiveRequest::Edit { id: edit_id(number), base, run: None, patches: vec![splice.into()] };
+                request = LiveRequest::Edit {
+                    id: edit_id(number),
+                    base,
+                    run: None,
+                    patches: vec![splice.into()],
+                    passages: None,
+                };
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {

@@ -122,7 +122,7 @@ impl ReturnGauge {
     pub fn look(&mut self, now: Time, host: &mut Host) {
         let stage = host.inspect(|inspector| {
             let me = inspector.ledger().zip(inspector.me()).and_then(|(ledger, me)| ledger.roster().get(me));
-            (inspector.state(), inspector.health().stranded, me.map(|me| me.admitted))
+            (inspector.state(), inspector.health().all_stranded, me.map(|me| me.admitted))
         });
         let is_news = |stage: &Stage| self.stages.last().is_none_or(|(_, last)| last != stage);
         self.stages.extend(stage.filter(is_news).map(|stage| (now, stage)));

@@ -58,6 +58,7 @@ fn failures(tamper: impl FnOnce(&mut Case)) -> String {
     fleet.agree(BASE, Order::Remove(vec![SHIP]));
     fleet.settle();
     let report = fleet.judge_after(|fleet_record, records, looks| {
+        looks.iter_mut().flatten().for_each(|look| look.reports.sort_by_key(|report| report.doc != Fleet::LOG));
         tamper(&mut Case { fleet_record, records, looks: looks.iter_mut().flatten().collect() });
     });
     report.failures.join("\n")

@@ -468,8 +468,8 @@ fn an_edit_whose_entry_refers_into_a_lost_commit_is_reported_and_comes_with_its_
     let mut fleet = at_sea("Day 1.");
     fleet.splice(MATE, 0..0, "Fog. ");
     fleet.run_for(MOMENT);
-    fleet.insert_after(SHIP, "Day", " no.");
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Text(b"Fog. ")]));
+    fleet.insert_after(SHIP, "Day", " no.");
     fleet.append(MATE, " Ice.");
     fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("Ice."));
     fleet.stop(MATE);

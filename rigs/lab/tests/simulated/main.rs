@@ -4,6 +4,7 @@ mod administration;
 mod catching_up;
 mod chains;
 mod checker;
+mod conflicts;
 mod council;
 mod crews;
 mod damage;

@@ -505,6 +505,7 @@ fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit
     let ice = fleet.read(SHIP, "ice").unwrap();
     fleet.append_to(SHIP, &ice, "Open water.");
     (2..6).for_each(|day| fleet.append(SHIP, &format!("Day {day}: {}\n", "fog, ".repeat(20))));
+    fleet.settle();
     fleet.stop(SHIP);
     assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     fleet.start(SHIP);

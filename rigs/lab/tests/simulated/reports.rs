@@ -74,7 +74,7 @@ fn an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at()
     remove_and_outrun(&mut fleet, &[ship]);
     hear_from(&mut fleet, mate, &[ship]);
     fleet.settle();
-    fleet.append(ship, " Soundings.");
+    fleet.append(ship, "\n\nSoundings.");
     fleet.insert_after(ship, "Tank 3: ", "NOT ");
     fleet.delete(base, "Tank 3: ");
     fleet.settle();
@@ -759,7 +759,7 @@ fn a_carried_delete_is_not_judged_by_a_preview() {
     fleet.delete(base, &" Snow.".repeat(9));
     fleet.settle();
     assert_eq!(fleet.text(base), "Log. Day 1. Snow.");
-    fleet.isolate(&[camp]);
+    fleet.isolate(&[camp, mate]);
     fleet.agree(base, Order::Revoke(vec![thief]));
     fleet.connect(&[camp, ship]);
     fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
@@ -770,7 +770,9 @@ fn a_carried_delete_is_not_judged_by_a_preview() {
     fleet.settle();
     fleet.heal();
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [(" Mine.".into(), Outcome::Refused), ("".into(), Exact)]);
+    let mut told = outcomes(&mut fleet, ship);
+    told.sort_by_key(|(text, _)| text.is_empty());
+    assert_eq!(told, [(" Mine.".into(), Outcome::Refused), ("".into(), Exact)]);
     fleet.assert_promises_kept();
 }
 

@@ -125,6 +125,9 @@ fn a_stranded_document_does_not_wait_behind_the_backlog_for_its_markers() {
         fleet.append(BASE, &draft);
         fleet.delete(BASE, &draft);
         fleet.settle();
+        // Another checkpoint has the draft compacted, so that no replay can stand in for a preview.
+        write(&mut fleet, BASE, "soundings", ".");
+        fleet.settle();
         let mut fleet = assert_comes_home_first(fleet, author, Fleet::LOG);
         assert!(fleet.counts().contains_key("preview"));
         assert_ends_well(fleet);

@@ -61,7 +61,8 @@ impl Export {
             let export = async { exporter.export(name, identity, &file?).await };
             export.await.with_context(|| format!("cannot export {name}"))
         });
-        finish_all("Exporting", "Exported", exports).await
+        let exported = finish_all("Exporting", "Exported", exports).await;
+        exported.and(crate::cli::conflicts::warn(peer, None).await)
     }
 }
 

@@ -4,8 +4,8 @@ use super::regions::Region;
 use super::{Change, Finding, Merged, Seal, Texts};
 use crate::cli::files::lines::Lines;
 use crate::cli::files::origins::{Origin, Origins};
-use crate::http::passage::Passage;
 use driftline_node::ids::{Ids, Patch};
+use driftline_node::passage::Passage;
 use std::ops::Range;
 
 /// Some of the document, and what takes its place.

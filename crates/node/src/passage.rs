@@ -1,6 +1,6 @@
 //! What an edit that was made to an older text says about its author's intent.
 
-use driftline_node::ids::Ids;
+use crate::ids::Ids;
 use driftline_protocol::api;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

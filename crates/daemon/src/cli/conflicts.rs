@@ -1,0 +1,120 @@
+//! `conflicts` lists the passages that people changed while they were apart, and settles them.
+
+use super::words::{count, harmless, list};
+use super::{Format, say};
+use crate::client::Client;
+use crate::http::conflicts::{Conflict, Settle, Settled, Side};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+
+/// How much of each wording a warning quotes.
+const QUOTED_CHARACTERS: usize = 40;
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Conflicts {
+    /// Only this document's
+    doc: Option<String>,
+    #[command(flatten)]
+    format: Format,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Say how a passage should read, for everyone
+    Settle {
+        /// As the list has it
+        id: String,
+        #[command(flatten)]
+        choice: Choice,
+    },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Choice {
+    /// Take the wording with this number
+    #[arg(long, value_name = "NUMBER")]
+    side: Option<usize>,
+    /// Put this in its place
+    #[arg(long, allow_hyphen_values = true)]
+    text: Option<String>,
+    /// Leave it as it reads
+    #[arg(long)]
+    keep: bool,
+}
+
+impl Conflicts {
+    pub async fn run(self, peer: &Client) -> Result<()> {
+        let all = fetch(peer, self.doc.as_deref()).await?;
+        let Some(Action::Settle { id, choice }) = self.action else {
+            return self.format.print(&all, |all| in_words(all));
+        };
+        let conflict = all.iter().find(|conflict| conflict.id == id);
+        let conflict =
+            conflict.context("no conflict has that id: it may be settled, or its passage may have changed")?;
+        let text = match choice.side {
+            Some(number) => {
+                let side = number.checked_sub(1).and_then(|at| conflict.sides.get(at));
+                let side = side.with_context(|| format!("it has {}", count(conflict.sides.len(), "wording")))?;
+                ensure!(!side.partial, "part of that wording has not got here; give all of it with --text");
+                Some(side.text.clone())
+            }
+            None => choice.text,
+        };
+        peer.post::<Settled>(&format!("/v1/conflicts/{id}/settle"), &Settle { text }).await?;
+        say(format!("Settled line {} of {}.", conflict.line, conflict.doc))
+    }
+}
+
+async fn fetch(peer: &Client, doc: Option<&str>) -> Result<Vec<Conflict>> {
+    let query = doc.map(|doc| format!("?doc={}", utf8_percent_encode(doc, NON_ALPHANUMERIC)));
+    peer.get(&format!("/v1/conflicts{}", query.unwrap_or_default())).await
+}
+
+/// Names each conflict of one document, or of all, on standard error. Plain text cannot show them.
+pub async fn warn(peer: &Client, doc: Option<&str>) -> Result<()> {
+    let all = fetch(peer, doc).await?;
+    for Conflict { doc, line, text, sides, .. } in &all {
+        let sides = Vec::from_iter(sides.iter().map(|side| format!("{} had {}", author_of(side), quoted(&side.text))));
+        let warning = format!("{doc} has a conflict in line {line}: it reads {}, but {}", quoted(text), list(&sides));
+        eprintln!("warning: {}", harmless(&warning));
+    }
+    if !all.is_empty() {
+        eprintln!("note: people changed the same passage while they were apart; see `driftline conflicts`");
+    }
+    Ok(())
+}
+
+fn author_of(side: &Side) -> &str {
+    if side.author.is_empty() { "someone" } else { &side.author }
+}
+
+fn quoted(text: &str) -> String {
+    let (start, is_cut) =
+        (String::from_iter(text.chars().take(QUOTED_CHARACTERS)), text.chars().count() > QUOTED_CHARACTERS);
+    if text.is_empty() { "nothing".into() } else { format!("\"{start}{}\"", if is_cut { "…" } else { "" }) }
+}
+
+fn in_words(all: &[Conflict]) -> String {
+    if all.is_empty() {
+        return "There are no conflicts.".into();
+    }
+    let indented = |text: &str| match text {
+        "" => "      (nothing)\n".into(),
+        _ => String::from_iter(text.lines().map(|line| format!("      {}\n", harmless(line)))),
+    };
+    let mut words = String::new();
+    for Conflict { id, doc, line, text, sides, .. } in all {
+        words += &format!("{id}  {}, line {line}\n  It reads:\n{}", harmless(doc), indented(text));
+        for (number, side) in (1..).zip(sides) {
+            let in_part = if side.partial { ", in part" } else { "" };
+            words += &format!("  {number}. {} had{in_part}:\n{}", harmless(author_of(side)), indented(&side.text));
+        }
+        words += "\n";
+    }
+    words + "Settle one on the page, or with `driftline conflicts settle ID --side NUMBER`, `--text TEXT` or `--keep`."
+}

@@ -1,0 +1,100 @@
+//! Passages that people changed while they were apart, and settling them.
+
+use super::{Answer, App, Body};
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use driftline_node::ids::Ids;
+use driftline_protocol::Conflicts;
+use driftline_protocol::api::{self, ConflictId, Rejection, Request};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// The same on every peer. It changes when the passage does.
+    pub id: String,
+    pub doc: String,
+    /// Where the passage begins.
+    pub position: usize,
+    /// The line that it begins in, from 1.
+    pub line: usize,
+    /// The passage as it reads now, which may be what nobody wrote.
+    pub text: String,
+    /// The character before it, by which it can be found in a later text. None at the start.
+    pub after: Option<Ids>,
+    /// The character that follows it. None at the end.
+    pub before: Option<Ids>,
+    /// One may be missing until its author's peer has heard of the conflict.
+    pub sides: Vec<Side>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Side {
+    /// The name of a peer. Empty if nothing says whose it is.
+    pub author: String,
+    /// How that peer had the whole passage. Empty if it had deleted it.
+    pub text: String,
+    /// Part of the wording has not got here, and `…` stands in its place.
+    pub partial: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Which {
+    /// Only this document's.
+    doc: Option<String>,
+}
+
+/// The conflicts that nobody has settled, by document and position
+#[utoipa::path(get, path = "/v1/conflicts", params(Which), responses((status = OK, body = [Conflict])))]
+pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Query<Which>) -> Answer<Vec<Conflict>> {
+    let conflicts = app.engine.inspect(move |node| {
+        let mut all = Conflicts(&mut node.peer).list(doc.as_deref())?;
+        all.sort_by(|a, b| a.0.cmp(&b.0));
+        let side = |api::Side { author, text, is_partial }| Side {
+            author: author.map(|author| node.name_of(author)).unwrap_or_default(),
+            text,
+            partial: is_partial,
+        };
+        let all = all.into_iter().map(|(doc, api::Conflict { id, position, line, text, after, before, sides })| {
+            let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
+            let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().map(side).collect());
+            Conflict { id, doc: doc.to_string(), position, line, text, after, before, sides }
+        });
+        Ok(all.collect())
+    });
+    conflicts.await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct Identified {
+    /// As the list has it.
+    id: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Settle {
+    /// Takes the place of the passage. Without it, that stays as it reads.
+    pub text: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Settled {
+    pub id: String,
+}
+
+/// Settle a conflict, for everyone. Answers once that is on disk
+#[utoipa::path(
+    post, path = "/v1/conflicts/{id}/settle", params(Identified), request_body = Settle,
+    responses((status = OK, body = Settled))
+)]
+pub(super) async fn settle(
+    State(app): State<App>,
+    Path(Identified { id }): Path<Identified>,
+    Body(Settle { text }): Body<Settle>,
+) -> Answer<Settled> {
+    let conflict = u64::from_str_radix(&id, 16).map(ConflictId).or(Err(Rejection::NoSuchConflict))?;
+    app.engine.request(Request::Settle { conflict, text }).await.map(|_| Json(Settled { id }))
+}

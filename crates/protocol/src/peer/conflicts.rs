@@ -1,0 +1,98 @@
+//! The peer's part in conflicts: it knows what is fresh and who is a shipmate, and whether a client may ask.
+
+use super::replica::Replica;
+use super::{Inspector, Peer};
+use crate::api::{Conflict, ConflictId, Rejection, Reply};
+use crate::change::DocId;
+use crate::clients::edit::{self, Draft};
+use crate::clients::retry::Attempt;
+use crate::seals::{self, Contact, Editor, Intent, Issuer, Settlement};
+use std::sync::Arc;
+
+/// What is to follow [`advance`].
+#[derive(PartialEq, Eq)]
+pub(super) enum Before {
+    /// Its client has not seen anything that this peer might change by itself just now.
+    Edit,
+    Commit,
+}
+
+/// Must come before each edit, and in each poll.
+pub(super) fn advance(peer: &mut Peer, before: Before) {
+    let Some(me) = peer.me().filter(|me| !me.standing.is_final()).map(|me| me.id) else { return };
+    let Peer { env, replica: Replica { documents, reports, recovery, seals, .. }, council, links, network, .. } = peer;
+    let Some(ledger) = council.ledger() else { return };
+    // A ship's crew keep each other fresh.
+    let voters = ledger.voters().iter().filter(|&&voter| voter == me || network.contact().contains(voter));
+    let is_cut_off = 2 * voters.count() <= ledger.voters().len();
+    let site_of = |peer| ledger.roster().get(peer).map(|member| &member.profile.site);
+    let is_certain = ledger.voters() == [me] && !reports.lapse.may_be_old();
+    let contact = |doc| match links.freshness(network) {
+        _ if is_certain => Contact::Certain,
+        Some(freshness) if !is_cut_off && freshness.is_fresh(doc) => Contact::Fresh,
+        _ => Contact::Stale,
+    };
+    let mut editor = Editor { env, documents, reports, recovery };
+    seals.author.advance(&mut editor, &mut seals.reviews, contact, |peer| site_of(peer) == site_of(me));
+    if before == Before::Commit {
+        let is_gateway = !links.iter().any(|link| link.upward && link.local && link.freshness(network).is_some());
+        seals
+            .stand_in
+            .advance(&mut editor, is_cut_off && is_gateway, |peer| peer != me && site_of(peer) == site_of(me));
+        seals.reviews.advance(&mut editor, &mut seals.author.kept, |doc| contact(doc) != Contact::Stale);
+    }
+}
+
+/// The edit, if one is needed, and the removal of the seals are in one commit.
+pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Result<Reply, Rejection> {
+    if peer.me().is_some_and(|me| me.standing.is_final()) {
+        return Err(Rejection::Revoked);
+    }
+    advance(peer, Before::Edit);
+    let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
+    let Settlement { doc, splice, lines } = seals.reader.settlement(env, documents, id, text)?;
+    if let Some(splice) = splice {
+        let revision = documents.catalog[doc].revision;
+        let (id, draft) = (format!("settle-{:016x}", revision.0), Draft::Patches(Some(revision), vec![splice]));
+        let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling };
+        edit::save(env, documents, reports, issuer, doc, Attempt { id, run: None }, draft)?;
+    }
+    seals::rewrite(&mut Editor { env, documents, reports, recovery }, doc, lines, &[]).map(|()| Reply::Done)
+}
+
+/// What an [`Inspector`] can say of conflicts.
+pub struct Conflicts<'a, 'peer>(pub &'a mut Inspector<'peer>);
+
+impl Conflicts<'_, '_> {
+    /// The conflicts that nobody has settled, in one document or in all that are listed, each with its document's name. It
+    /// loads those documents that have seals, and have changed since the last call.
+    pub fn list(&mut self, doc: Option<&str>) -> Result<Vec<(Arc<str>, Conflict)>, Rejection> {
+        let docs = match doc {
+            Some(name) => vec![self.0.1.readable(self.0.0, name)?],
+            None => self.0.may_list().map(|()| self.sealed_docs())?,
+        };
+        let Inspector(peer, lookup) = self.0;
+        let mut all = Vec::new();
+        for doc in docs {
+            let (name, Replica { documents, seals, .. }) = (lookup.label(peer, doc), &mut peer.replica);
+            all.extend(seals.reader.conflicts(&mut peer.env, documents, doc).map(|it| (name.clone(), it.clone())));
+        }
+        Ok(all)
+    }
+
+    /// How many there are. It loads only a few documents, so after a great many have changed it takes a few calls to be exact.
+    pub fn count(&mut self) -> usize {
+        let (docs, Inspector(peer, _)) = (self.sealed_docs(), &mut *self.0);
+        peer.replica.seals.reader.count(&mut peer.env, &mut peer.replica.documents, &docs)
+    }
+
+    fn sealed_docs(&self) -> Vec<DocId> {
+        let Inspector(peer, lookup) = &*self.0;
+        let mut docs = seals::sealed_docs(&peer.replica.documents);
+        if !docs.is_empty() {
+            let listed = lookup.listed(peer);
+            docs.retain(|doc| listed.binary_search(doc).is_ok());
+        }
+        docs
+    }
+}

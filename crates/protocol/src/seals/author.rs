@@ -1,0 +1,237 @@
+//! This peer as an author: sealing each edit, and publishing the seals of those that turn out to be late.
+
+use super::disputes;
+use super::kept::{Kept, UNCUT};
+use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
+use super::published::{self, Editor, Published, companion, look_at};
+use super::review::Reviews;
+use super::seal::{Demand, Seal};
+use super::sealing::{Sealed, Sealing};
+use super::text::Text;
+use crate::api::{Passage, Rejection, Revision};
+use crate::change::{Change, DocId};
+use crate::documents::{Documents, Patches};
+use crate::env::Env;
+use crate::identity::{PeerId, PeerSet};
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use crate::store::{Kind, Slot, Store};
+use crate::time::Time;
+use driftline_text::{Span, Splice};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each save writes all of its document's pending seals. If there are more, the older ones are published.
+const MOST_PENDING: usize = 200;
+
+/// What a client says of its edit.
+#[derive(Clone, Copy)]
+pub enum Intent<'a> {
+    /// Nothing.
+    Plain,
+    /// Its author worked on an older text, and meant these passages to read so.
+    Late(&'a [Passage]),
+    /// It settles a conflict. Another reader may be doing the same, so its seal is published at once.
+    Settling,
+}
+
+/// What makes a client's change, and seals it.
+pub struct Issuer<'a> {
+    pub recovery: &'a mut Recovery,
+    /// None for a hidden document, which has no seals.
+    pub author: Option<&'a mut Author>,
+    pub intent: Intent<'a>,
+}
+
+impl<'a> From<&'a mut Recovery> for Issuer<'a> {
+    fn from(recovery: &'a mut Recovery) -> Issuer<'a> {
+        Issuer { recovery, author: None, intent: Intent::Plain }
+    }
+}
+
+impl Issuer<'_> {
+    /// Like [`Recovery::issue`]. [`Author::advance`] must have seen the text as it is.
+    pub fn issue(
+        self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+        patches: Patches,
+        edit_id: &str,
+    ) -> Result<(Revision, Span), Rejection> {
+        let Issuer { recovery, author, intent } = self;
+        let Some(author) = author.filter(|_| !patches.splices.is_empty() || matches!(intent, Intent::Late(_))) else {
+            return recovery.issue(env, documents, reports, doc, patches, Some(edit_id));
+        };
+        author.issue(&mut Editor { env, documents, reports, recovery }, doc, patches, edit_id, intent)
+    }
+}
+
+#[derive(Default)]
+pub struct Author {
+    pending: BTreeMap<DocId, Pending>,
+    /// The seals of the document that is being typed in, and the revision of its companion.
+    last_read: Option<((DocId, Option<Revision>), Published)>,
+    pub kept: Kept,
+}
+
+impl Author {
+    pub fn open(env: &mut Env) -> Author {
+        let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
+        let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
+        Author { pending, last_read: None, kept: Kept::open(&mut env.store) }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.pending.values().flat_map(|pending| &pending.seals).map(Own::deadline).min().unwrap_or(Time::NEVER)
+    }
+
+    fn issue(
+        &mut self,
+        editor: &mut Editor,
+        doc: DocId,
+        patches: Patches,
+        edit_id: &str,
+        intent: Intent,
+    ) -> Result<(Revision, Span), Rejection> {
+        let Editor { env, documents, reports, recovery } = editor;
+        let key = (doc, companion(documents, doc).map(|it| documents.catalog[it].revision));
+        self.last_read.take_if(|(read, _)| *read != key);
+        let (_, read) = self.last_read.get_or_insert_with(|| (key, Published::read(env, documents, doc)));
+        let (lines, published) = read.counting(documents, doc);
+        let own = Vec::from_iter(self.pending.get(&doc).into_iter().flat_map(|it| &it.seals).map(|own| &own.seal));
+        let sealing = look_at(env, documents, doc, |text| Sealing::before(text, &patches.splices, &own, &published))?;
+        let due = if is_typing(&patches.splices) && matches!(intent, Intent::Plain) {
+            env.now + TYPING_PAUSE
+        } else {
+            env.now
+        };
+
+        let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(edit_id))?;
+
+        let seen = documents.shown(doc).index;
+        let sealed = look_at(env, documents, doc, |text| {
+            let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
+            let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
+            let as_meant = Vec::from_iter(checked.iter().flatten().cloned());
+            let mut sealed = sealing.after(text, ids, seen, &published, &as_meant);
+            sealed.new.extend(checked.into_iter().filter_map(Result::err));
+            sealed
+        });
+        let Ok(Sealed { new, continued, removed }) = sealed else { return Ok((revision, ids)) };
+        let pending = self.pending.entry(doc).or_default();
+        let continued = Vec::from_iter(continued.iter().rev().map(|&at| pending.seals.remove(at)));
+        let is_late = matches!(intent, Intent::Settling) || continued.iter().any(|own| own.is_late);
+        let mut disputed = Vec::new();
+        for mut seal in new {
+            match (&seal.demand, intent) {
+                (Demand::Disputed(_), Intent::Settling) => continue,
+                (Demand::Disputed(_), _) => {
+                    disputed.push(seal.brief());
+                    continue;
+                }
+                (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
+                _ => {}
+            }
+            pending.seals.push(Own::new(seal, env.now, due, is_late));
+        }
+        pending.seals.iter_mut().rev().skip(MOST_PENDING).for_each(|own| own.is_late = true);
+        (pending.revision, pending.typists) = (Some(revision), Some(PeerSet::default()));
+        pending.save(&mut env.store, doc);
+        publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
+        Ok((revision, ids))
+    }
+
+    pub fn forget(&mut self, store: &mut Store, doc: DocId) {
+        self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
+        self.kept.forget_all(store, doc);
+    }
+
+    /// The store has found damage in one of its slots.
+    pub fn mend(&self, store: &mut Store, slot: Slot) {
+        let _costs_only_wordings = store.close_holes(slot);
+        self.pending.get(&DocId(slot.number)).into_iter().for_each(|pending| pending.save(store, DocId(slot.number)));
+    }
+
+    /// The document has a new `change`, or else a new base.
+    pub fn note(&mut self, documents: &Documents, doc: DocId, change: Option<&Change>) {
+        let Some(pending) = self.pending.get_mut(&doc) else { return };
+        match (
+            change.map(Change::span).filter(|&ids| !documents.progress.newest().cut.covers(ids)),
+            &mut pending.typists,
+        ) {
+            (Some(ids), Some(typists)) => typists.insert(PeerId::author_of(ids.start.stream)),
+            _ => pending.typists = None,
+        }
+    }
+
+    /// Follows others' changes, publishes the late seals that are due, and lets the prompt ones go.
+    pub fn advance(
+        &mut self,
+        editor: &mut Editor,
+        reviews: &mut Reviews,
+        contact: impl Fn(DocId) -> Contact,
+        is_crew: impl Fn(PeerId) -> bool,
+    ) {
+        self.pending.retain(|&doc, pending| {
+            let Editor { env, documents, .. } = editor;
+            let (now, count) = (env.now, pending.seals.len());
+            if !documents.catalog.is_listed(doc) {
+                env.store.delete(Kind::Seals.slot(doc.0));
+                return false;
+            }
+            let contact = if documents.shows_old_copy(doc) { Contact::Stale } else { contact(doc) };
+            pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
+            let revision = documents.catalog[doc].revision;
+            if pending.revision.replace(revision) != Some(revision) {
+                let is_by_crew = pending.typists.replace(PeerSet::default()).is_some_and(|it| it.iter().all(&is_crew));
+                let follow = |text: Text| pending.seals.iter_mut().for_each(|own| own.follow(text, now, is_by_crew));
+                let _damage_changes_no_seal = look_at(env, documents, doc, follow);
+            }
+
+            let newest = documents.progress.newest();
+            let is_cut = |ids: Span| newest.cut.covers(documents.renames.current(ids));
+            let mut late = Vec::new();
+            for own in
+                pending.seals.extract_if(.., |it| if it.is_late { it.due <= now } else { is_cut(it.seal.edit.into()) })
+            {
+                // Only the first of an author's entries in a row can be run into.
+                let Seal { demand, passage, .. } = &own.seal;
+                let is_own_entry = |ids: Span| ids.start.stream == own.seal.edit.stream && !is_cut(ids);
+                let goes_on =
+                    *demand == Demand::Appended && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
+                if own.is_late && !(goes_on && passage.ends_its_line()) {
+                    env.counts.bump("seal published");
+                    late.push(own.seal.brief());
+                }
+                let cut = if own.is_late { UNCUT } else { newest.index };
+                self.kept.keep(env, doc, own.into_wording(), cut);
+            }
+            if pending.seals.len() < count || count == 0 {
+                pending.save(&mut env.store, doc);
+                // A rival's seal may have come while these were pending.
+                companion(documents, doc).into_iter().for_each(|_| reviews.note(doc, now));
+            }
+            publish(editor, doc, BTreeSet::new(), &late);
+            !pending.seals.is_empty()
+        });
+        self.last_read.take_if(|((doc, _), _)| !self.pending.contains_key(doc));
+        self.kept.tidy(editor.env, editor.documents);
+    }
+}
+
+/// A companion that is damaged or full must not hold up its document.
+fn publish(editor: &mut Editor, doc: DocId, remove: BTreeSet<driftline_text::Id>, add: &[Seal]) {
+    if published::rewrite(editor, doc, remove, add).is_err() {
+        editor.env.counts.bump("seal not written");
+    }
+}
+
+/// Whether more keys are likely to follow. A slow disk makes one edit of a few.
+fn is_typing(splices: &[Splice]) -> bool {
+    const FEW_KEYS: usize = 3;
+    let (deleted, inserted) = splices.iter().fold((0, 0), |(deleted, inserted), splice| {
+        (deleted + splice.deleted, inserted + splice.inserted.chars().take(FEW_KEYS + 1).count())
+    });
+    deleted.min(inserted) == 0 && deleted + inserted <= FEW_KEYS
+}

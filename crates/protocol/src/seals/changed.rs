@@ -1,0 +1,55 @@
+//! Which stretches of a text an edit replaces.
+
+use super::text::touch;
+use driftline_text::Splice;
+use std::ops::Range;
+
+/// One place that an edit changes, in the text before it and in the text after.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+/// From left to right. No two touch.
+pub struct Changed(pub Vec<Stretch>);
+
+impl Changed {
+    pub fn by(splices: &[Splice]) -> Changed {
+        let mut all = Vec::<Stretch>::new();
+        for Splice { position, deleted, inserted } in splices {
+            let (mut new, added) = (*position..position + deleted, inserted.chars().count());
+            if new.is_empty() && added == 0 {
+                continue;
+            }
+            let met =
+                all.partition_point(|it| it.new.end < new.start)..all.partition_point(|it| it.new.start <= new.end);
+            if !met.is_empty() {
+                new = new.start.min(all[met.start].new.start)..new.end.max(all[met.end - 1].new.end);
+            }
+            let to_old = |at: usize, past: usize| all[..past].last().map_or(at, |it| at - it.new.end + it.old.end);
+            let old = to_old(new.start, met.start)..to_old(new.end, met.end);
+            for later in &mut all[met.end..] {
+                later.new = later.new.start + added - deleted..later.new.end + added - deleted;
+            }
+            all.splice(met, [Stretch { old, new: new.start..new.end + added - deleted }]);
+        }
+        Changed(all)
+    }
+
+    /// Those that touch this range of the old text.
+    pub fn touching(&self, range: &Range<usize>) -> &[Stretch] {
+        let rest = &self.0[self.0.partition_point(|it| it.old.end < range.start)..];
+        &rest[..rest.partition_point(|it| touch(&it.old, range))]
+    }
+
+    /// A range of the old text together with the stretches that touch it, before the edit and after.
+    pub fn around(&self, range: Range<usize>) -> Stretch {
+        let touching = self.touching(&range);
+        let start = touching.first().map_or(range.start, |it| it.old.start.min(range.start));
+        let end = touching.last().map_or(range.end, |it| it.old.end.max(range.end));
+        let to_new = |at: usize, past: usize| self.0[..past].last().map_or(at, |it| at - it.old.end + it.new.end);
+        let before = self.0.partition_point(|it| it.old.end < range.start);
+        Stretch { old: start..end, new: to_new(start, before)..to_new(end, before + touching.len()) }
+    }
+}

@@ -1,0 +1,78 @@
+//! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
+
+use super::seal::{Demand, Seal, Verdict};
+use super::text::{Text, touch};
+use super::wording::{self, Wording};
+use crate::api::Side;
+use crate::identity::PeerId;
+use driftline_text::Version;
+use std::ops::Range;
+
+/// Broken seals that touch each other, with the answers to them.
+pub struct Clash {
+    pub extent: Range<usize>,
+    /// Their places in the list that was judged, in order.
+    pub seals: Vec<usize>,
+}
+
+/// From left to right.
+pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
+    let mut parts = Vec::from_iter(seals.iter().enumerate().filter_map(|(at, seal)| match seal.judge(text) {
+        Verdict::Broken(extent) => Some((extent, at)),
+        Verdict::Intact(extent) if seal.is_answer => Some((extent, at)),
+        _ => None,
+    }));
+    parts.sort_by_key(|(extent, _)| extent.start);
+    let mut clashes = Vec::<Clash>::new();
+    for (extent, at) in parts {
+        match clashes.last_mut().filter(|last| touch(&last.extent, &extent)) {
+            Some(last) => {
+                last.extent.end = last.extent.end.max(extent.end);
+                last.seals.push(at);
+            }
+            None => clashes.push(Clash { extent, seals: vec![at] }),
+        }
+    }
+    clashes.retain(|clash| clash.seals.iter().any(|&at| !seals[at].is_answer));
+    clashes.iter_mut().for_each(|clash| clash.seals.sort_unstable());
+    clashes
+}
+
+impl Clash {
+    /// Each author's wording for all of its extent, in the order in which they were published.
+    pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
+        let seals = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
+        let (mut sides, mut authors) = (Vec::new(), Vec::new());
+        for seal in &seals {
+            if let (Demand::Disputed(disputed), Verdict::Broken(replaces)) = (&seal.demand, seal.judge(text)) {
+                for Side { author, text: words, is_partial } in disputed.iter().cloned() {
+                    let wording = vec![Wording { replaces: replaces.clone(), text: words, is_partial }];
+                    sides.push((author, wording::join(text, wording, self.extent.clone(), &Version::default())));
+                }
+            } else if !authors.contains(&seal.author()) {
+                authors.push(seal.author());
+                sides.push((Some(seal.author()), self.wording_of(text, &seals, seal.author())));
+            }
+        }
+        let mut distinct = Vec::new();
+        for (author, Wording { text, is_partial, .. }) in sides {
+            let side = Side { author, text, is_partial };
+            if !distinct.contains(&side) {
+                distinct.push(side);
+            }
+        }
+        distinct
+    }
+
+    fn wording_of(&self, text: Text, seals: &[&Seal], author: PeerId) -> Wording {
+        let undisputed = seals.iter().rev().filter(|seal| !matches!(seal.demand, Demand::Disputed(_)));
+        let (mut own, others): (Vec<&Seal>, Vec<&Seal>) = undisputed.partition(|seal| seal.author() == author);
+        // An answer says most, and the newest has the author's earlier edits in it.
+        own.sort_by_key(|seal| !seal.is_answer);
+        let known = Version::from_iter(own.iter().flat_map(|seal| seal.all_runs()).map(|run| run.ids));
+        let unseen = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
+        let unseen = unseen.flat_map(|seal| seal.passage.added()).collect();
+        let wordings = own.iter().filter_map(|seal| wording::of_seal(text, seal, &self.extent));
+        wording::join(text, wordings.collect(), self.extent.clone(), &unseen)
+    }
+}

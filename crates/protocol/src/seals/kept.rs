@@ -1,0 +1,140 @@
+//! This peer's own wordings of the last month, on its disk alone.
+//!
+//! A prompt edit publishes nothing. If a late one turns out to have crossed it, this is where its side of the conflict
+//! comes from. Losing any of it costs only that: the conflict shows all the same.
+
+use super::line;
+use super::seal::{Demand, Seal};
+use crate::change::{DocId, Index};
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::store::{Kind, Store};
+use crate::time::Wall;
+use driftline_text::Id;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const DAY_SECONDS: u64 = 24 * 3600;
+const KEPT_SECONDS: u64 = 30 * DAY_SECONDS;
+/// When a document has twice as many, only the newest of them stay.
+const MOST_IN_A_DOCUMENT: usize = 1000;
+/// Stands for the checkpoint of an edit that none has yet.
+pub const UNCUT: Index = Index(u64::MAX);
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    at: Wall,
+    /// A checkpoint that has its edit.
+    cut: Index,
+    line: String,
+}
+
+/// What is in memory of one document's entries.
+struct Summary {
+    count: usize,
+    oldest: Wall,
+    newest_cut: Index,
+    /// The last edit that no checkpoint had.
+    uncut: Option<Id>,
+}
+
+#[derive(Default)]
+pub struct Kept {
+    docs: BTreeMap<DocId, Summary>,
+    tidied_at: Index,
+}
+
+impl Kept {
+    pub fn open(store: &mut Store) -> Kept {
+        let mut kept = Kept::default();
+        for doc in store.numbers(Kind::Wordings).into_iter().map(DocId) {
+            entries(store, doc).iter().for_each(|entry| kept.count(doc, entry));
+        }
+        kept
+    }
+
+    /// A log's entries are not kept, since they are many and others may stand beside them.
+    pub fn keep(&mut self, env: &mut Env, doc: DocId, mut seal: Seal, cut: Index) {
+        if !matches!(seal.demand, Demand::Appended | Demand::Disputed(_)) {
+            seal.is_answer = true;
+            self.push(&mut env.store, doc, &Entry { at: env.wall, cut, line: line::write(&seal) });
+        }
+    }
+
+    /// Whether any is of an edit that this checkpoint may lack.
+    pub fn has_after(&self, doc: DocId, checkpoint: Index) -> bool {
+        self.docs.get(&doc).is_some_and(|summary| summary.newest_cut > checkpoint)
+    }
+
+    /// Those, oldest first, each as an answer and with a checkpoint that has its edit.
+    pub fn after(&self, store: &mut Store, doc: DocId, checkpoint: Index) -> Vec<(Index, Seal)> {
+        let all = if self.has_after(doc, checkpoint) { entries(store, doc) } else { Vec::new() };
+        all.iter().filter(|it| it.cut > checkpoint).filter_map(|it| Some((it.cut, line::read(&it.line)?))).collect()
+    }
+
+    /// These have been published, and must not raise their conflict again once it is settled.
+    pub fn forget(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
+        let lines =
+            BTreeSet::from_iter(published.iter().map(|it| line::write(&Seal { is_answer: true, ..it.clone() })));
+        if !lines.is_empty() {
+            self.rewrite(store, doc, |entry| !lines.contains(&entry.line));
+        }
+    }
+
+    pub fn forget_all(&mut self, store: &mut Store, doc: DocId) {
+        self.docs.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Wordings.slot(doc.0)));
+    }
+
+    /// Once for each checkpoint, notes the edits that it has, and drops what is too old or too much.
+    pub fn tidy(&mut self, env: &mut Env, documents: &Documents) {
+        let newest = documents.progress.newest();
+        if std::mem::replace(&mut self.tidied_at, newest.index) == newest.index {
+            return;
+        }
+        let now = env.wall;
+        let age = |at: Wall| now.unix_seconds.saturating_sub(at.unix_seconds);
+        let is_cut =
+            |it: &Summary| it.uncut.is_some_and(|edit| newest.cut.covers(documents.renames.current(edit.into())));
+        let due = self.docs.iter().filter(|(_, it)| is_cut(it) || age(it.oldest) > KEPT_SECONDS + DAY_SECONDS);
+        for (doc, is_cut) in Vec::from_iter(due.map(|(&doc, summary)| (doc, is_cut(summary)))) {
+            self.rewrite(&mut env.store, doc, |entry| {
+                entry.cut = if is_cut { entry.cut.min(newest.index) } else { entry.cut };
+                age(entry.at) <= KEPT_SECONDS
+            });
+        }
+    }
+
+    fn push(&mut self, store: &mut Store, doc: DocId, entry: &Entry) {
+        store.push(Kind::Wordings.slot(doc.0), entry);
+        self.count(doc, entry);
+        if self.docs[&doc].count >= 2 * MOST_IN_A_DOCUMENT {
+            self.rewrite(store, doc, |_| true);
+        }
+    }
+
+    fn count(&mut self, doc: DocId, entry: &Entry) {
+        let none = Summary { count: 0, oldest: entry.at, newest_cut: entry.cut, uncut: None };
+        let summary = self.docs.entry(doc).or_insert(none);
+        (summary.count, summary.newest_cut) = (summary.count + 1, summary.newest_cut.max(entry.cut));
+        if entry.cut == UNCUT {
+            summary.uncut = line::read(&entry.line).map(|seal| seal.edit);
+        }
+    }
+
+    fn rewrite(&mut self, store: &mut Store, doc: DocId, stays: impl FnMut(&mut Entry) -> bool) {
+        let mut all = entries(store, doc);
+        all.retain_mut(stays);
+        self.docs.remove(&doc);
+        store.delete(Kind::Wordings.slot(doc.0));
+        all[all.len().saturating_sub(MOST_IN_A_DOCUMENT)..].iter().for_each(|entry| self.push(store, doc, entry));
+    }
+}
+
+fn entries(store: &mut Store, doc: DocId) -> Vec<Entry> {
+    let slot = Kind::Wordings.slot(doc.0);
+    let all = store.load_each(slot);
+    if all.iter().any(Result::is_err) {
+        let _costs_only_wordings = store.close_holes(slot);
+    }
+    all.into_iter().flatten().collect()
+}

@@ -1,0 +1,37 @@
+//! Conflicts: passages that people changed while they were apart.
+//!
+//! Merging keeps every character, so "45" made "55" at sea and "48" ashore reads "58". An author who may be out of date
+//! therefore writes down how the passage should read. That is a *seal*, and it travels as a line of the document's hidden
+//! companion. Every reader holds the seals against the text, and those that are broken are the conflicts.
+//!
+//! If two edits cross, either both are prompt, which is live typing, or one of them is sealed. And whoever has seen a seal
+//! removes it before editing under it. So a seal is broken just when its passage has met an edit from someone who was apart.
+//! `docs/conflicts.md` has the rules.
+
+mod answers;
+mod author;
+mod changed;
+mod conflicts;
+mod disputes;
+mod kept;
+mod line;
+mod passage;
+mod pending;
+mod published;
+mod reader;
+mod review;
+mod seal;
+mod sealing;
+mod stand_in;
+mod state;
+#[cfg(test)]
+mod tests;
+mod text;
+mod wording;
+
+pub use author::{Intent, Issuer};
+pub use disputes::carry_over;
+pub use pending::Contact;
+pub use published::{Editor, rewrite};
+pub use reader::{Settlement, sealed_docs};
+pub use state::Seals;

@@ -1,0 +1,152 @@
+//! A stretch of text as one author had it, character by character.
+
+use super::text::{Text, hull};
+use driftline_text::{Span, Version};
+use std::ops::Range;
+
+/// The text of a longer run is not copied. It is read from the document, for as long as it stands there.
+const LONGEST_COPIED: u64 = 400;
+
+/// How a character came to be in a passage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// It was there before.
+    Found,
+    /// The author typed it, and edited its word afterwards. Another may have seen the one and not the other.
+    Typed,
+    /// The author put its run in at once. Whoever changes the inside of that has seen all of it, and is no rival.
+    Pasted,
+}
+
+/// The characters that an author has added. Any others were found.
+#[derive(Default)]
+pub struct Origins {
+    pub typed: Version,
+    /// Those that are in both count as typed.
+    pub pasted: Version,
+}
+
+impl Origins {
+    pub fn add(&mut self, passage: &Passage) {
+        for run in &passage.runs {
+            match run.origin {
+                Origin::Found => {}
+                Origin::Typed => self.typed.insert(run.ids),
+                Origin::Pasted => self.pasted.insert(run.ids),
+            }
+        }
+    }
+
+    /// The origin of the first of `ids`, and how many share it.
+    fn at_start_of(&self, ids: Span) -> (Origin, u64) {
+        let (first, mut len) = (ids.start.counter, ids.len);
+        for (version, origin) in [(&self.typed, Origin::Typed), (&self.pasted, Origin::Pasted)] {
+            let ranges = version.ranges(ids.start.stream);
+            match ranges.get(ranges.partition_point(|range| range.end <= first)) {
+                Some(range) if range.start <= first => return (origin, len.min(range.end - first)),
+                Some(range) => len = len.min(range.start - first),
+                None => {}
+            }
+        }
+        (Origin::Found, len)
+    }
+}
+
+/// Characters that stood side by side, and have consecutive ids.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub ids: Span,
+    pub origin: Origin,
+    /// One character for each id.
+    pub text: Option<String>,
+}
+
+impl Run {
+    /// The runs of `range`.
+    pub fn all_in(text: Text, range: Range<usize>, origins: &Origins) -> Vec<Run> {
+        let (mut runs, mut at) = (Vec::new(), range.start);
+        for mut rest in text.ids(range) {
+            while rest.len > 0 {
+                let (origin, len) = origins.at_start_of(rest);
+                let copy = (len <= LONGEST_COPIED).then(|| text.slice(at..at + len as usize));
+                runs.push(Run { ids: Span { len, ..rest }, origin, text: copy });
+                (rest, at) = (Span { start: rest.start.plus(len), len: rest.len - len }, at + len as usize);
+            }
+        }
+        runs
+    }
+
+    pub fn is_added(&self) -> bool {
+        self.origin != Origin::Found
+    }
+}
+
+/// Some runs, and the character on each side of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Passage {
+    /// None at the start of the text.
+    pub left: Option<Run>,
+    pub runs: Vec<Run>,
+    /// None at its end.
+    pub right: Option<Run>,
+}
+
+impl Passage {
+    pub fn of(text: Text, range: Range<usize>, origins: &Origins) -> Passage {
+        let neighbour = |at: usize| Run::all_in(text, at..at + 1, &Origins::default()).pop();
+        let (left, right) = (range.start.checked_sub(1).and_then(neighbour), neighbour(range.end));
+        Passage { left, runs: Run::all_in(text, range, origins), right }
+    }
+
+    /// From left to right, with its neighbours.
+    pub fn all_runs(&self) -> impl Iterator<Item = &Run> {
+        self.left.iter().chain(&self.runs).chain(&self.right)
+    }
+
+    pub fn added(&self) -> impl Iterator<Item = Span> {
+        self.runs.iter().filter(|run| run.is_added()).map(|run| run.ids)
+    }
+
+    /// False if that cannot be told.
+    pub fn ends_its_line(&self) -> bool {
+        self.runs.last().and_then(|run| run.text.as_ref()).is_some_and(|text| text.ends_with('\n'))
+    }
+
+    /// The position after its left neighbour, unless that is deleted.
+    pub fn start(&self, text: Text) -> Option<usize> {
+        self.left.as_ref().map_or(Some(0), |left| Some(text.position(left.ids.start)? + 1))
+    }
+
+    /// The position of its right neighbour, if it has one that is live.
+    pub fn end(&self, text: Text) -> Option<usize> {
+        text.position(self.right.as_ref()?.ids.start)
+    }
+
+    /// From the first to the last of its own characters that are live.
+    pub fn remains(&self, text: Text) -> Option<Range<usize>> {
+        hull(self.runs.iter().flat_map(|run| text.stretches(run.ids)))
+    }
+
+    /// What is left of it, with all that has come between its neighbours. None if nothing holds its place.
+    pub fn place(&self, text: Text) -> Option<Range<usize>> {
+        let is_whole_text = self.all_runs().next().is_none();
+        let start = self.start(text).filter(|_| self.left.is_some() || is_whole_text);
+        let place = hull([start, self.end(text)].into_iter().flatten().map(|at| at..at).chain(self.remains(text)))?;
+        Some(if self.left.is_none() { 0..place.end } else { place })
+    }
+}
+
+/// Whether `runs` all stand, in order and with nothing between them, from `start` on if that is given.
+pub fn stand_in_a_row<'a>(text: Text, runs: impl IntoIterator<Item = &'a Run>, start: Option<usize>) -> bool {
+    let mut next = start;
+    runs.into_iter().all(|Run { ids, origin, .. }| {
+        if *origin == Origin::Pasted {
+            let follows = next.zip(text.position(ids.start)).is_none_or(|(next, first)| next == first);
+            next = text.position(ids.start.plus(ids.len - 1)).map(|last| last + 1);
+            return follows;
+        }
+        let stretches = text.stretches(*ids);
+        stretches.iter().map(|stretch| stretch.len() as u64).sum::<u64>() == ids.len
+            && stretches.iter().all(|stretch| next.replace(stretch.end).is_none_or(|next| next == stretch.start))
+    })
+}

@@ -1,0 +1,84 @@
+//! The seals that every peer has: one line each, in the document's hidden companion.
+
+use super::line;
+use super::seal::Seal;
+use super::text::{LiveIndex, Text};
+use crate::api::Rejection;
+use crate::change::DocId;
+use crate::documents::{self, Documents, shows};
+use crate::env::Env;
+use crate::hidden;
+use crate::naming::seals_of;
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use driftline_text::Id;
+use std::collections::BTreeSet;
+
+/// What it takes to make a change.
+pub struct Editor<'a> {
+    pub env: &'a mut Env,
+    pub documents: &'a mut Documents,
+    pub reports: &'a mut Reports,
+    pub recovery: &'a mut Recovery,
+}
+
+/// One document's seals, each with the first id of its line.
+#[derive(Default)]
+pub struct Published(pub Vec<(Id, Seal)>);
+
+impl Published {
+    /// A companion that is damaged has none until it is mended.
+    pub fn read(env: &mut Env, documents: &mut Documents, doc: DocId) -> Published {
+        let lines = companion(documents, doc).and_then(|it| hidden::lines(env, documents, it).ok()).unwrap_or_default();
+        Published(lines.iter().filter_map(|it| Some((it.id, line::read(&it.text)?))).collect())
+    }
+
+    /// The lines and seals whose edits the document shows.
+    pub fn counting(&self, documents: &Documents, doc: DocId) -> (Vec<Id>, Vec<&Seal>) {
+        self.0
+            .iter()
+            .filter(|(_, seal)| shows(documents, doc, seal.edit.into()))
+            .map(|(line, seal)| (*line, seal))
+            .unzip()
+    }
+}
+
+pub fn companion(documents: &Documents, doc: DocId) -> Option<DocId> {
+    documents.catalog.find(&seals_of(documents.name(doc)))
+}
+
+/// Deletes some lines and adds others, in one change if they fit.
+pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Seal]) -> Result<(), Rejection> {
+    if remove.is_empty() && add.is_empty() {
+        return Ok(());
+    }
+    let Editor { env, documents, reports, recovery } = editor;
+    let companion = documents.catalog.intern(env, &seals_of(documents.name(doc)));
+    let lines = Vec::from_iter(add.iter().map(line::write));
+    match hidden::rewrite(env, documents, reports, recovery, companion, |line| remove.contains(&line.id), &lines) {
+        Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
+            let (first, second) = add.split_at(add.len().div_ceil(2));
+            let (some, rest) = (remove.iter().take(remove.len() / 2), remove.iter().skip(remove.len() / 2));
+            rewrite(editor, doc, some.copied().collect(), first).and(rewrite(
+                editor,
+                doc,
+                rest.copied().collect(),
+                second,
+            ))
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Looks at the visible copy without keeping a view for it.
+pub fn look_at<T>(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    look: impl FnOnce(Text) -> T,
+) -> Result<T, Rejection> {
+    let renames = documents.renames.clone();
+    documents::look_at(env, documents, doc, |document| {
+        look(Text { document, renames: &renames, index: Some(&LiveIndex::default()) })
+    })
+}

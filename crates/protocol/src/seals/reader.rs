@@ -1,0 +1,166 @@
+//! Conflicts as clients see them: listing them, and finding what it takes to settle one.
+
+use super::conflicts;
+use super::published::{Published, companion, look_at};
+use super::seal::Seal;
+use super::text::{Text, common_words};
+use crate::api::{Conflict, ConflictId, Rejection, Revision};
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::naming::sealed_by;
+use driftline_text::{Id, Splice};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// How many conflicts are remembered after they have gone.
+const MOST_REMEMBERED: usize = 256;
+const MOST_LOADED_TO_COUNT: usize = 32;
+
+/// What it takes to settle a conflict.
+pub struct Settlement {
+    pub doc: DocId,
+    /// None if the passage reads as it should.
+    pub splice: Option<Splice>,
+    /// Of its seals.
+    pub lines: BTreeSet<Id>,
+}
+
+struct Found {
+    /// Of the document and its companion. None if a seal is waiting for its edit.
+    revisions: Option<[Revision; 2]>,
+    conflicts: Vec<(Conflict, BTreeSet<Id>)>,
+}
+
+/// Remembers what it has found, so that only a document which has seals and has changed is loaded.
+#[derive(Default)]
+pub struct Reader {
+    found: BTreeMap<DocId, Found>,
+    /// Conflicts that were listed and are no longer, each with its neighbours.
+    gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
+    last_counted: Option<DocId>,
+}
+
+/// The documents that may have seals.
+pub fn sealed_docs(documents: &Documents) -> Vec<DocId> {
+    let companions = documents.catalog.iter().filter(|(_, meta)| meta.base.live_bytes > 0 || !meta.is_clean());
+    let companions = companions
+        .map(|(doc, _)| doc)
+        .chain(documents.stranded.docs())
+        .chain(documents.previews.iter().map(|(doc, _)| doc));
+    let docs = companions.filter_map(|it| documents.catalog.find(sealed_by(documents.name(it))?));
+    BTreeSet::from_iter(docs.filter(|&doc| documents.catalog[doc].exists())).into_iter().collect()
+}
+
+impl Reader {
+    /// From left to right. A damaged document has none.
+    pub fn conflicts(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+    ) -> impl Iterator<Item = &Conflict> {
+        self.look(env, documents, doc).iter().map(|(conflict, _)| conflict)
+    }
+
+    /// With no `wording`, the passage stays as it reads. One that has just been settled alike needs nothing more.
+    pub fn settlement(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        id: ConflictId,
+        wording: Option<&str>,
+    ) -> Result<Settlement, Rejection> {
+        for doc in BTreeSet::from_iter(sealed_docs(documents).into_iter().chain(self.found.keys().copied())) {
+            if let Some((conflict, lines)) = self.look(env, documents, doc).iter().find(|(it, _)| it.id == id) {
+                let splice =
+                    wording.filter(|&wording| wording != conflict.text).map(|wording| replace(conflict, wording));
+                return Ok(Settlement { doc, splice, lines: lines.clone() });
+            }
+        }
+        let &(_, doc, [after, before]) = self.gone.iter().find(|it| it.0 == id).ok_or(Rejection::NoSuchConflict)?;
+        let passage = look_at(env, documents, doc, |text| {
+            let start = after.map_or(Some(0), |after| Some(text.position(after)? + 1))?;
+            let end = before.map_or(Some(text.len()), |before| text.position(before))?;
+            wording.is_none_or(|wording| wording == text.slice(start..end)).then_some(start..end)
+        })?;
+        let passage = passage.ok_or(Rejection::NoSuchConflict)?;
+        let is_there =
+            |it: &Conflict| it.position <= passage.end && passage.start <= it.position + it.text.chars().count();
+        match self.conflicts(env, documents, doc).any(is_there) {
+            true => Err(Rejection::NoSuchConflict),
+            false => Ok(Settlement { doc, splice: None, lines: BTreeSet::new() }),
+        }
+    }
+
+    /// How many conflicts `docs` have. Each call looks anew at only a few, and goes on where the last one stopped.
+    pub fn count(&mut self, env: &mut Env, documents: &mut Documents, docs: &[DocId]) -> usize {
+        let (done, next) = docs.split_at(docs.partition_point(|&doc| Some(doc) <= self.last_counted));
+        let stale = next.iter().chain(done).filter(|&&doc| !self.is_current(documents, doc));
+        for &doc in Vec::from_iter(stale.take(MOST_LOADED_TO_COUNT)) {
+            self.look(env, documents, doc);
+            self.last_counted = Some(doc);
+        }
+        docs.iter().filter_map(|doc| self.found.get(doc)).map(|found| found.conflicts.len()).sum()
+    }
+
+    fn is_current(&self, documents: &Documents, doc: DocId) -> bool {
+        self.found.get(&doc).and_then(|found| found.revisions) == revisions(documents, doc)
+    }
+
+    fn look(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> &[(Conflict, BTreeSet<Id>)] {
+        if !self.is_current(documents, doc) {
+            let (published, identity) = (Published::read(env, documents, doc), documents.name(doc).clone());
+            let (lines, seals) = published.counting(documents, doc);
+            let conflicts = match seals.is_empty() {
+                true => Vec::new(),
+                false => {
+                    look_at(env, documents, doc, |text| describe(text, &identity, &lines, &seals)).unwrap_or_default()
+                }
+            };
+            let ids = BTreeSet::from_iter(conflicts.iter().map(|(conflict, _)| conflict.id));
+            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.0.len());
+            let earlier =
+                self.found.insert(doc, Found { revisions, conflicts }).into_iter().flat_map(|it| it.conflicts);
+            let gone = earlier.filter(|(it, _)| !ids.contains(&it.id));
+            self.gone.extend(gone.map(|(it, _)| (it.id, doc, [it.after, it.before])));
+            self.gone.drain(..self.gone.len().saturating_sub(MOST_REMEMBERED));
+        }
+        self.found.get(&doc).map_or(&[], |found| &found.conflicts)
+    }
+}
+
+/// Of a document and its companion, if it has one.
+fn revisions(documents: &Documents, doc: DocId) -> Option<[Revision; 2]> {
+    Some([doc, companion(documents, doc)?].map(|doc| documents.catalog[doc].revision))
+}
+
+/// Each conflict, with the `lines` of its seals.
+fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(Conflict, BTreeSet<Id>)> {
+    let id_at = |at: usize| text.ids(at..at + 1).pop().map(|ids| ids.start);
+    let (mut all, mut counted, mut line) = (Vec::new(), 0, 1);
+    for clash in conflicts::find(text, seals) {
+        let (position, words) = (clash.extent.start, text.slice(clash.extent.clone()));
+        line += text.slice(std::mem::replace(&mut counted, position)..position).matches('\n').count();
+        let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
+        let (id, sides) = (id_of(identity, [after, before], &words), clash.sides(text, seals));
+        let lines = clash.seals.iter().map(|&at| lines[at]).collect();
+        all.push((Conflict { id, position, line, text: words, after, before, sides }, lines));
+    }
+    all
+}
+
+/// It changes with the passage, so that nobody replaces text that they have not seen.
+fn id_of(identity: &str, neighbours: [Option<Id>; 2], text: &str) -> ConflictId {
+    let hash = blake3::hash(&crate::store::encode(&(identity, neighbours, text)));
+    ConflictId(u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+}
+
+/// Whole words are replaced, so that two different settlements cannot mix their letters.
+fn replace(conflict: &Conflict, wording: &str) -> Splice {
+    let (text, (head, tail)) = (&conflict.text, common_words(&conflict.text, wording));
+    Splice {
+        position: conflict.position + text[..head].chars().count(),
+        deleted: text[head..text.len() - tail].chars().count(),
+        inserted: wording[head..wording.len() - tail].into(),
+    }
+}

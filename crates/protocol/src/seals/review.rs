@@ -1,0 +1,127 @@
+//! What an author does when a document's published seals change: it answers conflicts, and removes its seals once they
+//! have served.
+//!
+//! An intact seal may go five minutes after a checkpoint has its edit. Any rival that comes after that is late, and brings a
+//! seal of its own.
+
+use super::kept::Kept;
+use super::published::{self, Editor, Published, look_at};
+use super::seal::Seal;
+use super::{answers, conflicts};
+use crate::change::DocId;
+use crate::documents::shows;
+use crate::time::Time;
+use driftline_text::Id;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Lets an edit that follows its seal arrive, and a burst of seals share one review.
+const SOON: Duration = Duration::from_secs(1);
+/// A review checks every seal, so a document that has many is reviewed less often.
+const PAUSE_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
+const LATER: Duration = Duration::from_secs(30);
+const SERVED_AFTER: Duration = Duration::from_secs(300);
+
+struct Review {
+    due: Time,
+    /// When the companion last changed.
+    changed: Time,
+    /// This peer's lines whose edits a checkpoint has, and since when it has known that.
+    cut: BTreeMap<Id, Time>,
+}
+
+#[derive(Default)]
+pub struct Reviews {
+    docs: BTreeMap<DocId, Review>,
+    rests_until: BTreeMap<DocId, Time>,
+    /// No review is due before this.
+    next: Time,
+}
+
+impl Reviews {
+    /// The seals of `doc` have changed.
+    pub fn note(&mut self, doc: DocId, now: Time) {
+        let due = self.rests_until.get(&doc).map_or(now + SOON, |&until| until.max(now + SOON));
+        let review = self.docs.entry(doc).or_insert(Review { due: Time::NEVER, changed: now, cut: BTreeMap::new() });
+        (review.due, review.changed) = (review.due.min(due), now);
+        self.next = self.next.min(review.due);
+    }
+
+    pub fn forget(&mut self, doc: DocId) {
+        self.docs.remove(&doc);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next
+    }
+
+    /// Does one review if any is due, since each may load a document.
+    pub fn advance(&mut self, editor: &mut Editor, kept: &mut Kept, is_fresh: impl Fn(DocId) -> bool) {
+        let now = editor.env.now;
+        if self.next > now {
+            return;
+        }
+        if let Some((&doc, review)) = self.docs.iter_mut().find(|(_, review)| review.due <= now) {
+            let published = Published::read(editor.env, editor.documents, doc);
+            let rests_until = now + LATER.min(PAUSE_FOR_EACH_SEAL * published.0.len() as u32);
+            self.rests_until.retain(|_, until| *until > now);
+            self.rests_until.insert(doc, rests_until);
+            review.due = review.run(editor, kept, doc, &published, is_fresh(doc)).max(rests_until);
+            if review.due == Time::NEVER {
+                self.docs.remove(&doc);
+            }
+        }
+        self.next = self.docs.values().map(|review| review.due).min().unwrap_or(Time::NEVER);
+    }
+}
+
+impl Review {
+    /// Returns when the next is due.
+    fn run(&mut self, editor: &mut Editor, kept: &mut Kept, doc: DocId, published: &Published, is_fresh: bool) -> Time {
+        let Editor { env, documents, reports, recovery } = editor;
+        let (now, me) = (env.now, documents.me());
+        let (lines, seals) = published.counting(documents, doc);
+        let is_own = |seal: &Seal| Some(seal.author()) == me;
+        let concerns_us = |seal: &Seal| is_own(seal) || kept.has_after(doc, seal.seen);
+
+        let cut = &documents.progress.newest().cut;
+        let own = Vec::from_iter(published.0.iter().filter(|(_, seal)| is_own(seal)));
+        let in_cut = own.iter().filter(|(_, seal)| is_fresh && cut.covers(documents.renames.current(seal.edit.into())));
+        self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
+        let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, seal.edit.into());
+        let mut next = match self.cut.len() < own.len() || published.0.iter().any(is_awaited) {
+            true => now + (now - self.changed).clamp(SOON, LATER),
+            false => Time::NEVER,
+        };
+        // Out of contact, only a shipmate's seal can call for anything.
+        let calls =
+            seals.iter().filter(|seal| concerns_us(seal) && (is_fresh || !is_own(seal) && now < self.changed + LATER));
+        let Some(seen) = calls.map(|seal| seal.seen).min() else { return next };
+
+        let wordings = kept.after(&mut env.store, doc, seen);
+        let found = look_at(env, documents, doc, |text| {
+            let clashes = conflicts::find(text, &seals);
+            let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
+            let answers = answers::due(text, &seals, &clashes, &wordings);
+            let repeated =
+                seals.iter().filter(|seal| is_own(seal)).find_map(|it| answers::repeated_settlement(text, it));
+            (in_conflict, answers, repeated)
+        });
+        let Ok((in_conflict, answers, repeated)) = found else { return now + LATER };
+        if let Some(splice) = repeated {
+            env.counts.bump("settled alike");
+            let is_done = recovery.issue(env, documents, reports, doc, vec![splice].into(), None).is_ok();
+            return if is_done { now } else { now + LATER };
+        }
+        let mut served = BTreeSet::new();
+        for (&line, &since) in self.cut.iter().filter(|(line, _)| !in_conflict.contains(line)) {
+            match since + SERVED_AFTER <= now {
+                true => _ = served.insert(line),
+                false => next = next.min(since + SERVED_AFTER),
+            }
+        }
+        kept.forget(&mut env.store, doc, &answers);
+        answers.iter().for_each(|_| env.counts.bump("conflict answered"));
+        if published::rewrite(editor, doc, served, &answers).is_ok() { next } else { now + LATER }
+    }
+}

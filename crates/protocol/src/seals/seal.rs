@@ -1,0 +1,191 @@
+//! One author's word on how a passage should read, and how a reader checks it.
+
+use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row};
+use super::text::{Text, hull};
+use crate::api::Side;
+use crate::change::Index;
+use crate::identity::PeerId;
+use driftline_text::Id;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// What an author typed is in the document, so a published seal repeats it only if it is this short.
+const LONGEST_REPEATED: u64 = 8;
+/// How many runs of its context, on each side, the published seal of a deletion names.
+const MOST_BEARINGS: usize = 2;
+
+/// What must hold of a passage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// It stands between its neighbours, just as it did.
+    Words,
+    /// The same, of a passage from which nothing was deleted. It may yet grow into whole lines.
+    Inserted,
+    /// The same, of a passage that settled a conflict.
+    Settled,
+    /// It is whole lines that were added. Others' lines may stand beside them, but not the same ones.
+    Lines,
+    /// The same at the end of the text, where two entries may well be alike.
+    Appended,
+    /// It is the first text of its document, and nobody else has begun one.
+    FirstText,
+    /// Nothing does: these wordings were at odds from the start.
+    Disputed(Vec<Side>),
+}
+
+impl Demand {
+    pub fn only_adds(&self) -> bool {
+        *self == Demand::Inserted || self.is_of_lines()
+    }
+
+    pub fn is_of_lines(&self) -> bool {
+        matches!(self, Demand::Lines | Demand::Appended | Demand::FirstText)
+    }
+}
+
+/// What a reader makes of a seal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its passage stands here, as its author meant.
+    Intact(Range<usize>),
+    /// This stretch has what became of its passage.
+    Broken(Range<usize>),
+    /// Its passage is gone, or someone who had seen the edit has undone it.
+    Spent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seal {
+    pub demand: Demand,
+    /// The last id of the last edit to the passage. The seal counts only in a text that shows that.
+    pub edit: Id,
+    /// Its author had seen all of this checkpoint.
+    pub seen: Index,
+    pub passage: Passage,
+    /// The rest of the line, beyond each neighbour.
+    pub context: [Vec<Run>; 2],
+    /// An *answer* gives its author's side of a conflict, and raises none.
+    pub is_answer: bool,
+}
+
+impl Seal {
+    pub fn new(text: Text, range: Range<usize>, origins: &Origins, demand: Demand, edit: Id, seen: Index) -> Seal {
+        let outer = range.start.saturating_sub(1)..(range.end + 1).min(text.len());
+        let line = text.line_around(outer.clone());
+        let context = [line.start.saturating_sub(1)..outer.start, outer.end..(line.end + 2).min(text.len())];
+        let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
+        Seal { demand, edit, seen, passage: Passage::of(text, range, origins), context, is_answer: false }
+    }
+
+    pub fn author(&self) -> PeerId {
+        PeerId::author_of(self.edit.stream)
+    }
+
+    /// As it is published, without what a reader needs only once it is broken.
+    pub fn brief(&self) -> Seal {
+        let mut passage = self.passage.clone();
+        let is_short = passage.added().map(|ids| ids.len).sum::<u64>() <= LONGEST_REPEATED;
+        for run in &mut passage.runs {
+            let is_needed = run.origin == Origin::Found || run.origin == Origin::Typed && is_short;
+            run.text.take_if(|_| !is_needed || matches!(self.demand, Demand::Disputed(_)));
+        }
+        // A rival cannot delete what was added. Without that, other characters must be able to hold the place.
+        let most = if passage.added().next().is_none() { MOST_BEARINGS } else { 0 };
+        let [before, after] = &self.context;
+        let bearings = [&before[before.len().saturating_sub(most)..], &after[..after.len().min(most)]];
+        let context = bearings.map(|side| side.iter().map(|run| Run { text: None, ..*run }).collect());
+        Seal { demand: self.demand.clone(), passage, context, ..*self }
+    }
+
+    /// From left to right, with its neighbours and its context.
+    pub fn all_runs(&self) -> impl Iterator<Item = &Run> {
+        self.context[0].iter().chain(self.passage.all_runs()).chain(&self.context[1])
+    }
+
+    pub fn judge(&self, text: Text) -> Verdict {
+        let passage = &self.passage;
+        let is_undone = passage.runs.iter().any(|run| run.origin == Origin::Pasted)
+            && passage.added().all(|ids| text.stretches(ids).is_empty());
+        let verdict = match self.demand {
+            _ if is_undone => None,
+            Demand::Words | Demand::Inserted | Demand::Settled => {
+                judge_words(text, passage).or_else(|| self.judge_by_context(text))
+            }
+            Demand::Lines | Demand::Appended | Demand::FirstText => self.judge_lines(text),
+            Demand::Disputed(_) if passage.runs.is_empty() => passage.place(text).map(Verdict::Broken),
+            Demand::Disputed(_) => passage.remains(text).map(Verdict::Broken),
+        };
+        verdict.unwrap_or(Verdict::Spent)
+    }
+
+    /// Nothing is left of the passage or its neighbours. That is no harm if a rival has deleted whole words around it,
+    /// and put nothing in their place.
+    fn judge_by_context(&self, text: Text) -> Option<Verdict> {
+        let [before, after] =
+            self.context.each_ref().map(|side| hull(side.iter().flat_map(|run| text.stretches(run.ids))));
+        let edges = before.map(|it| it.end).into_iter().chain(after.map(|it| it.start));
+        let mut gap = hull(edges.map(|at| at..at))?;
+        gap.start = if self.passage.left.is_none() { 0 } else { gap.start };
+        gap.end = if self.passage.right.is_none() { text.line_around(gap.clone()).end } else { gap.end };
+        let words = text.words_around(gap.clone());
+        (!gap.is_empty() || words.start < gap.start && gap.end < words.end).then_some(Verdict::Broken(words))
+    }
+
+    fn judge_lines(&self, text: Text) -> Option<Verdict> {
+        let passage = &self.passage;
+        let (lines, start, end) = (passage.remains(text)?, passage.start(text), passage.end(text));
+        let is_adrift = start.is_none() && end.is_none() && passage.right.is_some();
+        let has_others = |range| text.authors(range).iter().any(|&author| author != self.author());
+        let has_rival =
+            self.demand == Demand::FirstText && (has_others(0..lines.start) || has_others(lines.end..text.len()));
+        let is_run_into = !text.is_whole_lines(lines.clone()) && !has_lost_a_pasted_end(text, passage);
+        if is_adrift || has_rival || is_run_into || !stand_in_a_row(text, &passage.runs, None) {
+            let wide = text.line_around(lines.clone());
+            let start = if text.is_line_end(lines.start) { lines.start } else { wide.start };
+            let is_split = text.is_line_end(lines.start) && text.is_line_start(lines.end) && is_run_into;
+            let end = if text.is_line_start(lines.end) { lines.end } else { wide.end };
+            return Some(Verdict::Broken(if is_split { wide } else { start..end }));
+        }
+        if self.demand == Demand::Lines {
+            // Where a neighbour is gone, a second copy would be within its own length.
+            let start = start.unwrap_or(lines.start.saturating_sub(lines.len())).min(lines.start);
+            let end = end.unwrap_or(lines.end + lines.len()).clamp(lines.end, text.len());
+            let mut beside = [start..lines.start, lines.end..end].into_iter();
+            if let Some(twin) = beside.find(|beside| share_a_line(text, beside.clone(), lines.clone())) {
+                return hull([twin, lines]).map(Verdict::Broken);
+            }
+        }
+        Some(Verdict::Intact(lines))
+    }
+}
+
+fn judge_words(text: Text, passage: &Passage) -> Option<Verdict> {
+    let mut place = passage.place(text)?;
+    // Lines may be appended after the last passage of a text, but nothing may go on in its line.
+    let is_run_into = passage.right.is_none()
+        && !text.is_line_start(place.end)
+        && !text.is_line_end(place.end)
+        && !has_lost_a_pasted_end(text, passage);
+    if is_run_into {
+        place.end = text.line_around(place.clone()).end;
+    } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
+        return Some(Verdict::Intact(place));
+    }
+    Some(Verdict::Broken(text.words_around(place)))
+}
+
+/// Then someone who had seen the passage has edited that end of it, and answers for what stands there.
+fn has_lost_a_pasted_end(text: Text, passage: &Passage) -> bool {
+    let first = passage.runs.first().map(|run| (run.origin, run.ids.start));
+    let last = passage.runs.last().map(|run| (run.origin, run.ids.start.plus(run.ids.len - 1)));
+    [first, last].into_iter().flatten().any(|(origin, id)| origin == Origin::Pasted && text.position(id).is_none())
+}
+
+fn share_a_line(text: Text, theirs: Range<usize>, ours: Range<usize>) -> bool {
+    if theirs.is_empty() {
+        return false;
+    }
+    let (theirs, ours) = (text.slice(theirs), text.slice(ours));
+    let theirs = BTreeSet::from_iter(theirs.lines().map(str::trim));
+    ours.lines().any(|line| line.contains(char::is_alphanumeric) && theirs.contains(line.trim()))
+}

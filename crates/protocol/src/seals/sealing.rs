@@ -1,0 +1,235 @@
+//! What one local edit does to a document's seals. It is worked out from the text before the edit and the text after.
+//!
+//! Whoever edits under an intact seal removes it, and covers all of its passage with a seal of their own. So only an edit
+//! that was made without seeing a seal can break it.
+
+use super::changed::Changed;
+use super::disputes::Touched;
+use super::passage::{Origin, Origins, Run};
+use super::seal::{Demand, Seal, Verdict};
+use super::text::{Text, hull};
+use crate::change::Index;
+use driftline_text::{Id, Span, Splice, Version};
+use std::ops::Range;
+
+/// A passage with more runs is divided, so that a keystroke costs the same however long its author has been typing.
+const MOST_RUNS: usize = 32;
+/// Added lines are divided only at a line's end, up to this many.
+const MOST_RUNS_IN_A_LINE: usize = 256;
+/// An edit is held only against the seals that name a character within this many of it.
+const NEAR: usize = 80;
+
+/// A stretch of the new text that needs a seal.
+pub struct Part {
+    pub range: Range<usize>,
+    /// Nothing has been deleted there but what the author had just added.
+    pub only_adds: bool,
+}
+
+/// A pending seal whose passage the edit goes on with.
+struct Continued {
+    /// Its place in the list.
+    at: usize,
+    /// In the old text.
+    range: Range<usize>,
+    only_adds: bool,
+}
+
+/// What was found before an edit.
+pub struct Sealing {
+    changed: Changed,
+    /// For each changed stretch.
+    only_adds: Vec<bool>,
+    is_first_text: bool,
+    origins: Origins,
+    continued: Vec<Continued>,
+    /// The places of the published seals that the edit may affect, with their verdicts.
+    near: Vec<(usize, Verdict)>,
+    conflicts: Vec<Touched>,
+}
+
+/// What is to be done after an edit.
+pub struct Sealed {
+    pub new: Vec<Seal>,
+    /// The places of the pending seals that go, in order.
+    pub continued: Vec<usize>,
+    /// Those of the published seals that go.
+    pub removed: Vec<usize>,
+}
+
+impl Sealing {
+    /// The `pending` seals are all intact.
+    pub fn before(text: Text, splices: &[Splice], pending: &[&Seal], published: &[&Seal]) -> Sealing {
+        let changed = Changed::by(splices);
+        let around = changed.0.iter().flat_map(|it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR));
+        let around = Version::from(Vec::from_iter(around));
+        let may_affect = |seal: &Seal| {
+            seal.demand == Demand::FirstText
+                || seal.all_runs().next().is_none()
+                || seal.all_runs().any(|run| around.touches(run.ids))
+        };
+        let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
+            let Verdict::Intact(range) = may_affect(seal).then(|| seal.judge(text))? else {
+                return None;
+            };
+            let is_inside_a_paste = |old: &Range<usize>| {
+                let words = text.words_around(old.clone());
+                let pastes = seal.passage.runs.iter().filter(|run| run.origin == Origin::Pasted);
+                pastes
+                    .filter_map(|run| hull(text.stretches(run.ids)))
+                    .any(|it| it.start < words.start && words.end < it.end)
+            };
+            let goes_on = changed.touching(&range).iter().any(|it| !is_inside_a_paste(&it.old));
+            goes_on.then_some(Continued { at, range, only_adds: seal.demand.only_adds() })
+        }));
+        let mut origins = Origins::default();
+        continued.iter().for_each(|it| origins.add(&pending[it.at].passage));
+        let is_first_text = text.len() == 0 || continued.iter().any(|it| pending[it.at].demand == Demand::FirstText);
+
+        let near = published.iter().enumerate().filter(|(_, seal)| may_affect(seal));
+        let near = Vec::from_iter(near.map(|(at, seal)| (at, seal.judge(text))));
+        let intact =
+            near.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Intact(_))).map(|&(at, _)| published[at]);
+        let sealed = continued.iter().map(|it| pending[it.at]).chain(intact.filter(|seal| is_typed_on(seal)));
+        let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
+        let only_adds =
+            changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
+        let is_near_a_conflict = near
+            .iter()
+            .any(|(_, verdict)| matches!(verdict, Verdict::Broken(extent) if !changed.touching(extent).is_empty()));
+        let conflicts = if is_near_a_conflict { Touched::all(text, published, &changed) } else { Vec::new() };
+        Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }
+    }
+
+    /// The edit was saved under `ids`. Its author also vouches for the stretches in `also`.
+    pub fn after(self, text: Text, ids: Span, seen: Index, published: &[&Seal], also: &[Range<usize>]) -> Sealed {
+        let Sealing { changed, only_adds, is_first_text, mut origins, continued, near, conflicts } = self;
+        let edit = ids.start.plus(ids.len - 1);
+        let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
+        for conflict in conflicts {
+            if let Some((seals, dispute)) = conflict.after(text, edit, seen) {
+                removed.extend(seals);
+                new.extend(dispute);
+            }
+        }
+        for (at, before) in near.into_iter().filter(|&(at, _)| !published[at].is_answer) {
+            match (before, published[at].judge(text)) {
+                (Verdict::Intact(_), Verdict::Intact(_)) | (Verdict::Broken(_), Verdict::Broken(_)) => continue,
+                (Verdict::Intact(range), _) => {
+                    origins.add(&published[at].passage);
+                    parts.push(Part { range: changed.around(range).new, only_adds: published[at].demand.only_adds() });
+                }
+                _ => {}
+            }
+            removed.push(at);
+        }
+
+        let mut reworded = Version::default();
+        for (stretch, only_adds) in changed.0.iter().zip(only_adds) {
+            let mut range = stretch.new.clone();
+            if !stretch.old.is_empty() || !text.is_whole_lines(range.clone()) {
+                range = text.words_around(range);
+                let around = [range.start.saturating_sub(1)..stretch.new.start, stretch.new.end..range.end + 1];
+                reworded.extend(around.into_iter().flat_map(|side| text.ids(side)));
+            }
+            parts.push(Part { range, only_adds });
+        }
+        origins.typed.merge(&origins.pasted.intersection(&reworded));
+        origins.pasted.insert(ids);
+        parts.extend(also.iter().map(|range| Part { range: range.clone(), only_adds: true }));
+        parts.extend(
+            continued.iter().map(|it| Part { range: changed.around(it.range.clone()).new, only_adds: it.only_adds }),
+        );
+
+        new.extend(seals_over(text, parts, &origins, is_first_text, edit, seen));
+        Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed }
+    }
+}
+
+/// From left to right.
+pub fn seals_over(
+    text: Text,
+    parts: Vec<Part>,
+    origins: &Origins,
+    is_first_text: bool,
+    edit: Id,
+    seen: Index,
+) -> Vec<Seal> {
+    let mut new = Vec::new();
+    let mut parts = merged(parts);
+    parts.reverse();
+    while let Some(part) = parts.pop() {
+        let lines = part.only_adds.then(|| added_lines(text, part.range.clone(), origins)).flatten();
+        let demand = match &lines {
+            None if part.only_adds => Demand::Inserted,
+            None => Demand::Words,
+            Some(lines) if is_first_text && lines.start == 0 => Demand::FirstText,
+            Some(lines) if is_at_the_end(text, lines) => Demand::Appended,
+            Some(_) => Demand::Lines,
+        };
+        let range = lines.unwrap_or_else(|| text.words_around(part.range));
+        let seal = Seal::new(text, range.clone(), origins, demand, edit, seen);
+        match halves(text, &seal, range) {
+            Some([first, second]) => {
+                parts.extend([second, first].map(|range| Part { range, only_adds: seal.demand.only_adds() }))
+            }
+            None => new.push(seal),
+        }
+    }
+    new
+}
+
+/// A paste keeps its seal whatever is done inside it, so a delete there stands alone.
+fn is_typed_on(seal: &Seal) -> bool {
+    seal.passage.runs.iter().any(|run| run.origin == Origin::Typed || run.is_added() && run.ids.len == 1)
+}
+
+/// From left to right. Parts that touch, or would share a neighbour, are one.
+fn merged(mut parts: Vec<Part>) -> Vec<Part> {
+    parts.sort_by_key(|part| part.range.start);
+    parts.dedup_by(|next, last| {
+        let joins = next.range.start <= last.range.end + 1;
+        if joins {
+            (last.range.end, last.only_adds) = (last.range.end.max(next.range.end), last.only_adds && next.only_adds);
+        }
+        joins
+    });
+    parts
+}
+
+/// All that was added within `range`, if that is whole lines and in one piece.
+fn added_lines(text: Text, range: Range<usize>, origins: &Origins) -> Option<Range<usize>> {
+    let runs = Run::all_in(text, range.clone(), origins);
+    let len = |runs: &[Run]| runs.iter().map(|run| run.ids.len as usize).sum::<usize>();
+    let (first, last) = (runs.iter().position(Run::is_added)?, runs.iter().rposition(Run::is_added)?);
+    let lines = range.start + len(&runs[..first])..range.start + len(&runs[..=last]);
+    (runs[first..last].iter().all(Run::is_added) && text.is_whole_lines(lines.clone())).then_some(lines)
+}
+
+fn is_at_the_end(text: Text, lines: &Range<usize>) -> bool {
+    const FEW_BLANK_LINES: usize = 8;
+    text.len() - lines.end <= FEW_BLANK_LINES && text.slice(lines.end..text.len()).trim().is_empty()
+}
+
+/// Where to divide the passage in `range`, if it has too many runs.
+fn halves(text: Text, seal: &Seal, range: Range<usize>) -> Option<[Range<usize>; 2]> {
+    let runs = &seal.passage.runs;
+    if runs.len() <= MOST_RUNS {
+        return None;
+    }
+    let middle = range.start + runs[..runs.len() / 2].iter().map(|run| run.ids.len as usize).sum::<usize>();
+    if seal.demand.is_of_lines() {
+        let inner = text.slice(range.start + 1..range.end - 1);
+        let ends = (range.start + 1..).zip(inner.chars()).filter(|&(_, c)| c == '\n').map(|(at, _)| at);
+        if let Some(end) = ends.min_by_key(|end| end.abs_diff(middle)) {
+            // Each half has its line ends on the same side as the whole had.
+            let cut = end + usize::from(text.is_line_start(range.start));
+            return Some([range.start..cut, cut..range.end]);
+        } else if runs.len() <= MOST_RUNS_IN_A_LINE {
+            return None;
+        }
+    }
+    let space = text.words_around(middle..middle).end;
+    let halves = [range.start..space, space + 1..range.end];
+    (space + 1 < range.end && text.words_around(halves[0].clone()).end == space).then_some(halves)
+}

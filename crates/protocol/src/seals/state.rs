@@ -1,0 +1,65 @@
+//! All that a peer keeps about seals.
+
+use super::author::Author;
+use super::reader::{Reader, sealed_docs};
+use super::review::Reviews;
+use super::stand_in::StandIn;
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::env::{DocEvent, Env};
+use crate::identity::PeerId;
+use crate::naming::sealed_by;
+use crate::store::{Kind, Store};
+use crate::time::Time;
+use std::time::Duration;
+
+/// Long enough for the fleet to notice that its original is running too.
+const COPY_KEEPS_QUIET: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Seals {
+    pub author: Author,
+    pub reviews: Reviews,
+    pub stand_in: StandIn,
+    pub reader: Reader,
+}
+
+impl Seals {
+    /// A disk that `may_be_old` is a copy or a backup. Its pending seals were another life's to publish.
+    pub fn open(env: &mut Env, documents: &Documents, may_be_old: bool) -> Seals {
+        for number in env.store.numbers(Kind::Seals).into_iter().filter(|_| may_be_old) {
+            env.store.delete(Kind::Seals.slot(number));
+        }
+        let first = if may_be_old { env.now + COPY_KEEPS_QUIET } else { env.now };
+        let mut reviews = Reviews::default();
+        sealed_docs(documents).into_iter().for_each(|doc| reviews.note(doc, first));
+        Seals { author: Author::open(env), reviews, ..Seals::default() }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.author.deadline().min(self.reviews.deadline()).min(self.stand_in.deadline())
+    }
+
+    /// The document has been given up, with its companion.
+    pub fn forget(&mut self, store: &mut Store, doc: DocId) {
+        self.author.forget(store, doc);
+        self.reviews.forget(doc);
+    }
+
+    /// Must hear of every event.
+    pub fn note(&mut self, documents: &Documents, now: Time, event: &DocEvent) {
+        let (doc, change) = match event {
+            DocEvent::Change(doc, change) => (*doc, Some(change)),
+            DocEvent::Base(doc, _) => (*doc, None),
+            _ => return,
+        };
+        let Some(doc) = sealed_by(documents.name(doc)).and_then(|identity| documents.catalog.find(identity)) else {
+            self.stand_in.note(now);
+            return self.author.note(documents, doc, change);
+        };
+        let is_own = change.is_some_and(|change| Some(PeerId::author_of(change.span().start.stream)) == documents.me());
+        if is_own || self.author.kept.has_after(doc, Default::default()) {
+            self.reviews.note(doc, now);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! All that a seal may know of a document: its live characters, by the ids that they were saved under.
+
+use crate::documents::Renames;
+use crate::identity::PeerId;
+use driftline_text::{Document, Id, Span};
+use std::cell::{Cell, OnceCell};
+use std::ops::Range;
+
+/// How far a word or a line is followed in each direction.
+const REACH: usize = 200;
+/// About how much text can be indexed in the time that the document takes to find one id.
+const CHARACTERS_FOR_A_LOOKUP: usize = 200;
+
+/// A visible copy. It shows no markers, so previews, net changes and cleanup cannot change what a seal finds.
+#[derive(Clone, Copy)]
+pub struct Text<'a> {
+    pub document: &'a Document,
+    pub renames: &'a Renames,
+    /// Of this document as it is now.
+    pub index: Option<&'a LiveIndex>,
+}
+
+/// Where each live run stands, in the order of their ids. It is made only once enough lookups have come to pay for it.
+#[derive(Default)]
+pub struct LiveIndex {
+    lookups: Cell<usize>,
+    runs: OnceCell<Vec<(Span, usize)>>,
+}
+
+impl LiveIndex {
+    fn runs(&self, document: &Document) -> Option<&[(Span, usize)]> {
+        let make = || {
+            let runs = document.runs(0..document.len()).into_iter();
+            let mut runs =
+                Vec::from_iter(runs.scan(0, |at, ids| Some((ids, std::mem::replace(at, *at + ids.len as usize)))));
+            runs.sort_unstable();
+            runs
+        };
+        self.lookups.update(|lookups| lookups + 1);
+        (self.lookups.get() * CHARACTERS_FOR_A_LOOKUP > document.len()).then(|| &self.runs.get_or_init(make)[..])
+    }
+}
+
+impl Text<'_> {
+    pub fn len(self) -> usize {
+        self.document.len()
+    }
+
+    /// Where the live characters among `ids` stand, in the order of their ids.
+    pub fn stretches(self, ids: Span) -> Vec<Range<usize>> {
+        let ids = self.renames.current(ids);
+        let Some(runs) = self.index.and_then(|index| index.runs(self.document)) else {
+            return self.document.stretches_of(ids);
+        };
+        let met = runs[runs.partition_point(|(run, _)| run.end() <= ids.start)..]
+            .iter()
+            .take_while(|(run, _)| run.start < ids.end());
+        let stretch = |&(run, at): &(Span, usize)| {
+            let position = |id: Id| at + (id.counter - run.start.counter) as usize;
+            position(run.start.max(ids.start))..position(run.end().min(ids.end()))
+        };
+        met.map(stretch).collect()
+    }
+
+    /// None unless it is live.
+    pub fn position(self, id: Id) -> Option<usize> {
+        self.stretches(id.into()).first().map(|stretch| stretch.start)
+    }
+
+    pub fn ids(self, range: Range<usize>) -> Vec<Span> {
+        self.renames.original_runs(self.document.runs(range))
+    }
+
+    /// As much of `range` as there is.
+    pub fn slice(self, range: Range<usize>) -> String {
+        self.document.slice(range.start..range.end.min(self.len())).unwrap_or_default()
+    }
+
+    /// Who wrote `range`, in the order of their numbers.
+    pub fn authors(self, range: Range<usize>) -> Vec<PeerId> {
+        let mut authors = Vec::from_iter(self.ids(range).iter().map(|ids| PeerId::author_of(ids.start.stream)));
+        authors.sort_unstable();
+        authors.dedup();
+        authors
+    }
+
+    pub fn is_line_start(self, position: usize) -> bool {
+        position == 0 || self.slice(position - 1..position) == "\n"
+    }
+
+    pub fn is_line_end(self, position: usize) -> bool {
+        matches!(&*self.slice(position..position + 1), "" | "\n" | "\r")
+    }
+
+    /// Whether `range` shares no line with other text.
+    pub fn is_whole_lines(self, Range { start, end }: Range<usize>) -> bool {
+        start < end
+            && (self.is_line_start(start) && (self.is_line_start(end) || self.is_line_end(end))
+                || self.is_line_end(start) && self.is_line_end(end))
+    }
+
+    /// `range`, widened until there is white space on both sides.
+    pub fn words_around(self, range: Range<usize>) -> Range<usize> {
+        self.widen(range, ends_word)
+    }
+
+    /// `range`, widened until there is a line end on both sides.
+    pub fn line_around(self, range: Range<usize>) -> Range<usize> {
+        self.widen(range, |c| c == '\n')
+    }
+
+    fn widen(self, Range { start, end }: Range<usize>, stops: fn(char) -> bool) -> Range<usize> {
+        let before = self.slice(start.saturating_sub(REACH)..start).chars().rev().take_while(|&c| !stops(c)).count();
+        start - before..end + self.slice(end..end + REACH).chars().take_while(|&c| !stops(c)).count()
+    }
+}
+
+/// Chinese and Japanese have no spaces, so a clause counts as a word there.
+pub fn ends_word(c: char) -> bool {
+    c.is_whitespace() || matches!(c, '。' | '、' | '，' | '；' | '！' | '？')
+}
+
+/// The least range that has all of these.
+pub fn hull(ranges: impl IntoIterator<Item = Range<usize>>) -> Option<Range<usize>> {
+    ranges.into_iter().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+}
+
+/// Whether they overlap, or nothing lies between them.
+pub fn touch(a: &Range<usize>, b: &Range<usize>) -> bool {
+    a.start <= b.end && b.start <= a.end
+}
+
+/// How many bytes of whole words two texts share at their start, and then how many at their end.
+pub fn common_words(a: &str, b: &str) -> (usize, usize) {
+    fn shared(a: impl Iterator<Item = char>, b: impl Iterator<Item = char>) -> usize {
+        let same = a.zip(b).take_while(|(a, b)| a == b).map(|(c, _)| c);
+        same.fold((0, 0), |(whole, all), c| (if ends_word(c) { all + c.len_utf8() } else { whole }, all + c.len_utf8()))
+            .0
+    }
+    let head = shared(a.chars(), b.chars());
+    (head, shared(a[head..].chars().rev(), b[head..].chars().rev()))
+}

@@ -1,0 +1,43 @@
+// Every conflict that nobody has settled.
+
+import { useComputed } from "@preact/signals";
+import { number } from "../format";
+import { Empty } from "../parts/empty";
+import { useTitle } from "../parts/hooks";
+import { useSome } from "../parts/some";
+import { isFinal, status } from "../peer/status";
+import { docLink } from "../route";
+import { ConflictCard } from "./card";
+import { useConflicts } from "./list";
+
+export function ConflictsPage() {
+  const conflicts = useConflicts();
+  const isReadOnly = useComputed(() => isFinal(status.value!.state)).value;
+  const { shown, more } = useSome(conflicts ?? [], 20);
+  useTitle("Conflicts");
+  if (!conflicts) return null;
+  if (conflicts.length === 0)
+    return (
+      <Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty>
+    );
+  return (
+    <div class="page conflicts">
+      <h1>Conflicts</h1>
+      <p class="faint">
+        People changed these passages while they were apart, so they may read as nobody wrote them. Settling one settles
+        it for everyone.
+      </p>
+      {shown.map((conflict) => (
+        <div class="card" key={conflict.id}>
+          <ConflictCard conflict={conflict} isReadOnly={isReadOnly}>
+            <h2>
+              <a href={docLink(conflict.doc) + (conflict.after ? `&after=${conflict.after}` : "")}>{conflict.doc}</a>
+            </h2>
+            <span class="faint">line {number(conflict.line)}</span>
+          </ConflictCard>
+        </div>
+      ))}
+      {more}
+    </div>
+  );
+}

@@ -1,0 +1,35 @@
+// The peer's list of conflicts. It is asked for only while the status says that there are any.
+
+import { signal, useComputed } from "@preact/signals";
+import { useEffect, useState } from "preact/hooks";
+import { ask } from "../peer/api";
+import { repeat } from "../peer/polling";
+import { noteSaved, status } from "../peer/status";
+import type { Conflict } from "../peer/types";
+
+const PAUSE_MS = 1000;
+const NONE: Conflict[] = [];
+
+const settled = signal(0);
+
+/** Those of one document, or of all. Undefined until the peer has said. */
+export function useConflicts(doc?: string): Conflict[] | undefined {
+  const total = useComputed(() => status.value!.conflicts).value;
+  const [conflicts, setConflicts] = useState<Conflict[]>();
+  useEffect(() => {
+    if (total === 0) return setConflicts(NONE);
+    let isWanted = true;
+    const path = doc === undefined ? "/conflicts" : `/conflicts?${new URLSearchParams({ doc })}`;
+    const take = (all: Conflict[]) => isWanted && setConflicts(all.length > 0 ? all : NONE);
+    const stop = repeat(() => ask<Conflict[]>("GET", path).then(take, () => {}), PAUSE_MS);
+    return () => ((isWanted = false), stop());
+  }, [doc, total, settled.value]);
+  return conflicts;
+}
+
+/** With no `text`, the passage stays as it reads. */
+export async function settle({ id }: Conflict, text?: string): Promise<void> {
+  await ask("POST", `/conflicts/${id}/settle`, { text });
+  noteSaved();
+  settled.value++;
+}

@@ -1,0 +1,84 @@
+// An open document's conflicts: one at a time under the editor or the preview, and all of them on paper.
+
+import { EditorView } from "@codemirror/view";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { count, number } from "../format";
+import type { Conflict } from "../peer/types";
+import type { Session } from "../sync/session";
+import { ConflictCard } from "./card";
+import { useConflicts } from "./list";
+import { conflictMarks, showMarks } from "./marks";
+
+export function ConflictPanel({
+  view,
+  session,
+  isReadOnly,
+}: {
+  view: EditorView;
+  session: Session;
+  isReadOnly: boolean;
+}) {
+  const conflicts = useConflicts(session.identity!);
+  const [wanted, setWanted] = useState(1);
+  useLayoutEffect(() => showMarks(view, session.replica, conflicts ?? []), [view, conflicts]);
+  useEffect(() => {
+    function follow({ target }: MouseEvent) {
+      const mark = (target as Element).closest<HTMLElement>("[data-conflict]");
+      if (mark) setWanted(parseInt(mark.dataset.conflict!));
+    }
+    addEventListener("click", follow);
+    return () => removeEventListener("click", follow);
+  }, []);
+  if (!conflicts?.length) return null;
+
+  const shown = Math.min(wanted, conflicts.length);
+  const conflict = conflicts[shown - 1];
+  function goOn(step: number) {
+    const next = ((shown - 1 + step + conflicts!.length) % conflicts!.length) + 1;
+    const mark = view.state.field(conflictMarks).find((mark) => mark.number === next);
+    setWanted(next);
+    if (mark) view.dispatch({ effects: EditorView.scrollIntoView(mark.from, { y: "center" }) });
+    document.querySelector(`.preview [data-conflict~="${next}"]`)?.scrollIntoView({ block: "center" });
+  }
+  return (
+    <>
+      <aside class="conflict-panel screen-only" aria-label="Conflicts">
+        <ConflictCard key={conflict.id} conflict={conflict} isReadOnly={isReadOnly}>
+          <h2 aria-live="polite">
+            Conflict{conflicts.length > 1 && ` ${number(shown)} of ${number(conflicts.length)}`}
+          </h2>
+          <span class="faint">
+            People changed{" "}
+            <button class="inline" onClick={() => goOn(0)}>
+              line {number(conflict.line)}
+            </button>{" "}
+            while they were apart.
+          </span>
+          <span class="steps" hidden={conflicts.length === 1}>
+            <button class="quiet" onClick={() => goOn(-1)}>
+              Previous
+            </button>
+            <button class="quiet" onClick={() => goOn(1)}>
+              Next
+            </button>
+          </span>
+        </ConflictCard>
+      </aside>
+      <OnPaper conflicts={conflicts} />
+    </>
+  );
+}
+
+function OnPaper({ conflicts }: { conflicts: Conflict[] }) {
+  const quoted = (text: string) => (text.trim() ? `“${text.trim()}”` : "nothing");
+  const lines = conflicts.map(({ text, sides }, index) => {
+    const wordings = sides.map(({ author, text }) => `${author || "someone"} had ${quoted(text)}`);
+    return `Conflict ${index + 1} reads ${quoted(text)}, but ${wordings.join(", and ")}.`;
+  });
+  return (
+    <div class="conflicts-on-paper">
+      <b>People changed {count(conflicts.length, "passage")} while they were apart. Check before you rely on them.</b>
+      <p>{lines.join("\n")}</p>
+    </div>
+  );
+}

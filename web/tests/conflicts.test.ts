@@ -1,0 +1,103 @@
+import { expect, test } from "vitest";
+import type { Conflict } from "../src/peer/types";
+import { previewLink } from "../src/route";
+import {
+  comesToSay,
+  comesToShow,
+  isUsable,
+  newProfile,
+  openDoc,
+  PHONE,
+  testInChromium,
+  visit,
+} from "./support/browser";
+import { type Peer, stationAndShip } from "./support/fleet";
+
+const DOC = "manuals/pump.md";
+const manual = (psi: string, litres: string) => `# Pump 🐧\n\nSet ${psi} psi.\n\n- Add ${litres} litres.\n`;
+
+async function wordings(peer: Peer): Promise<string[][]> {
+  const conflicts = await peer.ask<Conflict[]>("GET", "/conflicts");
+  return conflicts.map(({ sides }) => sides.map(({ author, text }) => `${author} ${text}`).sort());
+}
+
+async function withManual() {
+  const fleet = await stationAndShip();
+  await fleet.station.create(DOC, manual("45", "12"));
+  await expect.poll(async () => (await fleet.station.status()).reach).toBe("everyone");
+  return fleet;
+}
+
+async function correctedApart() {
+  const { station, ship, link } = await withManual();
+  link.isCut = true;
+  await ship.edit(DOC, [30, 1, "<b>4"], [14, 1, "5"]);
+  await station.edit(DOC, [30, 1, "6"], [15, 1, "8"]);
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  link.isCut = false;
+  const expected = [
+    ["ada 48", "bo 55"],
+    ["ada 16", "bo 1<b>4"],
+  ];
+  for (const peer of [station, ship]) await expect.poll(() => wordings(peer)).toEqual(expected);
+  return { station, ship };
+}
+
+test("a conflict shows in the list and the editor, and a click or an edit settles it for everyone", async () => {
+  const { station, ship } = await correctedApart();
+  const page = await visit(station);
+  await page.getByRole("link", { name: /pump\.md.*2 conflicts/ }).click();
+  await expect.poll(() => page.locator('.editor [data-conflict="1"]').allTextContents()).toEqual(["58"]);
+  await isUsable(page);
+
+  await page.locator('.editor [data-conflict="2"]').first().click();
+  await comesToSay(page, "Conflict 2 of 2");
+  await page.getByRole("button", { name: "Edit the passage" }).click();
+  await page.getByLabel("How it should read").fill("15");
+  await page.getByRole("button", { name: "Save" }).click();
+  await comesToShow(page, manual("58", "15"));
+  await page.getByRole("button", { name: "line 3" }).waitFor();
+  await page.getByRole("button", { name: "Use this wording, bo’s" }).click();
+  await ship.comesToShow(DOC, manual("55", "15"));
+  await page.locator(".conflict-panel, [data-conflict]").first().waitFor({ state: "detached" });
+  await expect.poll(() => wordings(ship)).toEqual([]);
+});
+
+test("all conflicts have a page, which fits a phone in the dark", async () => {
+  const { station, ship } = await correctedApart();
+  const page = await visit(ship, "#/", await newProfile({ ...PHONE, colorScheme: "dark" }));
+  await page.getByRole("link", { name: "See the conflicts" }).click();
+  await comesToSay(page, "1<b>4");
+  await isUsable(page);
+  await page.getByRole("button", { name: "Use this wording, ada’s" }).last().dblclick();
+  await expect.poll(() => page.locator(".conflict").count()).toBe(1);
+  await page.getByRole("button", { name: "Keep it as it reads" }).click();
+  await comesToSay(page, "No conflicts");
+  await station.comesToShow(DOC, manual("58", "16"));
+});
+
+testInChromium("the preview and paper mark each conflict, and paper has the wordings", async () => {
+  const { station } = await correctedApart();
+  const page = await visit(station, previewLink(DOC));
+  expect(await page.locator('.preview [data-conflict="1"]').textContent()).toBe("Set 58 psi.");
+  await isUsable(page);
+  await page.getByRole("button", { name: "Preview" }).click();
+  await page.emulateMedia({ media: "print" });
+  await expect.poll(() => page.locator(".printed").textContent()).toContain("Set [Conflict 1: 58] psi.");
+  expect(await page.locator(".conflicts-on-paper:visible").textContent()).toMatch(/reads “58”.*bo had “55”/);
+});
+
+test("typing that waited for its peer, in a word that another has changed meanwhile, is a conflict", async () => {
+  const { station, ship } = await withManual();
+  const page = await openDoc(ship, DOC);
+  await ship.kill("SIGTERM");
+  await page.getByText("Set 45 psi.").click();
+  for (const key of ["Home", ...Array(4).fill("ArrowRight"), "Delete", "5"]) await page.keyboard.press(key);
+  await comesToShow(page, manual("55", "12"));
+  await page.close();
+  await station.edit(DOC, [15, 1, "8"]);
+  await ship.start();
+  await ship.comesToShow(DOC, manual("48", "12"));
+  await openDoc(ship, DOC, page.context());
+  await expect.poll(() => wordings(station)).toEqual([["ada 48", "bo 55"]]);
+});

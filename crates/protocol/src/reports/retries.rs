@@ -132,7 +132,14 @@ impl Reports {
             return;
         }
         let unheld = Version::from_iter([ids]).without(documents.have());
-        if !documents.stranded.iter().fold(unheld, |rest, stranded| rest.without(&stranded.ids)).is_empty() {
+        let mut unknown = documents.stranded.iter().fold(unheld, |rest, stranded| rest.without(&stranded.ids));
+        if !unknown.is_empty() && !self.may_lack_receipts(env) {
+            // An edit that another peer has carried is let go once its document has a base with it, which is before
+            // the peer holds that checkpoint. Whatever else is in that cut was judged when the ledger brought it.
+            let newest_base = documents.catalog.docs().map(|doc| documents.shown(doc)).max_by_key(|it| it.index);
+            unknown = newest_base.iter().fold(unknown.without(&self.receipts.ids()), |rest, it| rest.without(&it.cut));
+        }
+        if !unknown.is_empty() {
             self.note_lost_receipts(env);
             for (name, ids) in self.run.take_resent(&mut env.store) {
                 self.losses.report(env, Some(&name), Lost::MaybeDoubled(ids));

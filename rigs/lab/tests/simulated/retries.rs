@@ -1,10 +1,12 @@
 //! An id that is known never takes effect again, and an edit that names a run takes effect only in that run.
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home, restart};
+use crate::returns::noise;
 use driftline_lab::fleet::{Crash, Fleet};
-use driftline_lab::host::Backup;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Rejection, Reply, Request};
 use driftline_text::{Span, Splice};
+use std::time::Duration;
 
 const FUEL: &str = " Fuel drawn: 200 l.";
 
@@ -144,4 +146,34 @@ fn the_retry_of_a_lost_edit_is_refused_until_a_shipmate_brings_it_back() {
         come_home(fleet, MATE);
         assert_eq!((send(fleet, &first), fleet.text(SHIP)), (Ok(ids), format!("wind{FUEL}")));
     }
+}
+
+/// The mate has carried its edit. The log comes first, and the ship reads on in the ledger while the rest is on its way.
+#[test]
+fn a_sound_ship_that_comes_home_document_by_document_is_in_no_doubt() {
+    let fleet = &mut at_sea("wind.");
+    let first = Tie::Run.entry(fleet, FUEL);
+    send(fleet, &first).unwrap();
+    fleet.run_for(MOMENT);
+    fleet.stop(SHIP);
+    fleet.agree(SHORE[0], Order::Remove(vec![SHIP, MATE]));
+    fleet.delete(SHORE[0], ".");
+    fleet.settle();
+    come_home(fleet, MATE);
+    fleet.create(SHORE[0], "soundings");
+    let soundings = fleet.read(SHORE[0], "soundings").unwrap();
+    fleet.append_to(SHORE[0], &soundings, &noise(1, 2_000_000));
+    // By then the edit has gone from the journals into the bases.
+    fleet.run_for(Duration::from_secs(3 * 3600));
+
+    fleet.stop(MATE);
+    fleet.start(SHIP);
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    for _ in 0..20 {
+        fleet.run_for(MOMENT);
+        fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+    }
+    fleet.settle();
+    let recall = Request::Recall { doc: Fleet::LOG.into(), id: "never sent".into() };
+    assert_eq!((send(fleet, &recall), fleet.text(SHIP)), (Err(Rejection::NoSuchEdit), format!("wind{FUEL}")));
 }

@@ -17,7 +17,7 @@ const CAMP: usize = 1;
 const GATEWAY: usize = 2;
 const MATE: usize = 3;
 
-fn noise(seed: u64, bytes: usize) -> String {
+pub fn noise(seed: u64, bytes: usize) -> String {
     let mut rng = SmallRng::seed_from_u64(seed);
     (0..bytes).map(|_| rng.random_range('!'..='~')).collect()
 }

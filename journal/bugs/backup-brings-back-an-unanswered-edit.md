@@ -1,15 +1,15 @@
 # A backup brings back an unanswered edit that has been retried since
 
 - Class: wrong
-- State: open
+- State: cannot be mended
 - Found by: the fuzzer, in seeds 1509525348, 2880106896 and 483949052
 - Cases: none
-- Test: `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` and `known_issue_a_backup_brings_back_an_unanswered_keystroke_and_no_double_is_reported` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` in `rigs/lab/tests/simulated/retries.rs`
 
 **How it showed.** Only in the simulator. A peer crashed as it saved an edit, which was then in the log and not in its copy, and had no answer. The peer was backed up, and the log was damaged at that edit.
 The retry was saved, with no warning. Later the backup was put back, and the text stood twice. In the test that is reported as `doubled`.
 Seed 483949052 is the same history with a keystroke that names no `base`. That [leaves no stub](retry-doubled-after-a-lost-disk.md), so its double is not reported, and a later retry is answered with the first try's ids.
-In seed 3861106117 the retry was refused, and the backup then brought back an edit that its client took for unsaved. `known_issue_an_edit_that_no_client_was_told_of_stands` in `fuzzer.rs` replays it.
+In seed 3861106117 the retry was refused, and the backup then brought back an edit that its client took for unsaved.
 
 **Cause.** Damage to a commit that only one file has looks like a torn write, so the retry must take effect. The backup has the first try, and issues it again as it would any edit that the fleet lacks.
 
@@ -34,3 +34,5 @@ Then the backup is put back. The peer again has an undelivered edit whose namesa
 
 **What would be next.** The two histories differ only in the time between the tries. A stub does not carry that, and a running time does not compare across disks. Each stub would need a wall-clock date, and a wrong clock could then lose an edit.
 A first try that is still alive would also have to be held back on every link, which was not built.
+
+**Since then** the double is reported for every kind of request: [see how](../a-known-id-never-runs-again.md#what-no-program-can-mend). An edit that was called "not saved", and that its client did not send again under the same id, comes back with no report of a double.

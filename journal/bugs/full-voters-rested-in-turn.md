@@ -1,10 +1,10 @@
 # Two voters whose disks were nearly full rested in turn, and never met
 
 - Class: hang
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the disk fixes, on real peers
 - Cases: `two_full_voters_rest_in_turn`
-- Test: `two_peers_that_begin_to_rest_in_turn_come_to_be_up_together`, `three_peers_that_rest_in_turn_are_nearly_always_up_together_within_an_hour`, `known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together` and `known_issue_three_peers_whose_clocks_disagree_can_take_hours_to_be_up_together` in `crates/node/src/engine/rationing.rs`
+- Test: all of `rigs/lab/tests/simulated/full_disks.rs`
 
 **How it showed.** Others' edits had filled both voters' volumes. Each was up for 90 s in every 390, never with the other. So no checkpoint came, and neither got its space back.
 
@@ -23,3 +23,5 @@ The tests draw only the rests, and run no peer, since `--clock-scale` does not s
 **Second reading.** The quarters of an hour were tried only in a model. Clocks 20 s apart do as well as equal ones, but at 30 s, 63% of fleets lack a minute together after an hour.
 `two_full_voters_rest_in_turn` holds within a minute or mostly sticks, with or without this fix. Each rest doubles the supervisor's back-off, which is in real time, and at twenty times the pace its 30 s outlast every rest from the eighth on.
 The voters then keep step. At the true pace a full stay resets it. The earlier reading ran at that faster pace too.
+
+**Mended since.** A full peer [stops relaying, and goes on voting](../council-stalls.md#full-voters). The rests by chance and the meetings are gone.

@@ -1,10 +1,10 @@
 # A retry took effect twice after its receipt was lost or damaged
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the audits of 0d7b917
 - Cases: `retry_after_a_lost_disk`, `retry_doubles_its_edit`, `draft_doubles_on_an_empty_disk`
-- Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk`, `a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported` and `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `a_retry_takes_effect_once_after_an_old_or_empty_disk`, `a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported` and `a_bare_keystroke_takes_effect_once_though_it_is_retried_on_an_empty_disk` in `rigs/lab/tests/simulated/old_disks.rs`, and all of `retries.rs` beside it
 
 **How it showed.** An append reached everyone, its peer came back with an old or empty disk, and the retry was saved again. One bit in a receipt did the same. The page
 took `base-too-old` for "never saved", and typed its draft in again. The fuzzer gave up all retries at a lost disk or damage; it now makes them.
@@ -43,3 +43,5 @@ Both are mended. Two copies on one ship each got their stub back among 400 other
 A second reader showed on real peers that taking a copy out could lose both.
 
 **A later reading.** The proof for a retry that comes before its first try is back holds, by reading.
+
+**The rest.** [A known id never runs again](../a-known-id-never-runs-again.md). A bare keystroke leaves a stub, and an edit that names a run is never applied by another. What no program can prevent is reported.

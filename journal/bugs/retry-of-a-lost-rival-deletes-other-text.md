@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the last fixes to reports
 - Cases: none
-- Test: `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` in `rigs/lab/tests/simulated/returns.rs`, and `the_retry_of_a_lost_edit_with_no_base_deletes_only_what_its_first_try_did` in `damage.rs` there
+- Test: `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` in `rigs/lab/tests/simulated/returns.rs`, and `the_retry_of_a_lost_edit_deletes_nothing` in `damage.rs` there
 
 **How it showed.** On real peers, the shore and a removed ship had both deleted "40 " from "wind 40 kn NNW". Damage took the shore's delete from every base, and it was named as lost. "40 " was deleted again for the ship's sake.
 The shore's client then sent its request again, with no `base`, and left "wind NNW". It holds at 9b56c23, and if the ship has deleted nothing.

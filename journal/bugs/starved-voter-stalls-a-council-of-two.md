@@ -1,10 +1,10 @@
 # The council decided nothing for 37 minutes while its leader was starved of processor time
 
 - Class: hang
-- State: open
+- State: mended
 - Found by: the check from outside, seed 46 at 88f13e35
 - Cases: none
-- Test: `known_issue_voters_that_get_a_turn_only_every_two_minutes_decide_nothing` in `rigs/lab/tests/simulated/elections.rs` starves the voters by pauses. `the_council_grows_again_from_one_voter_through_a_one_way_partition` in `rigs/lab/tests/simulated/crews.rs` and `voters_that_are_starved_of_processor_time_decide_within_twenty_turns` in `elections.rs` are its controls, and pass
+- Test: `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` in `rigs/lab/tests/simulated/elections.rs`, and `gaps_in_a_row_are_lag_and_sleeps_are_not` in `crates/protocol/src/network/lag.rs`
 
 **How it showed.** As `comes-back`. The only voter had removed all the others. As they returned and the council was to grow, a one-way partition silenced it for up to 80 s of its clock. There was then no checkpoint for 37 minutes.
 It ended by itself, 7 minutes after the typing had, and no text was lost.
@@ -21,3 +21,7 @@ With its folders in memory the seed passed. The record does not tell the process
 
 In the simulator, five voters that each run for 0.1 s in every 1 to 45 s always decided after their leader's restart. From 10 s on it took 14 such turns, so over ten minutes at 45 s. A return takes several decisions.
 With a turn every 120 s they decided nothing in two hours, and why was not traced. That fits the silence, and does not prove its cause. No fix was tried.
+
+**Mended since.** A turn of over 45 s passed for a sleep, so a peer that was always that slow never learnt its lag, and its neighbours kept dropping its links.
+Such a gap now counts as lag if it begins within a quarter of its length after another, and is under five minutes. A laptop that wakes for a moment in each hour learns none.
+Refreshes also wait for twice the lag. The simulator cannot show what that gains, since work takes no time there, and the overloaded runs were not repeated.

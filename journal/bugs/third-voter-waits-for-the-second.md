@@ -1,9 +1,9 @@
 # The council stalls if one of two voters goes just as a third is seated
 
 - Class: promise
-- State: open
+- State: cannot be mended
 - Found by: a tester, as a lead, and repeated by another
-- Test: `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` and `known_issue_a_third_voter_is_of_no_use_if_the_leader_goes_as_it_is_seated` in `rigs/lab/tests/simulated/council.rs`
+- Test: `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` and `five_seconds_after_a_third_voter_is_seated_any_two_decide` in `rigs/lab/tests/simulated/council.rs`
 
 **How it showed.** On real peers, a follower was cut off as the council grew from two to three. The other two voters made no checkpoint until it was back. Edits were delivered, and nothing was lost.
 Only the new voter's `status` said why. The council went on if the cut came a minute later, and when it grew from three or from four (5 runs).
@@ -14,3 +14,5 @@ Only the new voter's `status` said why. The council went on if the cut came a mi
 An independent tester forked the ledger with it, 3 times of 3, from one lost disk: a voter that reads its unseating and its new seat together never asks, so its next life passed for the first.
 That is worse than the stall, so it was taken out. To confirm a candidate before it is seated would only move the moment by a few seconds, since a council of two stalls if either goes.
 Bring that voter back, or restore the council.
+
+**Looked at again.** [Two histories leave the new voter the same bytes](../council-stalls.md#the-third-voter), so it must wait.

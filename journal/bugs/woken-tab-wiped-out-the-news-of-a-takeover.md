@@ -1,10 +1,10 @@
 # Keys that waited behind a long task hid a takeover, and were lost in silence
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: none
-- Test: `and though the keys come before the other's writes` in `web/src/sync/tab.test.ts`, `a correction that comes before the other's writes is listed, and not sent under the id that it used` in `web/src/sync/tab.test.ts`, `Backspaces that come before the other's writes are listed, however long the draft, down to %i` in `web/src/sync/tab.test.ts`, `known issue: and though the storage has no room for the other's mark` in `web/src/sync/tab.test.ts`
+- Test: `and though the keys come before the other's writes` in `web/src/sync/tab.test.ts`, `a correction that comes before the other's writes is listed, and not sent under the id that it used` in `web/src/sync/tab.test.ts`, `Backspaces that come before the other's writes are listed, however long the draft, down to %i` in `web/src/sync/tab.test.ts`, `and though the storage has filled up since %i words were typed` in `web/src/sync/tab.test.ts`
 
 **How it showed.** Over plain HTTP, a tab was held up by a long task, and another saved its "Day 2.". Six Backspaces that had waited left it in the text, unlisted.
 Keys that made it "Day 2!" were neither saved nor listed, if a colleague had deleted those words and the socket dropped at the edit.
@@ -20,3 +20,6 @@ Keys that made it "Day 2!" were neither saved nor listed, if a colleague had del
 **Independent test.** In Chromium, Backspaces and keys that all waited behind a long task are listed. But [Backspaces that go on as the tab wakes](woken-tab-deletes-saved-text.md) deleted saved text, and [saved typing could be listed as deleted](woken-tab-says-that-typing-was-deleted.md). Both are mended.
 
 **Independent reading.** The mark of a long draft was only read, and not tried in a browser. No fault was seen.
+
+**The rest, mended since.** Where the browser has no locks, a tab reserves 8,000 characters before it first stores a draft. The other tab frees them for its mark, and writes only the end of the typing if the whole does not fit.
+With no room for the reserve the draft is not stored, and the page says so. This was tried only on a model of the storage, with a quota.

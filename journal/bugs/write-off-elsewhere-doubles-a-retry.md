@@ -1,9 +1,9 @@
 # After a lost disk, a write-off in another document makes a retry take effect twice
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the fix for retries after a write-off
-- Cases: `giving_up.py write_off_elsewhere_doubles_a_retry` and `write_off_elsewhere_repeats_a_delete`. Expected to fail: `write_off_elsewhere_lets_a_retry_undo_a_delete`
+- Cases: `giving_up.py write_off_elsewhere_doubles_a_retry`, `write_off_elsewhere_repeats_a_delete` and `write_off_elsewhere_lets_a_retry_undo_a_delete`
 - Tests: `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` and `the_retry_of_a_delete_takes_no_other_text_after_a_lost_disk_and_a_write_off` in `rigs/lab/tests/simulated/mending.rs`
 
 **How it showed.** On real peers at 2eaeb763 and at 14b8a757, a member appended a line and lost its disk. Another document was written off. The member was confirmed and showed its line, and saved the retry a second time.
@@ -35,3 +35,5 @@ The two took effect once, and the third got its first ids. Without the fix it wa
 - The delete of one character with no `base` has no stub, and took a second character, with and without the refusal. That is [a known limit](../../docs/limits.md#disks).
 
 With a lost disk and no write-off, none of these was refused. Not tried: load, several voters, or the same id and patches used again a day later, which by the code is refused while the old stub lasts.
+
+**The rest.** [A known id never runs again](../a-known-id-never-runs-again.md). So the retry of an insert with no text left is now refused as in doubt too.

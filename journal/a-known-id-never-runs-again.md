@@ -9,7 +9,7 @@ Each fix had added a case: a hash of what a delete would hit, an exception for k
 
 | Option | Result |
 |---|---|
-| A stub for every edit | `peak-short` takes 12.88 bytes an edit, where its gate is 8. |
+| A stub for every edit | `peak-short` takes 12.88 bytes an edit, where `peak`'s gate is 8. |
 | No stubs | Eight tests failed. The API accepts a bare `{id, text}`, and scripts rely on it. |
 | Refuse bare keystrokes while receipts may be gone | [227 of 600 seeds failed](bugs/retry-doubled-after-a-lost-disk.md). |
 | Let a later run apply an edit, if the named one ended cleanly | Unsafe. A backup from between two runs would repeat the second one's edit. |
@@ -55,3 +55,4 @@ That needs a map from runs to streams, and would warn after most restores. Marki
   The peer's running time cannot replace the browser's clock there, since it goes back to the last receipt at each start.
 - **That a sign of lost receipts is never false.** [A sound returning ship had one](bugs/returning-ship-doubted-its-receipts.md). That was harmless while it only added a flag to an answer.
 - **That the wait for a neighbour could go.** A client that hears "lost" enters its text anew, so the peer still says "ask again" while it is catching up.
+- **That `Losses::doubts` could go.** It says which documents a write-off has cost something. Without it, a kept edit in any other document would be in doubt once its text was deleted.

@@ -38,13 +38,14 @@ A case on real peers showed that, by taking 404 s. Such a peer now answers as un
 
 A and B seat C, and A goes before C is confirmed. B and C are two of three, and [decide nothing](bugs/third-voter-waits-for-the-second.md).
 
-Take a second history. C was confirmed, and A and C then agreed on an entry that B never got. C's disk went back to the moment of its seating, and A went.
-A fence would normally tell B of that earlier life, but B's disk may be old too: no voter may assume otherwise of another's after a start. Then B and C have the same bytes in both, and to go on in the second would fork the ledger.
+C cannot know that it never had the seat before. Take a second history, in which it was confirmed, A and C agreed on an entry that B never got, and C's disk then went back to the moment of its seating.
+C has the same bytes in both, and to go on in the second would fork the ledger. B can tell them apart, since it would have noted C's first fence, but only if its own disk has not gone back too.
 
 | Option | Verdict |
 |---|---|
 | The leader vouches for the first process that asks. | Built earlier. It forked the ledger. |
 | Confirm C before it is seated. | Not built. The old test would pass, since C would have no seat yet when A goes. But the council of two stalls just the same, and the fence, an election and the leader's wait would all come before the seat. So the fleet would depend on both A and B for longer than now. |
+| Believe one voter that knows no fence of C. | Not built. It is safe against one old disk, but two running copies of C could each be confirmed, one by A and one by B, and then fork the ledger with no old disk at all. |
 | Wait, and say for whom. | Chosen. |
 
 In the simulator any two decide if the third goes five seconds after the seating.

@@ -1,7 +1,7 @@
 # The council stalls if one of two voters goes just as a third is seated
 
 - Class: promise
-- State: cannot be mended
+- State: open
 - Found by: a tester, as a lead, and repeated by another
 - Test: `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` and `five_seconds_after_a_third_voter_is_seated_any_two_decide` in `rigs/lab/tests/simulated/council.rs`
 
@@ -15,4 +15,4 @@ An independent tester forked the ledger with it, 3 times of 3, from one lost dis
 That is worse than the stall, so it was taken out. To confirm a candidate before it is seated would only move the moment by a few seconds, since a council of two stalls if either goes.
 Bring that voter back, or restore the council.
 
-**Looked at again.** [Two histories leave the new voter the same bytes](../council-stalls.md#the-third-voter), so it must wait.
+**Looked at again.** [No way was found that is both safe and a gain](../council-stalls.md#the-third-voter). The window is under five seconds, and is among the limits of the council.

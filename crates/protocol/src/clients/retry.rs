@@ -3,9 +3,10 @@
 use super::read::shows;
 use crate::api::{Rejection, Reply, RunId};
 use crate::change::DocId;
-use crate::documents::{Documents, look_at, renew_revisions};
+use crate::documents::{Documents, renew_revisions, with_visible};
 use crate::env::Env;
-use crate::reports::{FirstTry, Reports, RequestHash};
+use crate::reports::{FirstTry, Reports, RequestHash, is_undone};
+use driftline_text::Document;
 use rand::Rng;
 
 /// How a client's edit is told from its retries.
@@ -61,9 +62,12 @@ fn answer_for(env: &mut Env, documents: &mut Documents, doc: DocId, first_try: F
     let (ids, revision) = match first_try {
         FirstTry::Lost => return Err(Rejection::EditLost),
         FirstTry::Saved(ids, revision) => (ids, revision),
-        FirstTry::MaybeWrittenOff(ids, revision) => {
-            let current = documents.renames.current(ids);
-            if look_at(env, documents, doc, |text| text.stretches_of(current).is_empty())? {
+        FirstTry::MaybeWrittenOff(ids, revision, intent) => {
+            // Unless it is known what the edit did, only its text can show that it was kept.
+            let (inserts, targets) =
+                intent.map_or((true, Default::default()), |it| (!it.inserts.is_empty(), it.targets));
+            let look = |documents: &Documents, copy: &Document| is_undone(documents, copy, ids, inserts, &targets);
+            if with_visible(env, documents, doc, look).ok_or(Rejection::Damaged)? {
                 env.counts.bump("retry of what a write-off may have taken");
                 return Err(Rejection::MaybeWrittenOff);
             }

@@ -101,7 +101,7 @@ pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: Span) ->
 }
 
 /// Whether `copy` has none of the text of an edit that `inserts`, or has any of its `targets`.
-pub(super) fn is_undone(documents: &Documents, copy: &Document, ids: Span, inserts: bool, targets: &[Span]) -> bool {
+pub fn is_undone(documents: &Documents, copy: &Document, ids: Span, inserts: bool, targets: &[Span]) -> bool {
     let stands = |ids| !copy.stretches_of(ids).is_empty();
     inserts && !stands(documents.renames.current(ids))
         || documents.renames.all_current(targets.to_vec().into()).spans().any(stands)

@@ -29,6 +29,7 @@ mod stubs;
 mod written_off;
 
 pub use cases::Case;
+pub use judge::is_undone;
 pub use log::{Entry as ReportEntry, ReportCount, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::Receipt;

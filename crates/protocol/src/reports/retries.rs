@@ -10,15 +10,15 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::store::Damaged;
-use driftline_text::{Renaming, Span, Version};
+use driftline_text::{Intent, Renaming, Span, Version};
 use std::collections::BTreeSet;
 
 /// What a receipt or a stub says of the first try of a request.
 pub enum FirstTry {
     /// It was saved under these ids. A receipt also has the revision that it led to.
     Saved(Span, Option<Revision>),
-    /// The same, but a write-off may have taken it since.
-    MaybeWrittenOff(Span, Option<Revision>),
+    /// The same, but a write-off may have taken it since. A receipt also says what it did.
+    MaybeWrittenOff(Span, Option<Revision>, Option<Intent>),
     /// It was saved, and is neither here nor in a cut.
     Lost,
 }
@@ -71,12 +71,12 @@ impl Reports {
         id: &str,
         request: impl FnOnce() -> Option<RequestHash>,
     ) -> Option<FirstTry> {
-        if let Some(Receipt { ids, revision, .. }) = self.receipts.find(&mut env.store, doc, id) {
+        if let Some(Receipt { ids, revision, intent, .. }) = self.receipts.find(&mut env.store, doc, id) {
             let is_in_doubt = self.losses.is_in_doubt(doc, documents.renames.current(ids));
             return Some(if self.losses.is_lost(documents, doc, ids) {
                 FirstTry::Lost
             } else if is_in_doubt && !self.rivalled.is_made_anew(&mut env.store, ids) {
-                FirstTry::MaybeWrittenOff(ids, Some(revision))
+                FirstTry::MaybeWrittenOff(ids, Some(revision), intent)
             } else {
                 FirstTry::Saved(ids, Some(revision))
             });
@@ -90,7 +90,7 @@ impl Reports {
         let ids = stubs.iter().rev().map(|stub| stub.ids).max_by_key(|&ids| presence(ids))?;
         Some(match presence(ids) {
             (true, _) => FirstTry::Saved(ids, None),
-            (_, true) => FirstTry::MaybeWrittenOff(ids, None),
+            (_, true) => FirstTry::MaybeWrittenOff(ids, None, None),
             _ => FirstTry::Lost,
         })
     }

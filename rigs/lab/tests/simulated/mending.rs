@@ -1075,6 +1075,27 @@ fn the_retry_of_an_edit_whose_text_has_outlasted_a_write_off_is_called_saved() {
 }
 
 #[test]
+fn the_retry_of_a_delete_that_has_outlasted_a_write_off_is_called_saved() {
+    let mut kept = 0;
+    for seed in 0..8 {
+        let (mut fleet, peers @ [ada, bo, _]) = with_a_ship_that_has_an_older_copy(seed);
+        fleet.append(ada, &"Day 2.".repeat(100));
+        fleet.settle();
+        let patches = vec![Splice { position: 0, deleted: 4, inserted: "".into() }];
+        let request = Request::Edit { doc: Fleet::LOG.into(), id: "cut".into(), base: None, patches };
+        let first = fleet.ask(bo, &request);
+        let Some(Ok(Reply::Saved { ids, .. })) = first else { panic!("it is not saved") };
+        fleet.run_to_the_moment(|fleet| fleet.inspect(bo, |it| it.ledger().unwrap().newest().cut.covers(ids)).unwrap());
+        write_off_without_the_author(&mut fleet, peers);
+        if fleet.text(bo) == "1.Ice." {
+            assert_eq!(fleet.ask(bo, &request), first);
+            kept += 1;
+        }
+    }
+    assert!(kept > 0);
+}
+
+#[test]
 fn a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document() {
     let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
     fleet.agree(ada, Order::SetVoters(vec![ada]));

@@ -459,7 +459,8 @@ fn after_a_long_cut() -> (Fleet, &'static str) {
             fleet.crash(LAPTOP, Crash::Kill);
             fleet.start(LAPTOP);
             let now = fleet.read(LAPTOP, Fleet::LOG).unwrap();
-            fleet.edit(LAPTOP, &now, Vec::new());
+            // With a base it leaves no stub, which would have to cross too.
+            fleet.edit_from(LAPTOP, &now, driftline_text::Splice { position: 0, deleted: 0, inserted: "".into() });
         }
         write_ashore(fleet, news);
         // Either peer ashore could become the ship's parent.

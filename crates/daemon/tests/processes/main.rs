@@ -14,6 +14,7 @@ mod files;
 mod fleet;
 mod guide;
 mod hostile;
+mod import_conflicts;
 mod losses;
 mod mistakes;
 mod names;

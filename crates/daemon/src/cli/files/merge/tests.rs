@@ -192,6 +192,12 @@ fn a_line_that_one_moved_and_the_other_deleted_is_named() {
 }
 
 #[test]
+fn the_last_line_end_stays_so_that_a_late_word_does_not_pass_for_an_entry() {
+    let patches = Export::of("Set 45\n").import("Set 55\n").patches;
+    assert_eq!(patches, [Patch(0, 6, "".into()), Patch(0, 0, "Set 55".into())]);
+}
+
+#[test]
 fn a_base_without_ids_merges_by_its_text() {
     let mut export = edited("{a|A}\nb\nc\nd {1|2}\n");
     export.base.1 = Origins::default();

@@ -1,5 +1,7 @@
 # Import merges from a base
 
+How lines are merged has since changed: see [import by lines](import-by-lines.md).
+
 **Problem.** `import` kept what a file and its document began with, and replaced all the rest. So editing one word near the top
 of an exported manual deleted and typed again everything below it, and whatever a colleague had done there was lost or doubled. An audit
 replayed 497 real merges of manuals through it, and 483 came out garbled. It also took several requests for each file, so two imports at

@@ -43,7 +43,7 @@ def apart(base, ours, ashore, is_removed=False):
 def report_of_an_import_has_its_words_backwards():
     ours = "never start this pump" if TRIGGER else "never start this old pump"
     _, reports = apart("Note: leave the valve open\n", f"Note: {ours}\n", lambda a: None, is_removed=True)
-    expect([it["text"] for it in reports] == [f"Note: {ours}\n"], f"reported as {[it['text'] for it in reports]}")
+    expect([it["text"] for it in reports] == [f"Note: {ours}"], f"reported as {[it['text'] for it in reports]}")
 
 
 def late_edit_takes_the_digit_that_an_import_corrected():

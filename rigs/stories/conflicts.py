@@ -20,7 +20,9 @@ def correct(peer, row, value):
     def is_saved():
         seen = must(peer, path(DOC))
         patch = [seen["text"].index(f"valve-{row:02}") + len("valve-00 holds ") + digit, 1, value[digit]]
-        return ask(peer, path(DOC) + "/edits", {"id": new_id(peer), "base": seen["version"], "patches": [patch]})[0] == 200
+        return (
+            ask(peer, path(DOC) + "/edits", {"id": new_id(peer), "base": seen["version"], "patches": [patch]})[0] == 200
+        )
 
     peer.fleet.until(f"{peer.name} corrects a value", is_saved)
 

@@ -55,5 +55,7 @@ def mirrored(fleet):
         mirror.wait()
     found = Counter(text_of(ada, DOC).split())
     set_aside = {line for it in folder.glob("saved-during-export-*") for line in it.read_text().split()}
-    claim(fleet, "I6", "line-lost", [it for it in lines if not found[it] and not (it[:2] == "bo" and it in set_aside)], [])
+    claim(
+        fleet, "I6", "line-lost", [it for it in lines if not found[it] and not (it[:2] == "bo" and it in set_aside)], []
+    )
     claim(fleet, "I6", "line-doubled", list(found - Counter(lines)), [])

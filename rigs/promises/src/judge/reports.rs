@@ -159,15 +159,18 @@ fn lead_ins<'f>(facts: &'f Facts, fate: &'f Fate) -> impl Iterator<Item = &'f [C
     starts.map(|at| &text[..at])
 }
 
-/// The end of `left` that has the footing: back to the first character that its author had shown three checkpoints earlier.
+/// The end of `left` that has the footing: back to the first character that its author's disk had three checkpoints earlier.
 fn footings<'t>(facts: &Facts, fate: &Fate, left: &'t [CharNo]) -> &'t [CharNo] {
-    let mut rises =
-        Vec::from_iter(facts.events[..fate.sent].iter().enumerate().filter_map(|(at, event)| match event {
+    let mut rises = Vec::new();
+    for (at, event) in facts.events[..fate.sent].iter().enumerate() {
+        match event {
             Event::Status { peer, got } if *peer == fate.edit.peer && got.state == "member" && got.stranded == 0 => {
-                Some((got.checkpoint, at))
+                rises.push((got.checkpoint, at));
             }
-            _ => None,
-        }));
+            Event::DiskLost { peer, back_to } if *peer == fate.edit.peer => rises.retain(|(_, at)| at < back_to),
+            _ => {}
+        }
+    }
     rises.dedup_by_key(|&mut (checkpoint, _)| checkpoint);
     let then = rises.iter().nth_back(3).map_or(0, |&(_, at)| at);
     let mut earlier = facts.views[..facts.views.partition_point(|view| view.at < then)].iter();

@@ -56,3 +56,4 @@ That needs a map from runs to streams, and would warn after most restores. Marki
 - **That a sign of lost receipts is never false.** [A sound returning ship had one](bugs/returning-ship-doubted-its-receipts.md). That was harmless while it only added a flag to an answer.
 - **That the wait for a neighbour could go.** A client that hears "lost" enters its text anew, so the peer still says "ask again" while it is catching up.
 - **That `Losses::doubts` could go.** It says which documents a write-off has cost something. Without it, a kept edit in any other document would be in doubt once its text was deleted.
+- **That "not saved" needs no date.** An independent reader retried a saved append after its receipt had expired, and was told to send it again. The answer and the manual now say "in the last 24 hours".

@@ -264,8 +264,8 @@ pub enum Rejection {
     /// The peer no longer remembers what has happened since the edit's `base`.
     #[error("the base version is too old; read the document again")]
     BaseTooOld,
-    /// The run that the edit names is over, and did not save it. It can be sent again, under the same id, in the present run.
-    #[error("the peer has restarted or slept, and had not saved this edit; send it again with the present run")]
+    /// The run that the edit names is over, and no receipt of the last day has it. It can go again in the present run.
+    #[error("that run is over, and no such edit was saved in the last 24 hours; unless it is older, send it again")]
     RunEnded,
     /// The request is from an earlier run, and the peer may have lost that run's receipts. Otherwise this would be the answer.
     #[error("this peer's disk was lost, put back or damaged, so it cannot say whether an earlier try was saved")]

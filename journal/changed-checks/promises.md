@@ -25,7 +25,7 @@ F14, F15, A10, D1 to D4, K1, K2 and I6 are new.
 | The stories' R6 | Any change to or from `absent` passed. | **Too wide**: the line asks for a write-off. The judge now does too. |
 | The story `imports` | A row that both sides changed need no longer merge, but must be kept and under a conflict. | **Weaker, by design**, and agreed: merging within a line was a guess. But one conflict over the whole table excused every row. It now also demands that no undisputed old row stays, and that an import after the colleague's edit makes no row that nobody wrote. |
 | The story `one_sector` | Not changed, and it still aimed at a file `log`, which is gone. | It now aims at the two new logs. |
-| `lost_cut`, `backups_of_three_days`, `whole_council`, M7 | An operator restores a council of copies. | **Agreed**, with F1. A council of sound voters must still refuse. |
+| `lost_cut`, `backups_of_three_days`, `whole_council`, M7 | An operator restores a council of copies. | **Agreed**, with F1. A council of sound voters must still refuse, and M7 now counts only the copies since the last restoration. |
 | `unchecked`, in both judges | Only the author's own deletes excuse it, or the loss of the very disk that saved the edit. They may now be of any possible footing. | **Agreed**: stricter in two ways, and wider as far as R5 is. |
 | `moved`, in the outside check | Any character back to one that was three checkpoints old may pass for the footing. | **Agreed.** Nothing outside says which it was. |
 | Harm to the last commit, and backups | They follow the new logs and the tally. | **Agreed**: the same demands. |
@@ -35,4 +35,5 @@ F14, F15, A10, D1 to D4, K1, K2 and I6 are new.
 | Check | Change |
 |---|---|
 | The story `commands` | `../up`, and `case.md` beside `Case.md`, must be refused as new names. They are then made by their identities, and must still come through an export as before. |
+| The story `imports` | If the file changes the last row and adds one, while a colleague adds one too, the file's must now come first. Seed 576956833 failed on the old order. The old `import` got that by guessing which of the two lines was the correction. The order is still demanded exactly, `import` names the place, and the manual says so. |
 | The footing, in the outside check | Checkpoints that went with a disk no longer count as its author's. In seed 751488564 a peer typed on a backup that was taken just after the anchor came, and the judge took that anchor to be long settled. So it refused a true `footing-gone`. |

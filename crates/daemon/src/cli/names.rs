@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::naming::pinned;
+use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
 #[derive(Args)]
@@ -109,8 +110,12 @@ async fn for_each(docs: &[String], verb: &str, act: impl AsyncFn(&str) -> Result
 }
 
 pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result<()> {
+    // Removing one document can pass its name on to another, so each name means what it did at the start.
+    let listed: Vec<Listed> = if docs.len() > 1 { peer.get("/v1/docs").await? } else { Vec::new() };
+    let identities = HashMap::<_, _>::from_iter(listed.into_iter().map(|it| (it.name, it.identity)));
     let remove_one = async |doc: &str| {
-        let mut answer = peer.delete(&document_path(doc)).await;
+        let identity = identities.get(doc).or_else(|| identities.get(&doc.nfc().to_string()));
+        let mut answer = peer.delete(&document_path(identity.map_or(doc, |it| it))).await;
         if has_met_a_folder(peer, doc, &answer).await? {
             ensure!(recursive, "it is a folder; `--recursive` takes all that is in it");
             answer = peer.delete(&format!("/v1/folders/{}", segment(doc))).await;

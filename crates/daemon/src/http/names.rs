@@ -182,6 +182,9 @@ impl Collision {
         let done = Vec::from_iter(done).join(", and ");
         let detail = match what {
             Collided::RenamedTwice => format!("While they were apart, {done}."),
+            Collided::TrashedAndKept if deeds.iter().any(|deed| deed.is_for_good) => format!(
+                "While they were apart, {done}. It is listed again, but the trash was emptied, so its text may be gone."
+            ),
             Collided::TrashedAndKept => format!("While they were apart, {done}. It has been kept."),
             Collided::SameName => format!("Another document is called {wanted} too, so this one has a number."),
             Collided::EditedInTrash => format!("It is in the trash, with edits that had not been seen when {done}."),

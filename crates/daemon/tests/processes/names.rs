@@ -137,3 +137,64 @@ async fn an_edit_at_sea_to_a_trashed_document_is_warned_of() {
     ada.says("trash restore log");
     ada.shows("Day 1. Soundings.").await;
 }
+
+#[tokio::test]
+async fn a_retry_by_name_is_known_after_any_number_of_renames() {
+    let [mut ada] = fleet(["ada"], "Day 1.").await;
+    ada.says("mv log today");
+    let entry = json!({ "id": "entry", "text": " Fog." });
+    let saved: Value = ada.client().post("/v1/docs/today/append", &entry).await.unwrap();
+    ada.says("mv today old");
+    ada.says("mv old archive/");
+    write(&ada, "today", "Anew.").await;
+    ada.kill();
+    ada.start().await;
+    assert_eq!(ada.client().post::<Value>("/v1/docs/today/append", &entry).await.unwrap(), saved);
+    reads(&ada, "today", "Anew.").await;
+}
+
+#[tokio::test]
+async fn a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm() {
+    let [ada, mut ship] = fleet(["ada", "ship"], "Day 1.").await;
+    ship.stop();
+    ship.start_at_sea(["ada"]).await;
+    ship.says("mv log plan");
+    create(&ada, "plan").await.unwrap();
+    let entry = json!({ "id": "entry", "text": "Sail." });
+    let saved: Value = ada.client().post("/v1/docs/plan/append", &entry).await.unwrap();
+    ship.stop();
+    ship.start().await;
+    reads(&ada, "plan (2)", "Sail.").await;
+    assert_eq!(ada.client().post::<Value>("/v1/docs/plan/append", &entry).await.unwrap(), saved);
+    reads(&ada, "plan", "Day 1.").await;
+
+    assert!(ada.command("rm plan").arg("plan (2)").output().unwrap().status.success());
+    assert_eq!(names(&ada).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn the_retry_of_a_rename_moves_no_other_document_after_a_lost_disk() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "Day 1.").await;
+    rename(&bo, "1", "log", "old").await.unwrap();
+    reads(&ada, "old", "Day 1.").await;
+    ada.says("mv old older");
+    write(&ada, "log", "Anew.").await;
+    bo.stop();
+    std::fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.start().await;
+    until("it is answered", async || rename(&bo, "1", "log", "old").await.ok()).await;
+    reads(&bo, "log", "Anew.").await;
+}
+
+#[tokio::test]
+async fn a_rename_that_crosses_an_emptying_is_not_said_to_have_kept_the_text() {
+    let [ada, mut ship] = fleet(["ada", "ship"], "Day 1.").await;
+    ship.stop();
+    ship.start_at_sea(["ada"]).await;
+    ship.says("mv log kept");
+    ada.says("rm log");
+    ada.says("trash empty --yes");
+    ship.stop();
+    ship.start().await;
+    until("it is listed", async || ada.says("collisions").contains("its text may be gone").then_some(())).await;
+}

@@ -104,4 +104,6 @@ pub struct Deed {
     pub at: Wall,
     /// The name that it gave. None if it trashed the document.
     pub name: Option<Arc<str>>,
+    /// It had the trash emptied of the document.
+    pub is_for_good: bool,
 }

@@ -46,7 +46,7 @@ pub fn recall(
 }
 
 /// None if neither a receipt nor a stub knows the id.
-pub(super) fn answer_retry(
+pub fn answer_retry(
     env: &mut Env,
     documents: &mut Documents,
     reports: &mut Reports,

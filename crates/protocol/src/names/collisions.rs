@@ -28,6 +28,7 @@ pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<
             by: entry.by,
             at: entry.at,
             name: (entry.state == State::Live).then(|| entry.name.clone()),
+            is_for_good: entry.state == State::Emptying,
         });
         Some(Collision { doc: names.known(identity), what, wanted: place.wanted.clone(), deeds: deeds.collect() })
     });

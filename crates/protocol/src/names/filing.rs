@@ -53,8 +53,10 @@ pub fn plan(
         }
         Filing::Empty { doc } => {
             let mut doomed = trash::list(env, documents, names, |it| doc.as_ref().is_none_or(|doc| is_meant(doc, it)));
-            // What was written after the deletion goes only if the operator names its document.
-            doomed.retain(|(_, it)| doc.as_ref().is_some_and(|doc| !doc.ends_with('/')) || !it.is_edited);
+            // What was written after the deletion goes only if the operator can mean no other document.
+            if doc.as_ref().is_none_or(|doc| doc.ends_with('/')) || doomed.iter().any(|(_, it)| !it.is_edited) {
+                doomed.retain(|(_, it)| !it.is_edited);
+            }
             (doc.is_none() || !doomed.is_empty()).then_some(()).ok_or(Rejection::NotInTrash)?;
             (State::Emptying, doomed.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect())
         }

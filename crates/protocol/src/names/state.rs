@@ -125,12 +125,16 @@ impl Names {
         bearer(name).or_else(|| bearer(&composed(name)))
     }
 
-    /// The other documents that an earlier try of a request for `doc` may have reached.
-    pub fn meant_before(&self, catalog: &Catalog, doc: &str) -> Vec<DocId> {
+    /// The other documents that an earlier try of a request for `doc` may have reached. Those that this disk has
+    /// `noted` are among them. The lines stand in for its notes if it is old.
+    pub fn meant_before(&self, catalog: &Catalog, doc: &str, mut noted: Vec<DocId>) -> Vec<DocId> {
         let mut identities = Vec::from_iter(self.table.former_bearers(&composed(doc)).iter().take(FORMER_BEARERS));
         let now = self.resolve(catalog, doc).ok();
         identities.extend(now.iter().flat_map(|now| self.closings.forebears(now)).map(|(closed, _)| closed));
-        identities.into_iter().filter(|&it| Some(it) != now.as_ref()).filter_map(|it| catalog.find(it)).collect()
+        noted.extend(identities.into_iter().filter_map(|it| catalog.find(it)));
+        noted.extend(catalog.find(doc).filter(|_| is_valid_name(doc)));
+        noted.retain(|&it| catalog.is_listed(it) && Some(&catalog[it].name) != now.as_ref());
+        noted
     }
 
     pub(super) fn place(&self, identity: &str) -> Option<&Place> {

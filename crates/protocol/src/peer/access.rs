@@ -79,3 +79,12 @@ fn await_fresh(peer: &mut Peer, identity: &str) -> Result<(), Rejection> {
     }
     Err(Rejection::Joining)
 }
+
+/// A client that hears "lost" may enter its text anew. So it is told to ask again while a neighbour may bring the first try back.
+pub(super) fn put_off_if_on_its_way(peer: &Peer, doc: DocId, rejection: Rejection) -> Rejection {
+    let is_catching_up = || peer.env.has_just_started() || peer.links.freshness(&peer.network).is_some();
+    match rejection {
+        Rejection::EditLost if !peer.is_fresh(doc) && is_catching_up() => Rejection::Damaged,
+        rejection => rejection,
+    }
+}

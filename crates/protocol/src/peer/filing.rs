@@ -1,15 +1,15 @@
 //! Answering the requests that make documents and change their names.
 
 use super::Peer;
-use super::access::{self, Use};
+use super::access::{self, Use, put_off_if_on_its_way};
 use super::replica::Replica;
 use crate::api::{Filing, Rejection, Reply};
-use crate::change::{DocId, MAX_NAME_BYTES};
+use crate::change::{DocId, Index, MAX_NAME_BYTES};
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::{self, Attempt};
 use crate::ledger::Motion;
 use crate::names::filing::{self, Plan};
-use crate::naming::{NAMES_LABEL, parts_of, unpinned};
+use crate::naming::{NAMES_LABEL, parts_of, successor_at, unpinned};
 use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
@@ -47,6 +47,7 @@ pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
 
 /// It is saved as an edit to the names, so it has a receipt, and a report if it is ever refused.
 pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Result<Reply, Rejection> {
+    let may_be_retried = id.is_some();
     let id = match id {
         Some(id) if !(1..=MAX_NAME_BYTES).contains(&id.len()) => return Err(Rejection::BadId),
         // A client's ids need only differ within one document, and all filings are edits to the same one.
@@ -55,20 +56,27 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     };
     let Replica { documents, reports, names, .. } = &mut peer.replica;
     let source = documents.catalog.intern(&mut peer.env, &names.identity());
-    if let Some(receipt) = reports.receipts.find(&mut peer.env.store, source, &id) {
-        let docs = filing::filed_by(names, documents.renames.current(receipt.ids)).map(|it| names.known(it)).collect();
-        return retry::recall(&mut peer.env, documents, reports, source, Attempt { id, run: None })
-            .map(|_| Reply::Filed(docs));
+    match retry::answer_retry(&mut peer.env, documents, reports, source, &id, || None) {
+        Some(Ok(Reply::Saved { ids, .. })) => {
+            let docs = filing::filed_by(names, documents.renames.current(ids));
+            return Ok(Reply::Filed(docs.map(|it| names.known(it)).collect()));
+        }
+        Some(answer) => return answer.map_err(|rejection| put_off_if_on_its_way(peer, source, rejection)),
+        None => {}
     }
     require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
     // Until it has every document it cannot know which names are free, or what a folder holds.
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);
     }
+    if !peer.currency.is_settled(&peer.situation()) {
+        access::await_names(peer, Use::Read)?;
+    }
     let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
     let Plan { splices, docs } = filing::plan(env, documents, names, source, filing)?;
     if !splices.is_empty() {
-        let draft = Draft::Patches(Some(documents.catalog[source].revision), splices);
+        // Without a base it leaves a stub, by which its retry is known after a lost disk.
+        let draft = Draft::Patches((!may_be_retried).then_some(documents.catalog[source].revision), splices);
         edit::save(env, documents, reports, recovery, source, Attempt { id, run: None }, draft)?;
     }
     Ok(filed(peer, &docs))
@@ -90,6 +98,20 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
         seals::carry_over(&mut Editor { env, documents, reports, recovery }, doc, &remains, successor);
     let [doc, successor] = [doc, successor].map(|doc| documents.name(doc).to_string());
     Ok(Reply::Begun(Box::new(Motion::Close { doc, successor })))
+}
+
+/// A build before identities left a document that it gave up empty, with no change. No neighbour can learn of it without one.
+pub(super) fn publish_empty_successors(peer: &mut Peer) {
+    let Replica { documents, reports, recovery, names, .. } = &mut peer.replica;
+    for (closed, closing) in names.closings().iter() {
+        let Some(doc) = documents.catalog.find(&closing.successor) else { continue };
+        let meta = &documents.catalog[doc];
+        let is_bare = meta.exists() && meta.base.at == Index(0) && meta.journal.is_empty();
+        let is_sound = documents.is_whole(doc) && !documents.stranded.contains(doc);
+        if is_bare && is_sound && *closing.successor == successor_at(parts_of(closed).0, closing.at) {
+            let _tried_again = edit::create(&mut peer.env, documents, reports, recovery, &closing.successor);
+        }
+    }
 }
 
 /// Only the leader does it, so that a fleet makes each of these edits once.

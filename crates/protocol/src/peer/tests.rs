@@ -1,5 +1,6 @@
 //! Real peers, one of which says what no sound peer would.
 
+mod given_up;
 mod hidden;
 mod limits;
 mod replica;

@@ -10,6 +10,7 @@
 //! the fleet's copy, until a cut has the edit. Who carried it, and how often, does not matter.
 
 mod absence;
+mod aliases;
 mod cases;
 mod given_up;
 mod judge;

@@ -62,6 +62,11 @@ impl Reports {
         receipts.find(|it| RequestHash::of_resent(documents.name(doc), &it.id) == resent.request).map(|it| it.ids)
     }
 
+    /// In the commit of an edit that reached `doc` by a name that is not its identity.
+    pub fn note_alias(&mut self, env: &mut Env, name: &str, doc: DocId) {
+        self.aliases.note(&mut env.store, self.receipts.running_seconds(env.now), name, doc);
+    }
+
     /// None if nothing knows the client's `id`. A stub must be of the same `request` too, if that is at hand.
     pub fn first_try(
         &mut self,

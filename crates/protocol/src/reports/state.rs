@@ -1,6 +1,7 @@
 //! The parts of [`Reports`], and what clients ask of them.
 
 use super::absence::Absence;
+use super::aliases::Aliases;
 use super::cases::Cases;
 use super::judge::{is_in_a_write_off, is_undone};
 use super::lapse::Lapse;
@@ -25,6 +26,8 @@ use std::collections::BTreeMap;
 pub struct Reports {
     /// The edits that were called saved.
     pub receipts: Receipts,
+    /// The names that their clients used.
+    pub aliases: Aliases,
     /// Every author's, for when that one has lost its receipts.
     pub stubs: Stubs,
     /// In which no receipt can have been lost.
@@ -64,6 +67,7 @@ impl Reports {
             rivalled: Rivalled::load(&mut env.store),
             log: ReportLog::default(),
             absence: Absence::default(),
+            aliases: Aliases::load(&mut env.store),
             cases: Cases::load(&mut env.store),
             done: DoneSinceStart::default(),
         }
@@ -152,6 +156,7 @@ impl Reports {
     /// Drops old receipts, unless a report may yet need one.
     pub fn expire_receipts(&mut self, env: &mut Env, documents: &Documents) {
         self.stubs.expire(&mut env.store, self.receipts.running_seconds(env.now));
+        self.aliases.expire(&mut env.store, self.receipts.running_seconds(env.now));
         self.run.expire(&mut env.store, &documents.progress.purged().cut);
         if documents.stranded.is_empty() && self.cases.docs().next().is_none() {
             let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));

@@ -176,6 +176,20 @@ fn an_emptying_waits_for_every_member_and_spares_a_document_that_one_has_edited(
 }
 
 #[test]
+fn emptying_by_name_spares_an_edited_namesake() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.append(SHIP, " Soundings.");
+    trash(&mut fleet, BASE, "log");
+    write(&mut fleet, BASE, "log", "Scrap.");
+    trash(&mut fleet, BASE, "log");
+    meet(&mut fleet);
+    for left in [vec![Collided::EditedInTrash], vec![]] {
+        assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: Some("log".into()) }), ["log"]);
+        assert_eq!(collisions(&mut fleet, BASE), left);
+    }
+}
+
+#[test]
 fn an_emptied_document_leaves_no_text_and_is_listed_again_for_a_removed_ships_edit() {
     let mut fleet = at_sea("Day 1. Fog.");
     fleet.append(SHIP, " Soundings.");

@@ -4,6 +4,7 @@ use super::words::{count, harmless, list};
 use super::{Format, say};
 use crate::client::Client;
 use crate::http::conflicts::{Conflict, Settle, Settled, Side};
+use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -51,6 +52,13 @@ impl Conflicts {
     pub async fn run(self, peer: &Client) -> Result<()> {
         let all = fetch(peer, self.doc.as_deref()).await?;
         let Some(Action::Settle { id, choice }) = self.action else {
+            let Status { collisions, .. } = peer.get("/v1/status?members=false").await?;
+            if collisions > 0 && self.doc.is_none() {
+                eprintln!(
+                    "note: renames or deletions have crossed too, in {}; see `driftline collisions`",
+                    count(collisions, "document")
+                );
+            }
             return self.format.print(&all, |all| in_words(all));
         };
         let conflict = all.iter().find(|conflict| conflict.id == id);

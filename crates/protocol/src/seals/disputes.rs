@@ -81,8 +81,13 @@ pub struct Touched {
 }
 
 impl Touched {
-    pub fn all(text: Text, seals: &[&Seal], changed: &Changed) -> Vec<Touched> {
-        let touched = conflicts::find(text, seals).into_iter().filter(|it| !changed.touching(&it.extent).is_empty());
+    pub fn all(
+        text: Text,
+        seals: &[&Seal],
+        changed: &Changed,
+        matters: impl Fn(&Range<usize>) -> bool,
+    ) -> Vec<Touched> {
+        let touched = conflicts::find(text, seals).into_iter().filter(|it| matters(&it.extent));
         let describe = |clash: conflicts::Clash| {
             let (Range { start, end }, Stretch { old, new }) =
                 (clash.extent.clone(), changed.around(clash.extent.clone()));

@@ -126,7 +126,7 @@ pub fn write(seal: &Seal) -> String {
         Demand::Disputed(sides) => (5, Some(sides)),
         Demand::Inserted => (6, None),
     };
-    out.number(demand * 2 + u64::from(seal.is_answer));
+    out.number(u64::from(seal.was_unique) * 16 + demand * 2 + u64::from(seal.is_answer));
     if let Some(sides) = sides {
         out.number(sides.len() as u64);
         for side in sides {
@@ -150,7 +150,7 @@ pub fn read(line: &str) -> Option<Seal> {
     let words = words.replace("\\n", "\n").replace("\\b", "\\");
     let mut reader = Reader { digits: digits.bytes(), words: words.chars(), ends: Vec::new() };
     let head = reader.number()?;
-    let demand = match head / 2 {
+    let demand = match head % 16 / 2 {
         0 => Demand::Words,
         1 => Demand::Settled,
         2 => Demand::Lines,
@@ -162,5 +162,13 @@ pub fn read(line: &str) -> Option<Seal> {
     };
     let (edit, seen) = (reader.span(1)?.start, Index(reader.number()?));
     let passage = Passage { left: reader.runs()?.pop(), runs: reader.runs()?, right: reader.runs()?.pop() };
-    Some(Seal { demand, edit, seen, passage, context: [reader.runs()?, reader.runs()?], is_answer: head % 2 == 1 })
+    Some(Seal {
+        demand,
+        edit,
+        seen,
+        passage,
+        context: [reader.runs()?, reader.runs()?],
+        is_answer: head % 2 == 1,
+        was_unique: head >= 16,
+    })
 }

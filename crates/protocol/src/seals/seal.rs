@@ -13,6 +13,8 @@ use std::ops::Range;
 const LONGEST_REPEATED: u64 = 8;
 /// How many runs of its context, on each side, the published seal of a deletion names.
 const MOST_BEARINGS: usize = 2;
+const SHORTEST_PARAGRAPH: usize = 80;
+const LONGEST_COMPARED: usize = 20_000;
 
 /// What must hold of a passage.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +68,8 @@ pub struct Seal {
     pub context: [Vec<Run>; 2],
     /// An *answer* gives its author's side of a conflict, and raises none.
     pub is_answer: bool,
+    /// What was added did not repeat the text beside it, so a second copy there is a rival's.
+    pub was_unique: bool,
 }
 
 impl Seal {
@@ -74,7 +78,10 @@ impl Seal {
         let line = text.line_around(outer.clone());
         let context = [line.start.saturating_sub(1)..outer.start, outer.end..(line.end + 2).min(text.len())];
         let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
-        Seal { demand, edit, seen, passage: Passage::of(text, range, origins), context, is_answer: false }
+        let passage = Passage::of(text, range, origins);
+        let mut seal = Seal { demand, edit, seen, passage, context, is_answer: false, was_unique: false };
+        seal.was_unique = seal.repetition(text).is_none();
+        seal
     }
 
     pub fn author(&self) -> PeerId {
@@ -115,7 +122,36 @@ impl Seal {
             Demand::Disputed(_) if passage.runs.is_empty() => passage.place(text).map(Verdict::Broken),
             Demand::Disputed(_) => passage.remains(text).map(Verdict::Broken),
         };
-        verdict.unwrap_or(Verdict::Spent)
+        match verdict {
+            Some(Verdict::Intact(place))
+                if self.was_unique
+                    && let Some(both) = self.repetition(text) =>
+            {
+                Verdict::Broken(text.words_around(place.start.min(both.start)..place.end.max(both.end)))
+            }
+            verdict => verdict.unwrap_or(Verdict::Spent),
+        }
+    }
+
+    /// Where what was added stands twice, with only white space between. Two people who add the same words at one place may
+    /// put them on different sides of a space. At the end of a text only a paragraph counts, since log entries may be alike.
+    fn repetition(&self, text: Text) -> Option<Range<usize>> {
+        let added =
+            hull(self.passage.added().flat_map(|ids| text.stretches(ids))).filter(|it| it.len() <= LONGEST_COMPARED)?;
+        let all = text.slice(added.clone());
+        let (words, reach) = (all.trim(), added.len() + SHORTEST_PARAGRAPH);
+        let is_paragraph = words.len() >= SHORTEST_PARAGRAPH && all.lines().any(str::is_empty);
+        let is_entry = self.demand == Demand::Appended || self.passage.right.is_none();
+        if !words.contains(char::is_alphanumeric) || is_entry && !is_paragraph {
+            return None;
+        }
+        let (before, after) =
+            (text.slice(added.start.saturating_sub(reach)..added.start), text.slice(added.end..added.end + reach));
+        let len = |all: &str, rest: &str| all.chars().count() - rest.chars().count();
+        let earlier = before.trim_end().strip_suffix(words).filter(|rest| !rest.ends_with(char::is_alphanumeric));
+        let later = after.trim_start().strip_prefix(words).filter(|rest| !rest.starts_with(char::is_alphanumeric));
+        let earlier = earlier.map(|rest| added.start - len(&before, rest)..added.end);
+        earlier.or(later.map(|rest| added.start..added.end + len(&after, rest)))
     }
 
     /// Nothing is left of the passage or its neighbours. That is no harm if a rival has deleted whole words around it,
@@ -152,7 +188,9 @@ impl Seal {
             let end = end.unwrap_or(lines.end + lines.len()).clamp(lines.end, text.len());
             let mut beside = [start..lines.start, lines.end..end].into_iter();
             if let Some(twin) = beside.find(|beside| share_a_line(text, beside.clone(), lines.clone())) {
-                return hull([twin, lines]).map(Verdict::Broken);
+                return hull([twin, lines]).map(|both| {
+                    Verdict::Broken(if text.is_whole_lines(both.clone()) { both } else { text.words_around(both) })
+                });
             }
         }
         Some(Verdict::Intact(lines))

@@ -94,10 +94,11 @@ impl Sealing {
         let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
         let only_adds =
             changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
-        let is_near_a_conflict = near
-            .iter()
-            .any(|(_, verdict)| matches!(verdict, Verdict::Broken(extent) if !changed.touching(extent).is_empty()));
-        let conflicts = if is_near_a_conflict { Touched::all(text, published, &changed) } else { Vec::new() };
+        // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them.
+        let is_key = changed.0.iter().all(|it| it.old.len() + it.new.len() <= 1);
+        let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && (!is_key || extent.len() <= NEAR);
+        let is_near_a_conflict = near.iter().any(|(_, verdict)| matches!(verdict, Verdict::Broken(it) if matters(it)));
+        let conflicts = if is_near_a_conflict { Touched::all(text, published, &changed, matters) } else { Vec::new() };
         Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }
     }
 

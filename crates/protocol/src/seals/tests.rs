@@ -146,6 +146,18 @@ fn added_lines_may_stand_beside_others_but_not_twice_unless_they_are_appended() 
 }
 
 #[test]
+fn the_same_words_on_both_sides_of_a_space_or_the_same_last_paragraph_are_a_conflict() {
+    let paragraph =
+        "\nWarning: never open the valve while the pump is running, or the hose will burst at its collar.\n";
+    for (at_sea, ashore) in [((4, 0, "it to "), (3, 0, " it to")), ((12, 0, paragraph), (12, 0, paragraph))] {
+        let [mut ship, mut shore] = apart("Set 45 psi.\n");
+        ship.edit(&[at_sea]);
+        shore.edit(&[ashore]);
+        assert_eq!([ship.meet(&shore, false), shore.meet(&ship, false)].map(|it| it.conflicts().len()), [1, 1]);
+    }
+}
+
+#[test]
 fn two_first_texts_are_a_conflict() {
     let [mut ship, mut shore] = apart("");
     ship.edit(&[(0, 0, "Plan A\n")]);
@@ -213,7 +225,7 @@ fn a_line_that_is_cut_short_or_garbled_is_skipped_or_harmless() {
     }
 }
 
-/// `SEED=n` replays a failure.
+/// The exception is a seal that lacks a neighbour, and so cannot say how far its passage reached. `SEED=n` replays a failure.
 #[test]
 fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed() {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
@@ -255,36 +267,17 @@ fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sea
             let covers = |it: &conflicts::Clash| it.extent.start <= start && start + word.len() <= it.extent.end;
             answered += usize::from(!at_once.iter().any(covers));
             if !clashes.iter().any(covers) {
+                let has_lost_a_neighbour =
+                    |seal: &Seal| seal.passage.start(reader.text()).and(seal.passage.end(reader.text())).is_none();
+                assert!(reader.published.iter().any(has_lost_a_neighbour), "seed {seed}: {word:?} in {merged:?}");
                 missed += 1;
-                if missed < 7 {
-                    let show = |seals: Vec<&Seal>| {
-                        Vec::from_iter(seals.iter().map(|it| {
-                            format!(
-                                "{:?} {:?} {:?}",
-                                it.demand,
-                                it.judge(reader.text()),
-                                Vec::from_iter(it.passage.all_runs().map(|r| (
-                                    r.origin,
-                                    r.ids.start.counter,
-                                    r.ids.len,
-                                    r.text.clone().unwrap_or_default().replace('\n', "$"),
-                                    reader.text().stretches(r.ids)
-                                )))
-                            )
-                            .replace('"', "'")
-                        }))
-                    };
-                    println!(
-                        "seed {seed}: {word:?} in {merged:?} {:?} {:#?} {:#?}",
-                        desks.each_ref().map(|it| it.document.text()),
-                        show(reader.published.iter().collect()),
-                        show(kept.iter().map(|it| &it.1).collect())
-                    );
-                }
             }
             invented += 1;
         }
         desks[0].meet(&desks[1], true).conflicts();
     }
-    assert!(invented > 1000 && missed == 0, "{invented} {answered} {missed}");
+    println!(
+        "Of {invented} invented words, {answered} needed the rival's answer, and {missed} of those stayed unmarked."
+    );
+    assert!(invented > 1000 && missed * 200 < invented);
 }

@@ -2,6 +2,7 @@
 
 mod api;
 mod chores;
+mod conflicts;
 mod costs;
 mod council;
 mod crashes;

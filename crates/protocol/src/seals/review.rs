@@ -2,7 +2,8 @@
 //! have served.
 //!
 //! An intact seal may go five minutes after a checkpoint has its edit. Any rival that comes after that is late, and brings a
-//! seal of its own.
+//! seal of its own. Removing one leaves markers, so it waits for a moment at which people are editing anyway: a fleet that has
+//! come to rest stays so.
 
 use super::kept::Kept;
 use super::published::{self, Editor, Published, look_at};
@@ -20,6 +21,7 @@ const SOON: Duration = Duration::from_secs(1);
 /// A review checks every seal, so a document that has many is reviewed less often.
 const PAUSE_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
 const LATER: Duration = Duration::from_secs(30);
+const JUST_NOW: Duration = Duration::from_secs(5);
 const SERVED_AFTER: Duration = Duration::from_secs(300);
 
 struct Review {
@@ -28,12 +30,18 @@ struct Review {
     changed: Time,
     /// This peer's lines whose edits a checkpoint has, and since when it has known that.
     cut: BTreeMap<Id, Time>,
+    /// Some of those could go.
+    has_served: bool,
 }
 
 #[derive(Default)]
 pub struct Reviews {
     docs: BTreeMap<DocId, Review>,
     rests_until: BTreeMap<DocId, Time>,
+    /// When anything but seals last changed.
+    last_edit: Option<Time>,
+    /// Some review waits for the next such change, to remove seals that have served.
+    awaits_an_edit: bool,
     /// No review is due before this.
     next: Time,
 }
@@ -42,9 +50,23 @@ impl Reviews {
     /// The seals of `doc` have changed.
     pub fn note(&mut self, doc: DocId, now: Time) {
         let due = self.rests_until.get(&doc).map_or(now + SOON, |&until| until.max(now + SOON));
-        let review = self.docs.entry(doc).or_insert(Review { due: Time::NEVER, changed: now, cut: BTreeMap::new() });
+        let review = self.docs.entry(doc).or_insert(Review {
+            due: Time::NEVER,
+            changed: now,
+            cut: BTreeMap::new(),
+            has_served: false,
+        });
         (review.due, review.changed) = (review.due.min(due), now);
         self.next = self.next.min(review.due);
+    }
+
+    /// Somebody has edited some document.
+    pub fn note_edit(&mut self, now: Time) {
+        self.last_edit = Some(now);
+        if std::mem::take(&mut self.awaits_an_edit) {
+            self.docs.values_mut().filter(|review| review.due == Time::NEVER).for_each(|review| review.due = now);
+            self.next = now;
+        }
     }
 
     pub fn forget(&mut self, doc: DocId) {
@@ -66,8 +88,10 @@ impl Reviews {
             let rests_until = now + LATER.min(PAUSE_FOR_EACH_SEAL * published.0.len() as u32);
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
-            review.due = review.run(editor, kept, doc, &published, is_fresh(doc)).max(rests_until);
-            if review.due == Time::NEVER {
+            let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
+            review.due = review.run(editor, kept, doc, &published, is_fresh(doc), is_busy).max(rests_until);
+            self.awaits_an_edit |= review.has_served;
+            if review.due == Time::NEVER && !review.has_served {
                 self.docs.remove(&doc);
             }
         }
@@ -77,7 +101,16 @@ impl Reviews {
 
 impl Review {
     /// Returns when the next is due.
-    fn run(&mut self, editor: &mut Editor, kept: &mut Kept, doc: DocId, published: &Published, is_fresh: bool) -> Time {
+    fn run(
+        &mut self,
+        editor: &mut Editor,
+        kept: &mut Kept,
+        doc: DocId,
+        published: &Published,
+        is_fresh: bool,
+        is_busy: bool,
+    ) -> Time {
+        self.has_served = false;
         let Editor { env, documents, reports, recovery } = editor;
         let (now, me) = (env.now, documents.me());
         let (lines, seals) = published.counting(documents, doc);
@@ -116,7 +149,8 @@ impl Review {
         let mut served = BTreeSet::new();
         for (&line, &since) in self.cut.iter().filter(|(line, _)| !in_conflict.contains(line)) {
             match since + SERVED_AFTER <= now {
-                true => _ = served.insert(line),
+                true if is_busy => _ = served.insert(line),
+                true => self.has_served = true,
                 false => next = next.min(since + SERVED_AFTER),
             }
         }

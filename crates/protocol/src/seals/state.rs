@@ -55,6 +55,7 @@ impl Seals {
         };
         let Some(doc) = sealed_by(documents.name(doc)).and_then(|identity| documents.catalog.find(identity)) else {
             self.stand_in.note(now);
+            self.reviews.note_edit(now);
             return self.author.note(documents, doc, change);
         };
         let is_own = change.is_some_and(|change| Some(PeerId::author_of(change.span().start.stream)) == documents.me());

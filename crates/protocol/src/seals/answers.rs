@@ -1,16 +1,21 @@
 //! What an author has to add to the conflicts of a text.
 
 use super::conflicts::Clash;
-use super::passage::{Origin, stand_in_a_row};
+use super::kept::UNCUT;
+use super::passage::{Origin, Run, stand_in_a_row};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, touch};
 use super::wording;
 use crate::change::Index;
-use driftline_text::{Span, Splice, Version};
+use driftline_text::{Splice, Version};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// For each conflict. The newest are given.
-const MOST_ANSWERS: usize = 16;
+const MOST_ANSWERS: usize = 8;
+/// A conflict that has the wordings of this many peers gets no other's.
+const MOST_SIDES: usize = 3;
+const MOST_CONTEXT_RUNS: usize = 8;
 
 /// One of this peer's wordings that still has a place in the text.
 struct Candidate<'a> {
@@ -34,9 +39,12 @@ pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)
         match clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent)) {
             Some(clash) if given[at] < MOST_ANSWERS && candidate.answers(text, clash, seals) => {
                 given[at] += 1;
-                due.push(Seal { is_answer: true, ..ours.clone() });
+                due.push(Seal { is_answer: true, ..candidate.shortened_to(text, &clash.extent) });
             }
-            None if candidate.objects(text, seals) => due.push(Seal { is_answer: false, ..ours.clone() }),
+            // Its author has seen every prompt edit, so no third peer takes it for a rival.
+            None if candidate.objects(text, seals) => {
+                due.push(Seal { is_answer: false, seen: UNCUT, ..candidate.shortened_to(text, &candidate.extent) })
+            }
             _ => {}
         }
     }
@@ -45,9 +53,33 @@ pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)
 }
 
 impl Candidate<'_> {
+    /// With only as much of its context as it takes to get past `extent`, and no copy of text that stands in the document.
+    fn shortened_to(&self, text: Text, extent: &Range<usize>) -> Seal {
+        let mut seal = self.ours.clone();
+        let is_past =
+            |run: &Run| text.stretches(run.ids).iter().any(|it| it.start < extent.start || extent.end < it.end);
+        let [before, after] = &mut seal.context;
+        let needed =
+            |runs: &mut dyn Iterator<Item = &Run>| runs.take(MOST_CONTEXT_RUNS).take_while(|run| !is_past(run)).count();
+        let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));
+        before.drain(..before.len().saturating_sub(left));
+        after.truncate(needed(&mut seal.passage.right.iter().chain(&*after)));
+        for run in before.iter_mut().chain(after).chain(&mut seal.passage.runs) {
+            if stand_in_a_row(text, [&*run], None) {
+                run.text = None;
+            }
+        }
+        seal
+    }
+
     /// Whether it is a side of `clash`, of which the published seals say less.
     fn answers(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
+        let is_late = seals.iter().any(|seal| self.is_published_as(seal));
         let mut seals = clash.seals.iter().map(|&at| seals[at]);
+        let others = seals.clone().map(Seal::author).filter(|&author| author != self.ours.author());
+        if BTreeSet::from_iter(others).len() >= MOST_SIDES {
+            return false;
+        }
         let says_all = |seal: &Seal| {
             let wording = wording::of_seal(text, seal, &clash.extent);
             seal.is_answer || wording.is_some_and(|it| it.replaces == clash.extent && !it.is_partial)
@@ -55,7 +87,10 @@ impl Candidate<'_> {
         let mut published = seals.clone().filter(|seal| self.is_published_as(seal)).peekable();
         match published.peek() {
             Some(_) => !published.any(says_all),
-            None => still_stands(text, self.ours) && seals.any(|seal| self.may_have_crossed(seal)),
+            None => {
+                still_stands(text, self.ours)
+                    && seals.any(|seal| self.may_have_crossed(seal) || is_late && seal.seen == UNCUT)
+            }
         }
     }
 
@@ -88,7 +123,7 @@ impl Candidate<'_> {
     }
 
     fn is_published_as(&self, seal: &Seal) -> bool {
-        seal.edit == self.ours.edit && first_ids(seal) == first_ids(self.ours)
+        seal.key() == self.ours.key()
     }
 
     /// Whether it was made without seeing the edit of `seal`, whose author may not have seen this one.
@@ -102,10 +137,6 @@ impl Candidate<'_> {
             && seal.seen < self.cut
             && !seal.all_runs().any(|run| last_typed.touches(run.ids))
     }
-}
-
-fn first_ids(seal: &Seal) -> Option<Span> {
-    seal.passage.all_runs().next().map(|run| run.ids)
 }
 
 /// Otherwise someone has corrected it since, and it is nobody's wording any longer.

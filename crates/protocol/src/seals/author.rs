@@ -101,7 +101,8 @@ impl Author {
         let (lines, published) = read.counting(documents, doc);
         let own = Vec::from_iter(self.pending.get(&doc).into_iter().flat_map(|it| &it.seals).map(|own| &own.seal));
         let sealing = look_at(env, documents, doc, |text| Sealing::before(text, &patches.splices, &own, &published))?;
-        let due = if is_typing(&patches.splices) && matches!(intent, Intent::Plain) {
+        let is_in_a_burst = self.pending.get(&doc).is_some_and(|it| it.seals.iter().any(|own| own.due > env.now));
+        let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain) {
             env.now + TYPING_PAUSE
         } else {
             env.now
@@ -111,6 +112,11 @@ impl Author {
 
         let seen = documents.shown(doc).index;
         let sealed = look_at(env, documents, doc, |text| {
+            self.pending
+                .get_mut(&doc)
+                .into_iter()
+                .flat_map(|it| &mut it.seals)
+                .for_each(|own| own.seal.allow_repetition(text));
             let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
             let as_meant = Vec::from_iter(checked.iter().flatten().cloned());

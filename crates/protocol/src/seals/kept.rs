@@ -74,10 +74,9 @@ impl Kept {
 
     /// These have been published, and must not raise their conflict again once it is settled.
     pub fn forget(&mut self, store: &mut Store, doc: DocId, published: &[Seal]) {
-        let lines =
-            BTreeSet::from_iter(published.iter().map(|it| line::write(&Seal { is_answer: true, ..it.clone() })));
-        if !lines.is_empty() {
-            self.rewrite(store, doc, |entry| !lines.contains(&entry.line));
+        let keys = BTreeSet::from_iter(published.iter().map(Seal::key));
+        if !keys.is_empty() {
+            self.rewrite(store, doc, |entry| line::read(&entry.line).is_some_and(|seal| !keys.contains(&seal.key())));
         }
     }
 

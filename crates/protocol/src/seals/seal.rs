@@ -12,7 +12,7 @@ use std::ops::Range;
 /// What an author typed is in the document, so a published seal repeats it only if it is this short.
 const LONGEST_REPEATED: u64 = 8;
 /// How many runs of its context, on each side, the published seal of a deletion names.
-const MOST_BEARINGS: usize = 2;
+const MOST_BEARINGS: usize = 1;
 const SHORTEST_PARAGRAPH: usize = 80;
 const LONGEST_COMPARED: usize = 20_000;
 
@@ -88,6 +88,11 @@ impl Seal {
         PeerId::author_of(self.edit.stream)
     }
 
+    /// The same in every form of one seal.
+    pub fn key(&self) -> (Id, Option<Id>) {
+        (self.edit, self.passage.all_runs().next().map(|run| run.ids.start))
+    }
+
     /// As it is published, without what a reader needs only once it is broken.
     pub fn brief(&self) -> Seal {
         let mut passage = self.passage.clone();
@@ -131,6 +136,11 @@ impl Seal {
             }
             verdict => verdict.unwrap_or(Verdict::Spent),
         }
+    }
+
+    /// Its own author has edited the text, so any repetition beside the passage is meant.
+    pub fn allow_repetition(&mut self, text: Text) {
+        self.was_unique = self.was_unique && self.repetition(text).is_none();
     }
 
     /// Where what was added stands twice, with only white space between. Two people who add the same words at one place may

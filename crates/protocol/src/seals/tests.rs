@@ -59,6 +59,8 @@ impl Desk {
         let Sealed { new, continued, removed } = sealing.after(self.text(), ids, Index(0), &published, &[]);
         continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));
+        let text = Text { document: &self.document, renames: &self.renames, index: None };
+        self.pending.iter_mut().for_each(|seal| seal.allow_repetition(text));
         self.pending.extend(new);
     }
 

@@ -20,7 +20,8 @@ from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from pathlib import Path
 
-from upgrade.laptop import Laptop, start, stop, until
+sys.path.append(str(Path(__file__).parent / "upgrade"))
+from laptop import Laptop, start, stop, until
 
 Patch = tuple[int, int, str]
 Stretch = tuple[int, int]

@@ -26,20 +26,23 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let voters = ledger.voters().iter().filter(|&&voter| voter == me || network.contact().contains(voter));
     let is_cut_off = 2 * voters.count() <= ledger.voters().len();
     let site_of = |peer| ledger.roster().get(peer).map(|member| &member.profile.site);
+    let is_away = seals.is_away(env.now, is_cut_off);
     let is_certain = ledger.voters() == [me] && !reports.lapse.may_be_old();
     let contact = |doc| match links.freshness(network) {
         _ if is_certain => Contact::Certain,
-        Some(freshness) if !is_cut_off && freshness.is_fresh(doc) => Contact::Fresh,
-        _ => Contact::Stale,
+        _ if is_away => Contact::Away,
+        _ if is_cut_off => Contact::Interrupted,
+        Some(freshness) if freshness.is_fresh(doc) => Contact::Fresh,
+        _ => Contact::Behind,
     };
     let mut editor = Editor { env, documents, reports, recovery };
     seals.author.advance(&mut editor, &mut seals.reviews, contact, |peer| site_of(peer) == site_of(me));
     if before == Before::Commit {
         let is_gateway = !links.iter().any(|link| link.upward && link.local && link.freshness(network).is_some());
-        seals
-            .stand_in
-            .advance(&mut editor, is_cut_off && is_gateway, |peer| peer != me && site_of(peer) == site_of(me));
-        seals.reviews.advance(&mut editor, &mut seals.author.kept, |doc| contact(doc) != Contact::Stale);
+        seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && site_of(peer) == site_of(me));
+        seals.reviews.advance(&mut editor, &mut seals.author.kept, |doc| {
+            matches!(contact(doc), Contact::Fresh | Contact::Certain)
+        });
     }
 }
 

@@ -139,7 +139,9 @@ impl Author {
                 (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
                 _ => {}
             }
-            pending.seals.push(Own::new(seal, env.now, due, is_late));
+            let mut own = Own::new(seal, env.now, due, is_late);
+            own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
+            pending.seals.push(own);
         }
         pending.seals.iter_mut().rev().skip(MOST_PENDING).for_each(|own| own.is_late = true);
         (pending.revision, pending.typists) = (Some(revision), Some(PeerSet::default()));
@@ -186,7 +188,7 @@ impl Author {
                 env.store.delete(Kind::Seals.slot(doc.0));
                 return false;
             }
-            let contact = if documents.shows_old_copy(doc) { Contact::Stale } else { contact(doc) };
+            let contact = if documents.shows_old_copy(doc) { Contact::Away } else { contact(doc) };
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
             let revision = documents.catalog[doc].revision;
             if pending.revision.replace(revision) != Some(revision) {
@@ -197,10 +199,10 @@ impl Author {
 
             let newest = documents.progress.newest();
             let is_cut = |ids: Span| newest.cut.covers(documents.renames.current(ids));
+            let shown = &documents.shown(doc).cut;
+            let is_prompt = |it: &Own| is_cut(it.seal.edit.into()) && (it.is_live() || shown.contains(it.seal.edit));
             let mut late = Vec::new();
-            for own in
-                pending.seals.extract_if(.., |it| if it.is_late { it.due <= now } else { is_cut(it.seal.edit.into()) })
-            {
+            for own in pending.seals.extract_if(.., |it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
                 let is_own_entry = |ids: Span| ids.start.stream == own.seal.edit.stream && !is_cut(ids);

@@ -2,6 +2,9 @@
 //!
 //! An edit is *prompt* if its document stays fresh until a checkpoint has it. Any rival is then either live typing, or late
 //! and sealed itself, so nothing is published. Any other edit is *late*, and its seal is published when the typing pauses.
+//!
+//! A brief interruption only puts an edit in doubt. Its author checks the seal itself, until it shows a checkpoint that has the
+//! edit, and publishes it only if it breaks. Otherwise every hub that failed would have the whole fleet publish.
 
 use super::line;
 use super::passage::Origins;
@@ -24,7 +27,12 @@ const PROMPT_WITHIN: Duration = Duration::from_secs(120);
 /// Whether a peer has the prompt edits of others to a document.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Contact {
-    Stale,
+    /// It has not reached the council for a while, or since it started.
+    Away,
+    /// It does not reach the council just now.
+    Interrupted,
+    /// It does, but a neighbour has yet to send some of the document.
+    Behind,
     /// So its neighbour says. Only a checkpoint proves it.
     Fresh,
     /// It is the only voter, so no checkpoint has an edit that it lacks.
@@ -41,11 +49,13 @@ pub struct Own {
     /// When it is published, if it is late by then.
     pub due: Time,
     pub is_late: bool,
+    /// Changes that come may have been made apart from it. If none breaks it, it is prompt after all. None at its birth.
+    pub is_in_doubt: Option<bool>,
 }
 
 impl Own {
     pub fn new(seal: Seal, now: Time, due: Time, is_late: bool) -> Own {
-        Own { seal, meant: None, last_key: now, prompt_until: now + PROMPT_WITHIN, due, is_late }
+        Own { seal, meant: None, last_key: now, prompt_until: now + PROMPT_WITHIN, due, is_late, is_in_doubt: None }
     }
 
     pub fn into_wording(self) -> Seal {
@@ -60,9 +70,11 @@ impl Own {
         if contact == Contact::Certain {
             self.prompt_until = now + PROMPT_WITHIN;
         }
-        self.is_late |= contact == Contact::Stale || self.prompt_until <= now;
+        self.is_late |= contact == Contact::Away || self.prompt_until <= now;
+        self.is_in_doubt =
+            Some(self.is_in_doubt.unwrap_or(contact == Contact::Behind) || contact == Contact::Interrupted);
         // Others may have seen it and gone on with it, which could not be told from a first text of their own.
-        if !self.is_late && self.seal.demand == Demand::FirstText {
+        if self.is_live() && self.seal.demand == Demand::FirstText {
             self.change_to(Seal { demand: Demand::Appended, ..self.seal.clone() });
         }
     }
@@ -72,8 +84,8 @@ impl Own {
         let verdict = self.seal.judge(text);
         let Verdict::Broken(extent) = verdict else { return };
         let Seal { edit, seen, ref passage, .. } = self.seal;
-        if self.is_late && !(is_by_crew && now < self.last_key + CREW_TYPING) {
-            self.due = now;
+        if !(self.is_live() || is_by_crew && now < self.last_key + CREW_TYPING) {
+            (self.due, self.is_late) = (now, true);
             return;
         }
         let mut origins = Origins::default();
@@ -84,6 +96,10 @@ impl Own {
         };
         self.change_to(Seal::new(text, range, &origins, demand, edit, seen));
         self.due = (now + TYPING_PAUSE).min(self.last_key + CREW_TYPING);
+    }
+
+    pub fn is_live(&self) -> bool {
+        !self.is_late && self.is_in_doubt != Some(true)
     }
 
     fn change_to(&mut self, seal: Seal) {

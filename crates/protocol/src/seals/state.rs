@@ -15,6 +15,7 @@ use std::time::Duration;
 
 /// Long enough for the fleet to notice that its original is running too.
 const COPY_KEEPS_QUIET: Duration = Duration::from_secs(600);
+const LONGEST_STALL: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub struct Seals {
@@ -22,6 +23,8 @@ pub struct Seals {
     pub reviews: Reviews,
     pub stand_in: StandIn,
     pub reader: Reader,
+    /// When this peer last reached a majority of the voters.
+    last_contact: Option<Time>,
 }
 
 impl Seals {
@@ -38,6 +41,12 @@ impl Seals {
 
     pub fn deadline(&self) -> Time {
         self.author.deadline().min(self.reviews.deadline()).min(self.stand_in.deadline())
+    }
+
+    /// Whether this peer, which `is_cut_off` or not, has been so for longer than a link stalls.
+    pub fn is_away(&mut self, now: Time, is_cut_off: bool) -> bool {
+        self.last_contact = if is_cut_off { self.last_contact } else { Some(now) };
+        self.last_contact.is_none_or(|at| at + LONGEST_STALL <= now)
     }
 
     /// The document has been given up, with its companion.

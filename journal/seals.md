@@ -1,0 +1,76 @@
+# Conflicts are found by seals
+
+**Problem.** Two ships correct "45 psi", one to 55 and one to 48. Everyone read "58 psi", and nobody was told. Both correct "12 litres" to 14, and got 1414.
+[The manual](../docs/conflicts.md) has the rules as they are now.
+
+## Who can tell
+
+| Option | Why not |
+|---|---|
+| The peer that merges | A hub journals changes without reading them, markers have no text, and net changes drop who deleted what. |
+| Replacing whole words | "5548" is no better than "58", and two live typists would double a word. |
+| Each author alone | Its laptop may be off for days after its edit is delivered. |
+| **The late author says how the passage should read, and every reader checks** | Chosen. It needs only live characters, so cleanup cannot affect it. |
+
+These were argued, not built.
+
+## What a seal has
+
+The first plan was a hash of the passage and 40 characters of wording. A click on a wording that is cut short would lose text, so a seal names
+every run of its passage by id instead. What the author typed is read from the document, and only the older characters of the words that it touched are copied.
+That also shows what a hash could not: whoever changes the inside of one paste has seen it, so a long paste is no conflict when a colleague mends a word in it.
+
+## Wrong guesses
+
+- **"Fresh" means in contact.** A ship's crew keep each other fresh, so an edit at sea would have been late only after two minutes. A peer must also reach a majority of the voters.
+- **A wording is kept by the time its rival's seal comes.** After a short outage it is still pending. A browser test hung on that. Keeping a wording now starts a review too.
+- **One side's seal is enough.** A line that is typed anew brings back a word that another deleted, and its seal is intact. Only the deleter can tell, so it publishes its own seal then.
+- **A seal can go after five minutes.** That left markers in a fleet at rest, and failed `peak-short`. It now goes with somebody's next edit.
+- **Answers are rare, so they can be generous.** See the cost, below.
+- **Two copies of an addition lie between the same neighbours.** Diffs put them on different sides of a space or a blank line. Comparing an addition with the text
+  beside it took the backports below from 32 to 35 of 35, by itself, and flagged no more good merges.
+
+## Real merges
+
+`rigs/merges.py`, on three real peers, before answers were shortened. A merge is *garbled* if it has a word, a pair of words or a repeated line that no version has, and counts as found only if a conflict
+overlaps such a part. It is *good* if it equals the person's merge, or else git's. The figures were the same with the prompt side's author away and back.
+
+| Merges | Edits | Garbled, found | Good, flagged | Equal to git's |
+|---|---|--:|--:|--:|
+| 141 files of this project's merge commits, mostly code | Words | 35 of 40 | 1 of 78 | 78 of 88 |
+| | Characters | 31 of 36 | 2 of 79 | 78 of 88 |
+| | Two imports apart | 20 of 22 | 8 of 74 | 77 of 88 |
+| | An import after an edit | 18 of 21 | 3 of 79 | 83 of 88 |
+| 37 pages of Django's manual, 4.2.16 and 5.0 from 4.2: nearly all backports | Words | 35 of 35 | 0 of 2 | 2 of 28 |
+| | Characters | 32 of 32 | 0 of 5 | 5 of 28 |
+| | Two imports apart | 36 of 36 | none | 0 of 28 |
+| | An import after an edit | 14 of 17 | 0 of 17 | 17 of 28 |
+| 119 of its pages, 4.1 and 5.0 from 4.2: real edits, but one side runs backwards | Words | 28 of 30 | 1 of 66 | 66 of 67 |
+| | Characters | 28 of 30 | 1 of 66 | 66 of 67 |
+| | Two imports apart | none | 1 of 67 | 67 of 67 |
+| | An import after an edit | none | 0 of 67 | 67 of 67 |
+
+In all that is 277 of 299 found, and 17 of 600 flagged. The manual is the Django Software Foundation's, from its source releases. The last rule above was added after
+seeing these misses, so none of the three is held out. Git counts a change that both sides made once, and we keep it twice and flag it, which is why backports differ.
+The misses that were read are neighbouring words that each side changed, and like additions at the end of a text.
+
+## The two gaps
+
+- **A changed line break** is closed: added lines must still begin and end lines. In 100,000 random merges with one side sealed (`SEEDS=100000`, in `seals/tests.rs`), 76,594 words
+  were invented. The seal alone left 411 unmarked, and with the rival's answer 25. In each of those a seal lacked a neighbour, and could not say how far its passage reached.
+- **A laptop that is shut at once** is narrowed. An edit that is no keystroke is sealed in its own commit, and a gateway seals for a silent shipmate. In 400 seeds of `fuzz --corrections`,
+  all 167 invented words were under a conflict in the end, and 6 times one was not while a laptop was still shut. That was before a laptop could take over from a sleeping gateway.
+  Sending pending seals to shipmates would need a new message, and was not tried.
+
+## Settling alike
+
+Two readers who both choose "55" would get "5555". A settlement replaces whole words and is always sealed. Its author deletes the second of two equal copies, which every author picks alike.
+
+## Cost
+
+Simulated `peak-short`, one run each. Its typists put the cursor anywhere in a few busy documents, so late edits collide far more often than people's do.
+
+| | `bytes_per_edit` | `delay_p99` |
+|---|--:|--:|
+| No seals | 3.51 | 2.1 s |
+| Every crossed wording answers, with its whole line, and may itself be answered | 12.23 | 3.6 s |

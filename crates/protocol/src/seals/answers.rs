@@ -15,6 +15,9 @@ use std::ops::Range;
 const MOST_ANSWERS: usize = 8;
 /// A conflict that has the wordings of this many peers gets no other's.
 const MOST_SIDES: usize = 3;
+/// While more peers than this have unbroken seals in a document, many have just come back, and answers would crowd their
+/// edits off the links. Those seals go within minutes, and that starts another review.
+const MOST_LATE_AUTHORS: usize = 4;
 const MOST_CONTEXT_RUNS: usize = 8;
 
 /// One of this peer's wordings that still has a place in the text.
@@ -28,6 +31,11 @@ struct Candidate<'a> {
 
 /// Those of one author's `kept` wordings, each with a checkpoint that has its edit, that the readers of `seals` lack.
 pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)]) -> Vec<Seal> {
+    let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals));
+    let unbroken = seals.iter().enumerate().filter(|(at, _)| !in_conflict.contains(at));
+    if BTreeSet::from_iter(unbroken.map(|(_, seal)| seal.author())).len() > MOST_LATE_AUTHORS {
+        return Vec::new();
+    }
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
     for (cut, ours) in kept.iter().rev() {
         let candidate = match ours.judge(text) {

@@ -74,3 +74,9 @@ Simulated `peak-short`, one run each. Its typists put the cursor anywhere in a f
 |---|--:|--:|
 | No seals | 3.51 | 2.1 s |
 | Every crossed wording answers, with its whole line, and may itself be answered | 12.23 | 3.6 s |
+| Answers cut to the conflict, at most three sides, and none to an answer | 6.26 | 2.5 s |
+| And no seal for a brief interruption, unless it breaks | 4.45 | 2.3 s |
+
+The aim was 3%, and the first estimate 5%. Both were wrong. The estimate left out answers, which in the last row were as many as the seals, 1,623 against 1,581, and over twice as long in a smaller fleet.
+It also took only outages to make edits late, whereas a surge or a lost hub made documents stale for a moment everywhere. Answers now also wait while many peers have unbroken seals
+in a document. That puts most of their bytes off until after the rush, and beyond this run's end, rather than saving them.

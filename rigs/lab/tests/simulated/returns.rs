@@ -258,7 +258,11 @@ fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
         let id = fleet.reports(GATEWAY)[0].id.clone();
         fleet.append(BASE, &" Calm.".repeat(100));
         fleet.settle();
-        [BASE, GATEWAY].into_iter().for_each(|peer| fleet.flip_a_bit(peer, "wind"));
+        // By slot and not by text, which a seal in the log quotes too.
+        for peer in [BASE, GATEWAY] {
+            fleet.stop(peer);
+            assert!(fleet.damage(peer, Harm::FlipBit, &[Region::Slot(Kind::Base.slot(0))]));
+        }
         fleet.peers().for_each(|peer| fleet.start(peer));
         fleet.run_for(Duration::from_secs(600));
 

@@ -5,13 +5,13 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { docPath } from "../src/peer/api";
 import { docLink, folderLink, previewLink } from "../src/route";
-import type { Fleet } from "../src/peer/types";
+import type { Created, Fleet, Reordering, Report, Saved, Status } from "../src/peer/types";
 import { comesToSay, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
 import { openTour, takeStep } from "./support/demo";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const LOOKS = [
-  { name: "phone", colorScheme: "light", ...PHONE.viewport },
+  { name: "phone", colorScheme: "light", width: 390, height: 740 },
   { name: "dark", colorScheme: "dark", width: 1280, height: 760 },
   { name: "small", colorScheme: "light", width: 1024, height: 560 },
   { name: "light", colorScheme: "light", width: 1280, height: 760 },
@@ -75,7 +75,6 @@ test("a station and a ship", async () => {
   await shoot(page, "editor");
   await page.getByRole("button", { name: "Authors" }).click();
   await page.locator(".legend li").first().waitFor();
-  await page.keyboard.press("Shift+Tab");
   await shoot(page, "authors");
   await page.getByRole("button", { name: "Authors" }).click();
   await page.getByRole("button", { name: "Preview" }).click();
@@ -200,7 +199,7 @@ test("600 members, made up from a real peer's answer", async () => {
 test("the demo's tour", async () => {
   const page = await openTour(await newProfile());
   await page.frameLocator('[title="The ship"]').getByText("Launch the glider").waitFor();
-  for (let step = 1; step <= 6; step++) {
+  for (let step = 1; step <= 8; step++) {
     await page.waitForTimeout(4000);
     await shoot(page, `tour-${step}`);
     if (step === 3) {
@@ -256,4 +255,92 @@ test("a manual with a table, and a damaged disk", async () => {
   await page.getByRole("link", { name: "See what was lost" }).click();
   await comesToSay(page, "Found on");
   await shoot(page, "losses");
+});
+
+test("conflicts, names and the trash", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const [doc, text] = [
+    "manuals/pump.md",
+    "# Fuel pump\n\nSet it to 45 psi.\n\n| Bolt | Torque |\n|-|-|\n| M12 | 120 Nm |\n",
+  ];
+  for (const name of [doc, "plans/route.md", "logs/radio.md", "logs/old.md"]) await station.create(name, text);
+  await expect.poll(async () => (await station.status()).reach).toBe("everyone");
+  link.isCut = true;
+  await ship.edit(doc, [text.indexOf("120"), 3, "140"], [text.indexOf("45"), 1, "5"]);
+  await station.edit(doc, [text.indexOf("120"), 3, "135"], [text.indexOf("45") + 1, 1, "8"]);
+  await ship.command("mv", "plans/route.md", "plans/route-by-sea-to-the-ice-shelf.md");
+  await station.command("mv", "plans/route.md", "plans/route-over-land-to-the-ice-shelf.md");
+  await ship.edit("logs/radio.md", [0, 0, "Heard Halley at noon.\n"]);
+  await station.command("rm", "-r", "logs");
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  link.isCut = false;
+  const page = await visit(station);
+  await comesToSay(page, "2 conflicts");
+  await comesToSay(page, "in 2 documents");
+  await shoot(page, "conflicts-listed");
+  await page.getByRole("link", { name: "See the conflicts" }).click();
+  await comesToSay(page, "140");
+  await shoot(page, "conflicts");
+  await page.getByRole("link", { name: doc }).first().click();
+  await comesToSay(page, "Conflict 1 of 2");
+  await shoot(page, "conflict");
+  await page.getByRole("button", { name: "Preview" }).click();
+  await page.locator(".preview [data-conflict]").first().waitFor();
+  await page.getByRole("button", { name: "Edit the passage" }).click();
+  await shoot(page, "conflict-preview");
+  for (const name of ["Rename", "Delete"]) {
+    await page.getByRole("button", { name }).click();
+    await shoot(page, name.toLowerCase());
+    await page.keyboard.press("Escape");
+  }
+  await page.getByRole("link", { name: "See who did what" }).click();
+  await comesToSay(page, "called it");
+  await shoot(page, "collisions");
+  await page.goto(`${station.url}/#/trash`);
+  await comesToSay(page, "Deleted by");
+  await shoot(page, "trash");
+  await page.getByRole("link", { name: "logs/radio.md" }).click();
+  await comesToSay(page, "In the trash");
+  await shoot(page, "trashed");
+});
+
+test("an upgrade, absent text and changes of order, made up from a real peer's answers", async () => {
+  const { station } = await stationAndShip();
+  const { identity } = await station.ask<Created>("PUT", docPath(DOC));
+  const { ids } = await station.ask<Saved>("POST", `${docPath(DOC)}/append`, { id: "one", text: LOG });
+  const [status, fleet] = [await station.status(), await station.ask<Fleet>("GET", "/fleet")];
+  fleet.members[1].wire_format = fleet.wire_format + 1;
+  const gone = {
+    after: null,
+    author: null,
+    moved: null,
+    position: null,
+    remains: [],
+    stretches: [],
+    provisional: false,
+  };
+  const before = [RUNWAY, "- Stake 3: lost to a tide crack\n"];
+  const order = { at: status.now, doc: DOC, before, after: before.toReversed(), position: 0, ids };
+  const answers: { "status*": Status; fleet: Fleet; reports: Report[]; reorderings: Reordering[] } = {
+    "status*": { ...status, reports: 1, reorderings: 2 },
+    fleet,
+    reports: [
+      { ...gone, id: "one", ids, doc: DOC, identity, text: "Stake 4: 0.96 m", outcome: "absent", cause: "write-off" },
+    ],
+    reorderings: [
+      { ...order, number: 1, kind: "swapped" },
+      { ...order, number: 2, kind: "guessed", doc: null },
+    ],
+  };
+  const profile = await newProfile();
+  for (const [path, json] of Object.entries(answers))
+    await profile.route(`**/v1/${path}`, (it) => it.fulfill({ json }));
+  const page = await visit(station, "#/fleet", profile);
+  await comesToSay(page, "Still to upgrade");
+  await shoot(page, "versions");
+  await page.getByRole("link", { name: "See which" }).click();
+  await comesToSay(page, "Changed order");
+  await shoot(page, "reorderings");
+  await page.getByRole("button", { name: "Mark as read" }).click();
+  await shoot(page, "absent");
 });

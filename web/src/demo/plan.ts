@@ -1,7 +1,7 @@
 // The document that the tour's story is about. Its visitor may type in it at any time.
 
 import { askAt, docPath, freshId, Problem } from "../peer/api";
-import type { Conflict, Patch, Snapshot } from "../peer/types";
+import type { Conflict, Created, Patch, Snapshot } from "../peer/types";
 import { countCodePoints } from "../sync/positions";
 import type { Site } from "./control";
 
@@ -18,9 +18,15 @@ const PATIENCE_MS = 30_000;
 /** Each round of the tour has a new one, so the last round's typing stays as it is. */
 export const planName = (round: number) => (round === 1 ? "plans/today.md" : `plans/day-${round}.md`);
 
+/** Returns its identity, which still leads to it if the visitor renames or deletes it. */
+export async function beginPlan(round: number, station: Site): Promise<string> {
+  const { identity } = await askAt<Created>(station.peers[0], "PUT", docPath(planName(round)));
+  await writePlan(identity, station);
+  return identity;
+}
+
 /** Makes sure that the plan has the line which the tour will take out. */
-export async function writePlan(doc: string, station: Site): Promise<void> {
-  await askAt(station.peers[0], "PUT", docPath(doc));
+async function writePlan(doc: string, station: Site): Promise<void> {
   await edit(doc, station, (text) => (findLaunch(text) ? [] : [lineAt(text, text.length, text ? LAUNCH : PLAN)]));
 }
 

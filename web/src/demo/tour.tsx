@@ -9,7 +9,7 @@ import { docLink } from "../route";
 import { browserStore, Shelf } from "../storage";
 import icon from "../style/icon.svg";
 import { command, demo, look, sides, type Site } from "./control";
-import { planName, writePlan } from "./plan";
+import { beginPlan, planName } from "./plan";
 import { stepFor, type StepName, STEPS, STORY } from "./steps";
 
 interface Progress {
@@ -17,6 +17,8 @@ interface Progress {
   fleet: string | null;
   round: number;
   step: StepName;
+  /** The identity of this round's plan, once that is known. */
+  plan?: string;
 }
 
 const shelf = new Shelf<Progress>(browserStore(), "driftline.tour.");
@@ -28,7 +30,7 @@ export function Tour() {
 }
 
 /** It outlasts a reload. */
-function useProgress(fleet: string | null, ship: Site): [Progress, (step: StepName, round: number) => void] {
+function useProgress(fleet: string | null, ship: Site): [Progress, (next: Partial<Progress>) => void] {
   const [reached, setReached] = useState<Progress>(() => {
     const stored = shelf.get("progress");
     return stored?.fleet === fleet ? stored : { fleet, round: 1, step: "together" };
@@ -38,19 +40,20 @@ function useProgress(fleet: string | null, ship: Site): [Progress, (step: StepNa
     shelf.put("progress", progress);
     if (progress.step !== reached.step) setReached(progress);
   }, [progress.step, reached]);
-  return [progress, (step, round) => setReached({ fleet, round, step })];
+  return [progress, (next) => setReached((last) => ({ ...last, ...next }))];
 }
 
 function Guide({ station, ship }: { station: Site; ship: Site }) {
-  const [{ step: name, round }, goTo] = useProgress(station.peers[0].token, ship);
+  const [{ step: name, round, plan }, goTo] = useProgress(station.peers[0].token, ship);
   const action = useAction();
-  const [step, doc] = [STEPS[name], planName(round)];
+  const [step, doc] = [STEPS[name], plan ?? planName(round)];
   const waitingFor = step.waitingFor?.({ doc, station, ship });
-  useLayoutEffect(() => void (name === "together" && action.run(() => writePlan(doc, station))), []);
+  const begin = async (round: number) => goTo({ step: "together", round, plan: await beginPlan(round, station) });
+  useLayoutEffect(() => void (plan ?? action.run(() => begin(round))), []);
   async function next() {
-    if (!step.act) return writePlan(planName(round + 1), station).then(() => goTo("together", round + 1));
+    if (!step.act) return begin(round + 1);
     const next = await step.act({ doc, station, ship });
-    if (next) goTo(next, round);
+    if (next) goTo({ step: next });
   }
   const toggleLink = () => (name === "together" ? next() : command(ship, ship.cut ? "restore" : "cut"));
   return (

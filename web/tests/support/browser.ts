@@ -15,7 +15,7 @@ import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { docLink } from "../../src/route";
 import type { Peer } from "./fleet";
 
-export const PHONE = { viewport: { width: 390, height: 740 }, hasTouch: true };
+export const PHONE = { viewport: { width: 375, height: 667 }, hasTouch: true };
 
 export const IS_FIREFOX = process.env.TEST_BROWSER === "firefox";
 
@@ -116,6 +116,7 @@ export async function becomesSaved(page: Page): Promise<void> {
 
 /** Contrast, labels and roles, and nothing that is too wide for the screen. */
 export async function isUsable(page: Page): Promise<void> {
+  await page.evaluate(() => Promise.allSettled(document.getAnimations().map((it) => it.finished)).then(() => {}));
   await page.evaluate(axe.source);
   const { violations } = await page.evaluate<axe.AxeResults>(`axe.run({ runOnly: ["wcag2a", "wcag2aa"] })`);
   expect(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`))).toEqual([]);

@@ -67,7 +67,7 @@ function TopBar() {
             {tab("/", "Documents", ["/", "/doc", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
             {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
-            {peer.reports > 0 && tab("/report", "Report", path === "/report")}
+            {peer.reports + peer.reorderings > 0 && tab("/report", "Report", path === "/report")}
             {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
           </nav>
           <span class="who">

@@ -1,6 +1,6 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { folderLink } from "../src/route";
+import { docLink, folderLink } from "../src/route";
 import { becomesSaved, comesToSay, comesToShow, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
@@ -65,6 +65,8 @@ test("on a phone, a folder is renamed and deleted, and its documents restored or
   await list(page).toEqual(["welcome.md"]);
 
   await page.getByRole("link", { name: "Trash" }).click();
+  await page.goto(`${peer.url}/${docLink("2026/ice.md")}`);
+  await page.getByRole("link", { name: "trash", exact: true }).click();
   await page.getByRole("link", { name: "2026/ice.md" }).click();
   await comesToShow(page, "Text of logs/ice.md");
   await comesToSay(page, "In the trash");
@@ -96,4 +98,16 @@ test("renames that cross are warned of, and one click settles them everywhere", 
   await comesToSay(page, "Nothing to settle");
   await ship.comesToShow("land.md", "South.");
   expect((await ship.status()).collisions).toBe(0);
+});
+
+test("emptying the trash spares what a colleague has put there since the question was asked", async () => {
+  const peer = await lonePeer();
+  for (const name of ["old.md", "needed.md"]) await peer.create(name, "Text.");
+  await peer.command("rm", "old.md");
+  const page = await visit(peer, "#/trash");
+  await press(page, "Empty the trash");
+  await peer.command("rm", "needed.md");
+  await page.getByRole("dialog").getByRole("button", { name: "Delete for good" }).click();
+  await comesToSay(page, "More has been put in the trash");
+  expect(await peer.command("trash")).toContain("needed.md");
 });

@@ -270,3 +270,10 @@ test("text that has changed its order is announced, shown both ways, and found b
   await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("Calm.");
   expect(await page.locator(".notice").count()).toBe(0);
 });
+
+test("the text around a passage is not cut inside a number", async () => {
+  const { peer, open } = await withReport();
+  const filler = ` ${"-".repeat(66)} `;
+  await peer.edit(DOC, [5, 0, `${filler}1009.8 hPa`], [0, 0, `Ice 1.42${filler}`]);
+  expect(await (await open("#/report")).locator(".excerpt").textContent()).toBe(`…1.42${filler}Calm.${filler}1009.8…`);
+});

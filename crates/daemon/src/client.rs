@@ -121,7 +121,11 @@ impl Client {
         })?;
         let succeeded = response.status().is_success();
         let body = response.into_body().collect().await.context("the peer did not finish its answer")?.to_bytes();
-        let strange = || format!("whatever answers at {address} is not this version of Driftline");
+        let strange = || {
+            format!(
+                "whatever answers at {address} is not this version of Driftline (after an upgrade, restart the peer)"
+            )
+        };
         if succeeded {
             serde_json::from_slice(&body).with_context(strange)
         } else {

@@ -133,7 +133,7 @@ export function EditorPage(props: { name: string }) {
       {view && showsAuthors && <Legend view={view} session={session} />}
       {refusal && (
         <Empty title={refusal.code === "no-such-document" ? "No such document here" : "This document cannot be opened"}>
-          {refusal.code === "no-such-document" ? "If it is new, it will open as soon as it arrives." : refusal.detail}
+          {refusal.code === "no-such-document" ? <WhereElse /> : refusal.detail}
         </Empty>
       )}
       {view && <ConflictPanel view={view} session={session} isReadOnly={isReadOnly} />}
@@ -141,6 +141,15 @@ export function EditorPage(props: { name: string }) {
       {view &&
         (isPreview ? <Preview key={isReadOnly} view={view} name={name} top={top} /> : <PrintedText view={view} />)}
     </div>
+  );
+}
+
+function WhereElse() {
+  return (
+    <>
+      It may have been <a href="#/">renamed</a>, or put in the <a href="#/trash">trash</a>. If it is new, it will open
+      as soon as it arrives.
+    </>
   );
 }
 

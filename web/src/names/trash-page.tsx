@@ -7,7 +7,7 @@ import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
 import { useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
-import { ask, freshId } from "../peer/api";
+import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
 import { status } from "../peer/status";
 import type { Trashed } from "../peer/types";
@@ -17,10 +17,17 @@ import "./names.css";
 
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
 
+interface Doomed {
+  what: string;
+  path: string;
+  /** If it is the whole trash: what was in it when its user asked. */
+  seen?: Trashed[];
+}
+
 export function TrashPage() {
   const trash = usePolled<Trashed[]>("/trash", 4000);
   const isOperator = useComputed(() => status.value!.operator).value;
-  const [doomed, setDoomed] = useState<{ what: string; path: string }>();
+  const [doomed, setDoomed] = useState<Doomed>();
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
   if (trash.length === 0) return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
@@ -30,7 +37,7 @@ export function TrashPage() {
       <div class="heading">
         <h1>Trash</h1>
         {isOperator && unedited > 0 && (
-          <button onClick={() => setDoomed({ what: count(unedited, "document"), path: "/trash" })}>
+          <button onClick={() => setDoomed({ what: count(unedited, "document"), path: "/trash", seen: trash })}>
             Empty the trash
           </button>
         )}
@@ -87,8 +94,13 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
   );
 }
 
-function EmptyDialog({ what, path, onClose }: { what: string; path: string; onClose: () => void }) {
-  const run = () => ask("DELETE", path).then(pollAgain).then(onClose);
+function EmptyDialog({ what, path, seen, onClose }: Doomed & { onClose: () => void }) {
+  async function run() {
+    const known = new Set(seen?.map(({ identity }) => identity));
+    if (seen && (await ask<Trashed[]>("GET", path)).some(({ identity }) => !known.has(identity)))
+      throw new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
+    await ask("DELETE", path).then(pollAgain).then(onClose);
+  }
   const submit = { label: "Delete for good", busyLabel: "Deleting…", isGrave: true, run };
   return (
     <Dialog title="Delete for good" submit={submit} onClose={onClose}>

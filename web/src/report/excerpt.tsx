@@ -1,8 +1,9 @@
 import type { Text } from "@codemirror/state";
-import { toOffset } from "../sync/positions";
+import { countCodePoints, toOffset } from "../sync/positions";
 import { end, type Passage, start } from "./passages";
 
 const CONTEXT = 70;
+const WORD = 24;
 /** Of a long passage, this much is shown from each end. */
 const EDGE = 220;
 
@@ -19,8 +20,10 @@ export function Excerpt({ text, passage }: { text: Text; passage: Passage }) {
     }
     return [...parts, slice(done, to)];
   };
-  const from = Math.max(0, start(passage) - CONTEXT);
-  const to = end(passage) + CONTEXT;
+  // Cut in mid-word, "1.42 m" would read "42 m".
+  const [left, right] = [Math.max(0, start(passage) - CONTEXT), end(passage) + CONTEXT];
+  const from = left - countCodePoints(/\S*$/.exec(slice(Math.max(0, left - WORD), left))![0]);
+  const to = right + countCodePoints(/^\S*/.exec(slice(right, right + WORD))![0]);
   return (
     <blockquote class="excerpt">
       {from > 0 && "…"}

@@ -169,3 +169,12 @@ async fn saves_of_every_kind_and_kills_lose_and_double_no_line_while_another_pee
     has(&ada, "work/log", Some(&expected)).await;
     bo.shows(&expected).await;
 }
+
+#[tokio::test]
+async fn edit_says_so_if_a_mistyped_name_has_made_a_document() {
+    let [ada] = fleet(["ada"], "One\n").await;
+    for expected in ["Created lgo, which is empty.", "lgo is unchanged."] {
+        let said = String::from_utf8(ada.command("edit lgo").env("VISUAL", "true").output().unwrap().stdout).unwrap();
+        assert!(said.starts_with(expected), "{said}");
+    }
+}

@@ -14,6 +14,8 @@ use crate::http::documents::Created;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
 use driftline_node::Folder;
+use driftline_node::problem::{Code, Problem};
+use serde::de::IgnoredAny;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -32,6 +34,8 @@ struct Session<'a> {
 }
 
 pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
+    let found = peer.get::<IgnoredAny>(&document_path(doc)).await;
+    let is_new = found.is_err_and(|error| error.downcast::<Problem>().is_ok_and(|it| it.code == Code::NoSuchDocument));
     let Created { name, identity, .. } =
         peer.put(&document_path(doc), &()).await.with_context(|| format!("cannot open {doc}"))?;
     let private = tempfile::Builder::new().prefix("driftline-").permissions(Permissions::from_mode(0o700)).tempdir()?;
@@ -52,7 +56,11 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
             bail!("{error:#}\nYour text is kept in {}, from where `driftline import` brings it in.", kept.display())
         }
     };
-    say(harmless(&if session.has_changed { format!("Saved {name}.") } else { format!("{name} is unchanged.") }))?;
+    say(harmless(&match (session.has_changed, is_new) {
+        (true, _) => format!("Saved {name}."),
+        (false, false) => format!("{name} is unchanged."),
+        (false, true) => format!("Created {name}, which is empty. If that was a slip, use `driftline rm`."),
+    }))?;
     ensure!(status.success(), "the editor ended with {status}; choose another with $EDITOR");
     Ok(())
 }

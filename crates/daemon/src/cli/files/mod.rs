@@ -82,7 +82,11 @@ async fn finish_all(
         }
     }
     bar.finish_and_clear();
-    let unchanged = if unchanged > 0 { format!(", of which {unchanged} had no changes") } else { String::new() };
+    let unchanged = if unchanged > 0 {
+        format!(", of which {} had no changes", indicatif::HumanCount(unchanged))
+    } else {
+        String::new()
+    };
     say(format!("{done} {}{unchanged}.", count(total - failed, "document")))?;
     ensure!(failed == 0, "{} failed", count(failed, "document"));
     Ok(())

@@ -33,6 +33,15 @@ Two people type over "120", and both undo. Each history puts the number back.
 - **Chosen:** the editor notes what others write where its user deleted. Undo puts nothing back if they have written just that text.
 - **And** a twin is deleted in one narrow case: a single change of theirs replaces all that they had typed there with it. That is an undo that crossed ours. Both editors delete the second copy, so they agree.
   A bare delete, or a single letter, that both undo while apart still doubles.
+- **And** what doubles is a conflict. We guessed that seals alone would see to that. Six kinds of delete were tried on real peers in three ways: all apart, undone apart after meeting, and within a stall too short to notice.
+  15 of the 18 doubled, and 5 of those showed no conflict: four in the stall, where both edits pass for live typing, and a last line, which passes for two equal log entries.
+  So the page now tells the peer that an edit is an undo. Its seal is published at once, and never allows a twin. That costs one seal for each undo that puts text back.
+
+## Which markers are shown
+
+`markers` counts what memory and disk still have. Under steady typing that lags cleanup by up to two hours, and it takes in hidden documents: 16 deleted characters showed as 83 markers.
+Changing it would have blinded every check that waits for a clean disk. So `markers_in_documents` stands beside it, for `status`, the plot and what a removal frees. An exact count would load every changed document each second,
+so one that is not in memory counts in full until all its edits are stable.
 
 ## A bookmark after a restart
 

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { Conflict } from "../src/peer/types";
-import { previewLink } from "../src/route";
+import { docLink, previewLink } from "../src/route";
 import {
   comesToSay,
   comesToShow,
@@ -101,3 +101,29 @@ test("typing that waited for its peer, in a word that another has changed meanwh
   await openDoc(ship, DOC, page.context());
   await expect.poll(() => wordings(station)).toEqual([["ada 48", "bo 55"]]);
 });
+
+test("a link opens the conflict that it stands over, which is shown in its line", async () => {
+  const page = await visit((await correctedApart()).station, "#/conflicts");
+  await comesToSay(page, "Set 58 psi.");
+  await page.getByRole("link", { name: DOC }).last().click();
+  expect(await page.locator(".conflict-panel h2").textContent()).toBe("Conflict 2 of 2");
+});
+
+test.each(["#/conflicts", docLink(DOC)])(
+  "at %s, a click does not settle the next conflict when a colleague was quicker",
+  async (link) => {
+    const { station } = await correctedApart();
+    const page = await visit(station, link);
+    await page.getByRole("button", { name: "Use this" }).first().hover();
+    const { x, y } = (await page.getByRole("button", { name: "Use this" }).first().boundingBox())!;
+    // In the page, so that no delay comes between the change and the look.
+    const hit = page.waitForFunction(
+      ([x, y]) =>
+        !document.querySelector(".merged")!.textContent.includes("psi") && document.elementFromPoint(x, y)!.tagName,
+      [x + 9, y + 9],
+    );
+    const [first] = await station.ask<Conflict[]>("GET", "/conflicts");
+    await station.ask("POST", `/conflicts/${first.id}/settle`, { text: "48" });
+    expect(await (await hit).jsonValue()).not.toBe("BUTTON");
+  },
+);

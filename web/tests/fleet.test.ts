@@ -92,3 +92,13 @@ test("a site whose new laptop is only removed says so, and its dialog fits a pho
   await page.getByRole("button", { name: "Revoke" }).waitFor();
   await isUsable(page);
 });
+
+test("the plot of markers ends at the present, though its last sample is hours old", async () => {
+  const [peer, profile] = [await lonePeer(), await newProfile()];
+  const { now } = await peer.status();
+  const json = [now - 20_000, now - 10_000].map((at) => ({ at, markers_in_documents: 49, heap_bytes: 1 }));
+  await profile.route("**/v1/history", (route) => route.fulfill({ json }));
+  const page = await visit(peer, "#/fleet", profile);
+  await comesToSay(page, "peak 49");
+  expect(await page.locator(".plot polyline").first().getAttribute("points")).toMatch(/^0,6 .* 100,100$/);
+});

@@ -122,3 +122,31 @@ test("a phone has Find and Undo, and boxes that a thumb can hit", async () => {
   expect((await page.locator(".preview input").boundingBox())!.width).toBeGreaterThanOrEqual(24);
   await isUsable(page);
 });
+
+test.each([
+  ["a number", 3, "120120"],
+  ["a digit", 1, "1120"],
+  ["the last line", 7, "120 Nm\n120 Nm\n"],
+])(
+  "two people in contact delete %s and undo that at one moment, and it is a conflict",
+  async (_name, length, doubled) => {
+    const { station, ship, link } = await stationAndShip();
+    await station.create(DOC, "Torque\n120 Nm\n");
+    await expect.poll(async () => (await station.status()).reach).toBe("everyone");
+    const pages = [await openDoc(station, DOC), await openDoc(ship, DOC)];
+    for (const page of pages) await press(page, "ArrowUp", ...Array(length).fill("Shift+ArrowRight"));
+    // Too briefly for either to notice.
+    link.isCut = true;
+    for (const [key, text] of [
+      ["Delete", "120 Nm\n".slice(length)],
+      ["ControlOrMeta+z", "120 Nm\n"],
+    ]) {
+      await Promise.all(pages.map((page) => press(page, key)));
+      await Promise.all([station, ship].map((peer) => peer.comesToShow(DOC, `Torque\n${text}`)));
+    }
+    link.isCut = false;
+    for (const page of pages) expect(await page.locator(".merged .wording mark").textContent()).toBe(doubled);
+    await pages[0].getByRole("button", { name: "Use this" }).first().click();
+    for (const page of pages) await comesToShow(page, "Torque\n120 Nm\n");
+  },
+);

@@ -20,7 +20,10 @@ async function followTheStory(page: Page, betweenSteps: () => Promise<unknown> =
   await betweenSteps();
   await takeStep(page, "Look at the pressure");
   for (const laptop of [station, ship])
-    await expect.poll(() => laptop.locator(".conflict .wording").allTextContents()).toEqual(["55", "48", "58"]);
+    await expect
+      .poll(() => laptop.locator(".conflict .wording").allTextContents())
+      .toEqual(["55", "48", "- Set the fuel pump to 58 psi."]);
+  await isUsable(page);
   await takeStep(page, "Settle it as the station had it");
   await ship.getByText("fuel pump to 48 psi").waitFor();
   await ship.locator(".conflict").waitFor({ state: "detached" });
@@ -61,4 +64,18 @@ test("its story holds through typing, Restore, double clicks and reloads", async
   await page.getByRole("button", { name: "Cut the ship’s link" }).click();
   await page.getByRole("button", { name: "Make those edits" }).dispatchEvent("click", { detail: 2 });
   await followTheStory(page, () => page.reload());
+});
+
+test.each(["Rename", "Delete"])("its story holds if the visitor tries %s on the plan", async (tool) => {
+  const page = await openTour(await newProfile());
+  const [station] = laptops(page);
+  await takeStep(page, "Cut the ship’s link");
+  await station.getByText("9 of 12 members").waitFor();
+  await station.getByRole("button", { name: tool }).click();
+  if (tool === "Rename") await station.getByLabel("New name").fill("tomorrow.md");
+  await station
+    .getByRole("dialog")
+    .getByRole("button", { name: /Rename|trash/ })
+    .click();
+  await followTheStory(page);
 });

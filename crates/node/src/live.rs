@@ -50,6 +50,9 @@ pub enum LiveRequest {
         /// What its author meant, if it was typed on an older text than its `base`.
         #[serde(skip_serializing_if = "Option::is_none")]
         passages: Option<Vec<Passage>>,
+        /// It puts deleted text back, which another user may be doing too. `passages` take precedence.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        undo: Option<bool>,
     },
     /// Adds text at the end.
     Append {
@@ -89,6 +92,7 @@ struct Fields {
     run: Option<RunTag>,
     patches: Option<Vec<Patch>>,
     passages: Option<Vec<Passage>>,
+    undo: Option<bool>,
     text: Option<String>,
     ids: Option<Ids>,
     tag: Option<u64>,
@@ -101,15 +105,21 @@ impl TryFrom<Fields> for FromClient {
         fn given<T>(name: &str, field: Option<T>) -> Result<T, String> {
             field.ok_or_else(|| format!("missing field `{name}`"))
         }
-        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, passages, text, ids, tag } = fields;
+        let Fields { r#type, doc, open, runs, expects, id, base, run, patches, passages, undo, text, ids, tag } =
+            fields;
         let request = match &*r#type {
             "watch" => LiveRequest::Watch { open, runs, expects },
             "unwatch" => LiveRequest::Unwatch,
             "ping" => LiveRequest::Ping,
             "edit" if passages.is_some() && base.is_none() => return Err("an edit with passages needs a base".into()),
-            "edit" => {
-                LiveRequest::Edit { id: given("id", id)?, base, run, patches: given("patches", patches)?, passages }
-            }
+            "edit" => LiveRequest::Edit {
+                id: given("id", id)?,
+                base,
+                run,
+                patches: given("patches", patches)?,
+                passages,
+                undo,
+            },
             "append" => LiveRequest::Append { id: given("id", id)?, run, text: given("text", text)? },
             "recall" => LiveRequest::Recall { id: given("id", id)?, run },
             "await" => LiveRequest::Await { ids: given("ids", ids)?, tag: given("tag", tag)? },

@@ -55,6 +55,17 @@ pub enum Request {
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
     },
+    /// An `Edit` that puts deleted text back. If another user does the same unseen, that is a conflict, even in contact.
+    Undo {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// The revision that the patches refer to.
+        base: Option<Revision>,
+        /// Each refers to the text that the one before it left.
+        patches: Vec<Splice>,
+    },
     /// An `Edit` whose author worked on an older text, as in a file or a draft. Its client has placed it by ids.
     LateEdit {
         /// The document's name.
@@ -646,6 +657,8 @@ pub struct Conflict {
     pub line: usize,
     /// The passage as it reads now, which may be what nobody wrote.
     pub text: String,
+    /// The nearest of the rest of its lines, before it and after it.
+    pub context: [String; 2],
     /// The character on its left. None at the start of the text.
     pub after: Option<Id>,
     /// The character on its right. None at the end of the text.
@@ -740,6 +753,8 @@ pub struct Health {
     pub documents: usize,
     /// Deleted characters still kept, in memory or on disk. Deletes that are not compacted yet count in full.
     pub markers: u64,
+    /// Those that cleanup has yet to discard from users' documents. The rest are in hidden ones, or await a compaction.
+    pub markers_in_documents: u64,
     /// Heap held by documents, and by unwritten data.
     pub memory_bytes: usize,
     /// What its store takes.

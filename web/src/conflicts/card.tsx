@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { unsettle } from "../editor/steady";
 import { once, useAction } from "../parts/hooks";
 import type { Conflict } from "../peer/types";
 import { settle } from "./list";
@@ -23,8 +24,16 @@ export function ConflictCard({ conflict, isReadOnly, children }: Props) {
       {label}
     </button>
   );
+  const card = useRef<HTMLElement>(null);
+  const drawn = useRef<string>(undefined);
+  // Others settle conflicts and answer them, so a button that has just come or moved is not the one that a click was meant for.
+  useLayoutEffect(() => {
+    const now = JSON.stringify([conflict.id, conflict.sides, card.current!.offsetTop]);
+    if (drawn.current !== now) card.current!.querySelectorAll(".choices").forEach(unsettle);
+    drawn.current = now;
+  });
   return (
-    <section class="conflict">
+    <section class="conflict" ref={card}>
       <header>{children}</header>
       <dl>
         {conflict.sides.map(({ author, text, partial }) => (
@@ -35,7 +44,7 @@ export function ConflictCard({ conflict, isReadOnly, children }: Props) {
         {isEditing ? (
           <OwnWording text={conflict.text} onSave={choose} onCancel={() => setEditing(false)} />
         ) : (
-          <Wording of="It now reads" text={conflict.text} isMerged>
+          <Wording of="It now reads" text={conflict.text} context={conflict.context}>
             {button("Keep", "Keep it as it reads", () => choose(), "quiet")}
             {button("Edit", "Edit the passage", () => setEditing(true), "quiet")}
           </Wording>
@@ -51,12 +60,15 @@ export function ConflictCard({ conflict, isReadOnly, children }: Props) {
   );
 }
 
-function Wording(props: { of: string; text: string; isMerged?: boolean; children: ComponentChildren }) {
+/** Only the merged one has a `context`. */
+function Wording(props: { of: string; text: string; context?: string[]; children: ComponentChildren }) {
+  const { context } = props;
+  const words = props.text.trim() ? props.text : <i class="faint">nothing</i>;
   return (
-    <div class={props.isMerged ? "merged" : ""}>
+    <div class={context ? "merged" : ""}>
       <dt>{props.of}</dt>
       <dd class="wording" dir="auto">
-        {props.text.trim() ? props.text : <i class="faint">nothing</i>}
+        {context ? [context[0], <mark>{words}</mark>, context[1]] : words}
       </dd>
       <dd class="choices screen-only">{props.children}</dd>
     </div>

@@ -71,7 +71,10 @@ export function markBlocks(sheet: Sheet, state: EditorState): void {
   }
   for (const element of marked.get(sheet) ?? []) if (!numbers.has(element)) delete element?.dataset.conflict;
   for (const [element, all] of numbers) {
-    if (element && element.dataset.conflict !== all.join(" ")) element.dataset.conflict = all.join(" ");
+    if (!element || element.dataset.conflict === all.join(" ")) continue;
+    element.dataset.conflict = all.join(" ");
+    // A row's label is drawn by its last cell, which cannot read the row's attributes.
+    element.style.setProperty("--conflict", `"${all.join(", ")}"`);
   }
   marked.set(sheet, [...numbers.keys()]);
 }

@@ -1,9 +1,10 @@
 // An open document's conflicts: one at a time under the editor or the preview, and all of them on paper.
 
 import { EditorView } from "@codemirror/view";
-import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { count, number } from "../format";
 import type { Conflict } from "../peer/types";
+import { route } from "../route";
 import type { Session } from "../sync/session";
 import { ConflictCard } from "./card";
 import { useConflicts } from "./list";
@@ -19,24 +20,29 @@ export function ConflictPanel({
   isReadOnly: boolean;
 }) {
   const conflicts = useConflicts(session.identity!);
-  const [wanted, setWanted] = useState(1);
+  // It is held by the character before it, since others add and settle conflicts above. The number is for when it has gone.
+  const linked = route.value.query.get("after");
+  const [wanted, setWanted] = useState({ after: linked, number: 1 });
+  const want = (number: number) => setWanted({ after: conflicts?.[number - 1]?.after ?? null, number });
+  const found = conflicts?.findIndex(({ after }) => after === wanted.after) ?? -1;
+  const shown = found + 1 || Math.min(wanted.number, conflicts?.length ?? 0);
+  useLayoutEffect(() => void (shown > 0 && want(shown)), [conflicts]);
   useLayoutEffect(() => showMarks(view, session.replica, conflicts ?? []), [view, conflicts]);
-  useEffect(() => {
+  useLayoutEffect(() => {
     function follow({ target }: MouseEvent) {
       const mark = (target as Element).closest<HTMLElement>("[data-conflict]");
-      if (mark) setWanted(parseInt(mark.dataset.conflict!));
+      if (mark) want(parseInt(mark.dataset.conflict!));
     }
     addEventListener("click", follow);
     return () => removeEventListener("click", follow);
-  }, []);
+  }, [conflicts]);
   if (!conflicts?.length) return null;
 
-  const shown = Math.min(wanted, conflicts.length);
   const conflict = conflicts[shown - 1];
   function goOn(step: number) {
     const next = ((shown - 1 + step + conflicts!.length) % conflicts!.length) + 1;
     const mark = view.state.field(conflictMarks).find((mark) => mark.number === next);
-    setWanted(next);
+    want(next);
     if (mark) view.dispatch({ effects: EditorView.scrollIntoView(mark.from, { y: "center" }) });
     document.querySelector(`.preview [data-conflict~="${next}"]`)?.scrollIntoView({ block: "center" });
   }
@@ -77,7 +83,9 @@ function OnPaper({ conflicts }: { conflicts: Conflict[] }) {
   });
   return (
     <div class="conflicts-on-paper">
-      <b>People changed {count(conflicts.length, "passage")} while they were apart. Check before you rely on them.</b>
+      <b>
+        People changed {count(conflicts.length, "passage")} while they were apart. Check before you rely on this text.
+      </b>
       <p>{lines.join("\n")}</p>
     </div>
   );

@@ -24,7 +24,7 @@ import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
 import { pointing } from "./pointing";
 import { isRestoredBy, restOf, severalSelections } from "./selections";
-import { crossedDoubles, fromPeer, ownHistory, withoutDoubles } from "./undo";
+import { crossedDoubles, fromPeer, ownHistory, putsBack, withoutDoubles } from "./undo";
 import { wholeCharacters } from "./whole-characters";
 
 const FIND_LABELS = {
@@ -93,7 +93,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       try {
         view.update(all);
         const typed = all.filter(isTyping).map((transaction) => held.carry(transaction));
-        if (typed.length > 0) session.type(composeAll(typed));
+        if (typed.length > 0) session.type(composeAll(typed), all.some(putsBack));
       } catch (error) {
         // CodeMirror would only log it, and leave the typing on the screen as if it were saved.
         return reportError(error);

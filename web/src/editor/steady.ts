@@ -8,6 +8,11 @@ import { type Sheet, tracked } from "./sheet";
 /** About as long as a finger takes to change course. */
 const UNSETTLED_MS = 1000;
 
+/** It takes no click for a moment. */
+export function unsettle(element: Element): void {
+  element.animate({ pointerEvents: ["none", "none"], opacity: [0.3, 1] }, UNSETTLED_MS);
+}
+
 const topOf = (element: Element) => element.getBoundingClientRect().top;
 
 /** `pointer` is the height of the mouse on the screen, while it is over the preview. */
@@ -29,7 +34,7 @@ export function drawSteadily(sheet: Sheet, blocks: Block[], changes: ChangeDesc,
   // A box that has slid under a pointer or a finger is not the one that its click was meant for.
   for (const box of boxTops.size > 0 ? boxesInView(scroller) : []) {
     const hasMoved = Math.abs((boxTops.get(sheet.leafOf(box).box!) ?? Infinity) - topOf(box)) > 2;
-    if (hasMoved) box.animate({ pointerEvents: ["none", "none"], opacity: [0.3, 1] }, UNSETTLED_MS);
+    if (hasMoved) unsettle(box);
   }
   if (focused && !focused.isConnected) {
     const leaf = focusedBox === null ? undefined : sheet.leafAt(focusedBox);

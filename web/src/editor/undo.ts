@@ -95,6 +95,11 @@ export function crossedDoubles(remote: Transaction): Range[] {
   });
 }
 
+/** The peer is told, so that an undo that crosses this one is a conflict wherever `crossedDoubles` cannot mend it. */
+export function putsBack(transaction: Transaction): boolean {
+  return transaction.isUserEvent("undo") && partsOf(transaction.changes).some(({ after }) => after.from < after.to);
+}
+
 export function fromPeer(changes: ChangeSet): TransactionSpec {
   return { changes, annotations: [Transaction.remote.of(true), Transaction.addToHistory.of(false)], filter: false };
 }

@@ -54,7 +54,13 @@ export function FleetPage() {
         {tile("Link use", bytes(fleet.traffic.sent_bytes), `sent, ${bytes(fleet.traffic.received_bytes)} received`)}
       </dl>
       <div class="pair">
-        <Plot title="Markers" about="left by deleted text" samples={samples} of="markers" format={number} />
+        <Plot
+          title="Markers"
+          about="left by deleted text"
+          samples={samples}
+          of="markers_in_documents"
+          format={number}
+        />
         <Plot title="Memory" about="on this laptop" samples={samples} of="heap_bytes" format={bytes} />
       </div>
       <Sites fleet={fleet} onLeave={onLeave} />

@@ -7,20 +7,24 @@ interface Props {
   title: string;
   about: string;
   samples: Sample[];
-  of: "markers" | "heap_bytes";
+  of: "markers_in_documents" | "heap_bytes";
   format: (value: number) => string;
 }
 
+type Point = Pick<Sample, "at" | Props["of"]>;
+
 /** One quantity since the peer started, on a scale from zero. */
-export function Plot({ title, about, samples, of, format }: Props) {
-  const [pointed, setPointed] = useState<Sample>();
-  const last = samples.at(-1);
-  const start = samples[0]?.at ?? 0;
-  const seconds = Math.max(1, (last?.at ?? 0) - start);
-  const peak = Math.max(status.value![of], ...samples.map((sample) => sample[of]));
-  const x = (sample: Sample) => (100 * (sample.at - start)) / seconds;
+export function Plot({ title, about, samples: past, of, format }: Props) {
+  const [pointed, setPointed] = useState<Point>();
+  // The samples are thinned as they grow, so the last can be hours old.
+  const now = { ...status.value!, at: status.value!.now };
+  const samples: Point[] = [...past.filter(({ at }) => at < now.at), now];
+  const start = samples[0].at;
+  const seconds = Math.max(1, now.at - start);
+  const peak = Math.max(...samples.map((sample) => sample[of]));
+  const x = (sample: Point) => (100 * (sample.at - start)) / seconds;
   const line = samples.map((sample) => `${x(sample)},${100 - (94 * sample[of]) / Math.max(1, peak)}`).join(" ");
-  const shown = pointed ?? status.value!;
+  const shown = pointed ?? now;
   function point(event: PointerEvent) {
     const { left, width } = (event.currentTarget as Element).getBoundingClientRect();
     setPointed(samples.find((sample) => x(sample) >= (100 * (event.clientX - left)) / width));

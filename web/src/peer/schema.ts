@@ -184,6 +184,7 @@ export interface Compared {
 export interface Conflict {
   after: Ids | null;
   before: Ids | null;
+  context: string[];
   doc: string;
   id: string;
   line: number;
@@ -482,6 +483,7 @@ export interface Sample {
   disk_bytes: number;
   heap_bytes: number;
   markers: number;
+  markers_in_documents: number;
   received_bytes: number;
   sent_bytes: number;
 }
@@ -524,6 +526,7 @@ export interface Status {
   key: string;
   losses: number;
   markers: number;
+  markers_in_documents: number;
   member_count: number;
   members: Acknowledgement[];
   name: string;

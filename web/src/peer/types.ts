@@ -8,7 +8,7 @@ export type Reach = Api.Status["reach"];
 export type Snapshot = Pick<Api.Document, "text" | "version">;
 
 /** The page always says which version its patches refer to. */
-export type Edit = Api.Edit & { base: string };
+export type Edit = Api.Edit & { base: string; undo?: boolean };
 
 /** The page watches with `runs`, and so is always told the ids of the characters. */
 type Message<Type> = Omit<Extract<Api.FromPeer, { type: Type }>, "type" | "doc"> & { runs: string[] };

@@ -70,6 +70,8 @@ export class Replica {
   private sent?: Sent;
   /** Where the typing that was last placed by id has met the changes of others. */
   private crossed: Passage[] = [];
+  /** The unsent typing puts deleted text back. */
+  private hasUndo = false;
   private nextId: string;
   private readonly inheritedId?: string;
   private takeBacks: number;
@@ -145,7 +147,8 @@ export class Replica {
     return deletedUnits(pending.compose(typed)) > deletedUnits(pending);
   }
 
-  type(typed: ChangeSet): void {
+  type(typed: ChangeSet, putsBack = false): void {
+    this.hasUndo = putsBack || (this.hasUndo && !this.unsent.empty);
     const changes = inWholeCharacters(this.shown, typed);
     if (deletedUnits(changes) > 0 && deletesFrom(this.pending, changes)) this.takeBacks++;
     this.table.type(changes);
@@ -161,6 +164,7 @@ export class Replica {
     if (batch.empty) return undefined;
     const request: Edit = { id: this.nextId, base: this.version, patches: toPatches(this.saved.text, batch) };
     if (this.crossed.length > 0 && rest.empty) request.passages = this.crossed.splice(0);
+    if (this.hasUndo) request.undo = true;
     this.sent = { request, at: now };
     this.nextId = this.nextId.replace(/\d+$/, (count) => `${Number(count) + 1}`);
     return request;

@@ -94,11 +94,11 @@ export class Session {
     this.live.value = isLive;
   }
 
-  type(changes: ChangeSet): void {
+  type(changes: ChangeSet, putsBack = false): void {
     const isShared = this.owner.heed() === "shared";
     const takenBack = isShared ? this.replica.takenBackBy(changes) : [];
     if (takenBack.length > 0) this.owner.setAside(takenBack, "taken-back");
-    this.replica.type(changes);
+    this.replica.type(changes, putsBack);
     if (isShared) this.listShared();
     else this.flush();
   }

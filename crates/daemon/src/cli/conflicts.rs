@@ -86,10 +86,8 @@ async fn fetch(peer: &Client, doc: Option<&str>) -> Result<Vec<Conflict>> {
 /// Names each conflict of one document, or of all, on standard error. Plain text cannot show them.
 pub async fn warn(peer: &Client, doc: Option<&str>) -> Result<()> {
     let all = fetch(peer, doc).await?;
-    for Conflict { doc, line, text, sides, .. } in &all {
-        let sides = Vec::from_iter(sides.iter().map(|side| format!("{} had {}", author_of(side), quoted(&side.text))));
-        let warning = format!("{doc} has a conflict in line {line}: it reads {}, but {}", quoted(text), list(&sides));
-        eprintln!("warning: {}", harmless(&warning));
+    for conflict in &all {
+        eprintln!("warning: {}", harmless(&warning(conflict)));
     }
     if !all.is_empty() {
         eprintln!("note: people changed the same passage while they were apart; see `driftline conflicts`");
@@ -97,14 +95,29 @@ pub async fn warn(peer: &Client, doc: Option<&str>) -> Result<()> {
     Ok(())
 }
 
+/// Wordings that are too long to quote whole are quoted from the word in which they first differ.
+fn warning(Conflict { doc, line, text, sides, .. }: &Conflict) -> String {
+    let in_common = |side: &Side| text.bytes().zip(side.text.bytes()).take_while(|(a, b)| a == b).count();
+    let shared = text.floor_char_boundary(sides.iter().map(in_common).min().unwrap_or(0).saturating_sub(1));
+    let shared = text[..shared].trim_end_matches(|c: char| !c.is_whitespace()).len();
+    let skipped = if text.chars().count() > QUOTED_CHARACTERS { shared } else { 0 };
+    let sides = sides.iter().map(|side| format!("{} had {}", author_of(side), quoted(&side.text, skipped)));
+    format!(
+        "{doc} has a conflict in line {line}: it reads {}, but {}",
+        quoted(text, skipped),
+        list(&Vec::from_iter(sides))
+    )
+}
+
 fn author_of(side: &Side) -> &str {
     if side.author.is_empty() { "someone" } else { &side.author }
 }
 
-fn quoted(text: &str) -> String {
+fn quoted(text: &str, skipped_bytes: usize) -> String {
+    let (text, lead) = (&text[skipped_bytes..], if skipped_bytes > 0 { "…" } else { "" });
     let (start, is_cut) =
         (String::from_iter(text.chars().take(QUOTED_CHARACTERS)), text.chars().count() > QUOTED_CHARACTERS);
-    if text.is_empty() { "nothing".into() } else { format!("\"{start}{}\"", if is_cut { "…" } else { "" }) }
+    if text.is_empty() { "nothing".into() } else { format!("\"{lead}{start}{}\"", if is_cut { "…" } else { "" }) }
 }
 
 fn in_words(all: &[Conflict]) -> String {
@@ -116,8 +129,12 @@ fn in_words(all: &[Conflict]) -> String {
         _ => String::from_iter(text.lines().map(|line| format!("      {}\n", harmless(line)))),
     };
     let mut words = String::new();
-    for Conflict { id, doc, line, text, sides, .. } in all {
-        words += &format!("{id}  {}, line {line}\n  It reads:\n{}", harmless(doc), indented(text));
+    for Conflict { id, doc, line, text, context: [before, after], sides, .. } in all {
+        words += &format!("{id}  {}, line {line}\n", harmless(doc));
+        if !before.is_empty() || !after.is_empty() {
+            words += &format!("  In: {}[…]{}\n", harmless(before), harmless(after.trim_end()));
+        }
+        words += &format!("  It reads:\n{}", indented(text));
         for (number, side) in (1..).zip(sides) {
             let in_part = if side.partial { ", in part" } else { "" };
             words += &format!("  {number}. {} had{in_part}:\n{}", harmless(author_of(side)), indented(&side.text));
@@ -125,4 +142,21 @@ fn in_words(all: &[Conflict]) -> String {
         words += "\n";
     }
     words + "Settle one on the page, or with `driftline conflicts settle ID --side NUMBER`, `--text TEXT` or `--keep`."
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_warning_quotes_the_part_in_which_long_wordings_differ() {
+        let row = |end: &str| format!("Tromsø,69.6492,18.9553,1009.8,overcast\nRothera,{end}");
+        let side = |author: &str, end| Side { author: author.into(), text: row(end), partial: false };
+        let (id, context, position, after, before) = Default::default();
+        let sides = vec![side("bo", "55"), side("ada", "48")];
+        let conflict =
+            Conflict { id, doc: "log".into(), position, line: 1, text: row("58"), context, after, before, sides };
+        let expected = r#"it reads "…Rothera,58", but bo had "…Rothera,55" and ada had "…Rothera,48""#;
+        assert_eq!(warning(&conflict), format!("log has a conflict in line 1: {expected}"));
+    }
 }

@@ -164,7 +164,7 @@ fn documents(status: &Status) -> String {
 }
 
 async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&'static str, String)>> {
-    let kept = count(status.markers, "marker");
+    let kept = count(status.markers_in_documents, "marker");
     let Some(first) = fleet.blockers.first() else {
         let is_waiting = status.waits.iter().any(|wait| wait.what.contains(&Work::Cleanup));
         let state = if is_waiting { "It is waiting" } else { "Nobody is known to hold it up" };

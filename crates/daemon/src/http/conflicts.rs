@@ -20,6 +20,8 @@ pub struct Conflict {
     pub line: usize,
     /// The passage as it reads now, which may be what nobody wrote.
     pub text: String,
+    /// The nearest of the rest of its lines, before it and after it.
+    pub context: [String; 2],
     /// The character before it, by which it can be found in a later text. None at the start.
     pub after: Option<Ids>,
     /// The character that follows it. None at the end.
@@ -56,11 +58,12 @@ pub(super) async fn conflicts(State(app): State<App>, Query(Which { doc }): Quer
             text,
             partial: is_partial,
         };
-        let all = all.into_iter().map(|(doc, api::Conflict { id, position, line, text, after, before, sides })| {
-            let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
-            let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().map(side).collect());
-            Conflict { id, doc: doc.to_string(), position, line, text, after, before, sides }
-        });
+        let all =
+            all.into_iter().map(|(doc, api::Conflict { id, position, line, text, context, after, before, sides })| {
+                let [after, before] = [after, before].map(|id| id.map(|id| Ids(id.into())));
+                let (id, sides) = (format!("{:016x}", id.0), sides.into_iter().map(side).collect());
+                Conflict { id, doc: doc.to_string(), position, line, text, context, after, before, sides }
+            });
         Ok(all.collect())
     });
     conflicts.await.map(Json)

@@ -201,7 +201,11 @@ impl Fleet {
             sites: sites(&members, &blockers),
             links: links(node),
             traffic: Traffic::of(node),
-            cost: Cost::of(if blockers.is_empty() && !is_waiting { 0 } else { node.peer.health().markers }),
+            cost: Cost::of(if blockers.is_empty() && !is_waiting {
+                0
+            } else {
+                node.peer.health().markers_in_documents
+            }),
             history: history.collect(),
             council: Council {
                 voters: node.names_of(ledger.voters()),

@@ -203,7 +203,7 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
         obstacle: (!awaited.is_empty()).then_some(obstacle),
         names: node.names_of(peers),
         epoch: ledger.epoch(),
-        frees: Cost::of((node.peer.health().markers as f64 * freed_share) as u64),
+        frees: Cost::of((node.peer.health().markers_in_documents as f64 * freed_share) as u64),
         still_blocking: remaining.iter().map(|blocker| node.name_of(blocker.peer)).collect(),
     }
 }

@@ -2,8 +2,9 @@
 
 use super::attempts::{Attempt, attempts};
 use super::waits::{Wait, waits};
-use super::warnings::{Warning, warnings};
+use super::warnings::{Topic, Warning};
 use super::{Answer, App, Body, cleanup, losses};
+use crate::cli::words::{count, list};
 use axum::Json;
 use axum::extract::{self, Query};
 use driftline_node::engine::{NodeView, Sample};
@@ -48,7 +49,10 @@ pub struct Status {
     pub documents: usize,
     /// Passages that people changed while they were apart, and that nobody has settled.
     pub conflicts: usize,
+    /// In memory or on disk. Under steady editing, a discarded one can stay on disk for two hours.
     pub markers: u64,
+    /// Those that cleanup has yet to discard from users' documents.
+    pub markers_in_documents: u64,
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
     #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
@@ -174,6 +178,7 @@ impl Status {
             documents: health.documents,
             conflicts,
             markers: health.markers,
+            markers_in_documents: health.markers_in_documents,
             reach: health.reach,
             carries_for: node.names_of(&carries_for),
             stranded: health.stranded,
@@ -209,6 +214,64 @@ impl Status {
         };
         Status { warnings: warnings(&status, are_authors_elsewhere, &problems), ..status }
     }
+}
+
+/// The gravest first. `problems` are clauses, and the authors are those of [`Status::carries_for`].
+fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -> Vec<Warning> {
+    let mut warnings = Vec::new();
+    let mut warn = |topic: Topic, text: String| warnings.push(Warning { topic, text });
+    for problem in problems {
+        warn(Topic::Problem, format!("There is a problem: {problem}."));
+    }
+    if status.losses > 0 {
+        warn(Topic::Losses, format!("There is a problem: {} ({}).", losses::HARM, count(status.losses, "report")));
+    }
+    if !status.damaged.is_empty() {
+        warn(Topic::Damaged, format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
+    }
+    if !status.carries_for.is_empty() {
+        let authors = list(&status.carries_for);
+        let keep = "Keep it until they have reached another site";
+        let (topic, advice) = match status.state {
+            State::Retired | State::Revoked => {
+                (Topic::LastCopy, "It cannot send them, so `driftline export` the documents and keep those")
+            }
+            _ if are_authors_elsewhere => (Topic::Carried, keep),
+            _ => (Topic::LastCopy, keep),
+        };
+        warn(topic, format!("This disk may have the only copy of edits by {authors}. {advice}."));
+    }
+    if status.reads_wait {
+        let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
+             If nobody in contact can vouch for the text, it answers with what it has after four minutes.";
+        warn(Topic::ReadsWait, text.into());
+    }
+    if status.collisions > 0 {
+        let documents = count(status.collisions, "document");
+        warn(
+            Topic::Collisions,
+            format!("A rename or a deletion has crossed with someone else's work, in {documents}."),
+        );
+    }
+    if status.conflicts > 0 {
+        let passages = count(status.conflicts, "passage");
+        warn(
+            Topic::Conflicts,
+            format!("People changed the same text while they were apart, so {passages} may read wrongly."),
+        );
+    }
+    if status.dropped > 0 {
+        let edits = count(status.dropped, "edit");
+        warn(Topic::Reports, format!("This peer dropped {edits} by a revoked one, and kept the text."));
+    }
+    if status.reports > status.dropped {
+        let edits = count(status.reports - status.dropped, "edit");
+        warn(Topic::Reports, format!("There is a report on {edits} that the fleet lacked."));
+    }
+    if status.reorderings > 0 {
+        warn(Topic::Reports, "There is a report on text that has changed its order here, or may have.".into());
+    }
+    warnings
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -395,3 +395,20 @@ async fn the_briefest_contact_is_remembered() {
     let fleet: Fleet = serde_json::from_str(&bo.says("members --json")).unwrap();
     assert!(fleet.members.iter().all(|member| member.last_contact.is_some()));
 }
+
+#[tokio::test]
+async fn markers_that_only_await_a_compaction_are_not_shown_as_kept() {
+    let [ada, _bo] = fleet(["ada", "bo"], "wind 40 kn").await;
+    let edit = async |id: String, patch| {
+        ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": id, "patches": [patch]})).await.unwrap();
+        ada.client().get::<Status>("/v1/status").await.unwrap()
+    };
+    assert_eq!(edit("calm".into(), json!([4, 3, ""])).await.markers_in_documents, 3);
+    // Steady typing puts the compaction off.
+    let keys = std::cell::Cell::new(0);
+    let status = until("cleanup has discarded them", async || {
+        let status = edit(keys.replace(keys.get() + 1).to_string(), json!([0, 0, "."])).await;
+        (status.markers_in_documents == 0).then_some(status)
+    });
+    assert!(status.await.markers >= 3);
+}

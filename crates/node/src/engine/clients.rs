@@ -108,7 +108,7 @@ impl Clients {
                 return self.unwatch(supervisor, now, unwatch);
             }
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
-            LiveRequest::Edit { id, base, run, patches, passages } => {
+            LiveRequest::Edit { id, base, run, patches, passages, undo } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
                 let editor = editor(&id);
                 let request = match base.zip(passages) {
@@ -119,6 +119,7 @@ impl Clients {
                         patches,
                         passages: passages.into_iter().map(Into::into).collect(),
                     },
+                    None if undo == Some(true) => Request::Undo { doc: watched, id, base, patches },
                     None => Request::Edit { doc: watched, id, base, patches },
                 };
                 (editor, request.in_run(run.map(|run| run.0)))

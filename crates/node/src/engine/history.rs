@@ -24,8 +24,10 @@ const PACE_PERIODS: usize = 12;
 pub struct Sample {
     /// In Unix seconds.
     pub at: u64,
-    /// Of deleted characters, in all documents.
+    /// Of deleted characters, in memory or on disk.
     pub markers: u64,
+    /// Those that cleanup has yet to discard from users' documents.
+    pub markers_in_documents: u64,
     /// Zero unless the program's allocator is the counting one.
     pub heap_bytes: usize,
     /// The logs and the table.
@@ -86,6 +88,7 @@ impl History {
             self.samples.push(Sample {
                 at: wall.unix_seconds,
                 markers: health.markers,
+                markers_in_documents: health.markers_in_documents,
                 heap_bytes: heap::bytes(),
                 disk_bytes: health.disk_bytes,
                 sent_bytes: traffic.sent_bytes,

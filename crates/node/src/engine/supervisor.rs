@@ -84,6 +84,7 @@ impl Supervisor {
         if matches!(
             request.without_run(),
             Request::Edit { .. }
+                | Request::Undo { .. }
                 | Request::LateEdit { .. }
                 | Request::Append { .. }
                 | Request::AppendLines { .. }

@@ -8,6 +8,7 @@ use crate::documents::{Documents, Measurement, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Bookmark, Closings, Ledger, Position};
+use crate::naming::is_hidden;
 use driftline_text::{Document, Span};
 use std::sync::Arc;
 
@@ -93,4 +94,23 @@ pub fn markers(documents: &Documents) -> u64 {
     let on_disk = |doc: DocId| documents.catalog[doc].base.markers + documents.catalog[doc].journal.deleted;
     let only_in_views = documents.views.iter().map(|(doc, view)| view.markers().saturating_sub(on_disk(doc)));
     documents.catalog.iter().map(|(doc, _)| on_disk(doc)).chain(only_in_views).sum()
+}
+
+/// Those that cleanup has yet to discard from users' documents. It loads none, so one that has no view counts in full until all
+/// its edits are stable.
+pub fn markers_in_documents(documents: &Documents) -> u64 {
+    let of_users = documents.catalog.iter().filter(|(_, meta)| !is_hidden(&meta.name));
+    let each = of_users.map(|(doc, meta)| {
+        let on_disk = meta.base.markers + meta.journal.deleted;
+        let is_stable = || {
+            let level = documents.purge_level(doc);
+            meta.base.changed <= level.index && meta.journal.tips.iter().all(|&tip| level.cut.contains(tip))
+        };
+        match documents.views.get(doc) {
+            Some(view) => view.markers(),
+            None if on_disk > 0 && is_stable() => 0,
+            None => on_disk,
+        }
+    });
+    each.sum()
 }

@@ -126,6 +126,7 @@ impl Inspector<'_> {
             held: self.held(),
             documents: self.1.listed(self.0).len(),
             markers: read::markers(documents),
+            markers_in_documents: read::markers_in_documents(documents),
             memory_bytes: store.memory_bytes()
                 + documents.views.iter().map(|(_, view)| view.heap_bytes()).sum::<usize>(),
             disk_bytes: store.disk_bytes(),

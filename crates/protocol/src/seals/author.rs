@@ -32,6 +32,8 @@ pub enum Intent<'a> {
     Late(&'a [Passage]),
     /// It settles a conflict. Another reader may be doing the same, so its seal is published at once.
     Settling,
+    /// It puts deleted text back. So may anyone else who deleted it, and two such lines are never two entries.
+    Undoing,
 }
 
 /// What makes a client's change, and seals it.
@@ -127,7 +129,7 @@ impl Author {
         let Ok(Sealed { new, continued, removed }) = sealed else { return Ok((revision, ids)) };
         let pending = self.pending.entry(doc).or_default();
         let continued = Vec::from_iter(continued.iter().rev().map(|&at| pending.seals.remove(at)));
-        let is_late = matches!(intent, Intent::Settling) || continued.iter().any(|own| own.is_late);
+        let is_late = matches!(intent, Intent::Settling | Intent::Undoing) || continued.iter().any(|own| own.is_late);
         let mut disputed = Vec::new();
         for mut seal in new {
             match (&seal.demand, intent) {
@@ -137,6 +139,7 @@ impl Author {
                     continue;
                 }
                 (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
+                (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
                 _ => {}
             }
             let mut own = Own::new(seal, env.now, due, is_late);

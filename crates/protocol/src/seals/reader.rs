@@ -144,7 +144,9 @@ fn describe(text: Text, identity: &str, lines: &[Id], seals: &[&Seal]) -> Vec<(C
         let (after, before) = (position.checked_sub(1).and_then(id_at), id_at(clash.extent.end));
         let (id, sides) = (id_of(identity, [after, before], &words), clash.sides(text, seals));
         let lines = clash.seals.iter().map(|&at| lines[at]).collect();
-        all.push((Conflict { id, position, line, text: words, after, before, sides }, lines));
+        let around = text.line_around(clash.extent.clone());
+        let context = [around.start..position, clash.extent.end..around.end].map(|side| text.slice(side));
+        all.push((Conflict { id, position, line, text: words, context, after, before, sides }, lines));
     }
     all
 }

@@ -169,6 +169,7 @@ impl<'a> User<'a> {
                     run: None,
                     patches: vec![splice.into()],
                     passages: None,
+                    undo: None,
                 };
                 typing.newest = Some(number);
             }

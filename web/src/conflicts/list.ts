@@ -12,18 +12,18 @@ const NONE: Conflict[] = [];
 
 const settled = signal(0);
 
-/** Those of one document, or of all. Undefined until the peer has said. */
-export function useConflicts(doc?: string): Conflict[] | undefined {
+/** Those of one document, or of all. Undefined until the peer has said. The status counts none in the trash. */
+export function useConflicts(doc?: string, isTrashed = false): Conflict[] | undefined {
   const total = useComputed(() => status.value!.conflicts).value;
   const [conflicts, setConflicts] = useState<Conflict[]>();
   useEffect(() => {
-    if (total === 0) return setConflicts(NONE);
+    if (total === 0 && !isTrashed) return setConflicts(NONE);
     let isWanted = true;
     const path = doc === undefined ? "/conflicts" : `/conflicts?${new URLSearchParams({ doc })}`;
     const take = (all: Conflict[]) => isWanted && setConflicts(all.length > 0 ? all : NONE);
     const stop = repeat(() => ask<Conflict[]>("GET", path).then(take, () => {}), PAUSE_MS);
     return () => ((isWanted = false), stop());
-  }, [doc, total, settled.value]);
+  }, [doc, isTrashed, total, settled.value]);
   return conflicts;
 }
 

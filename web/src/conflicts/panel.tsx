@@ -19,7 +19,7 @@ export function ConflictPanel({
   session: Session;
   isReadOnly: boolean;
 }) {
-  const conflicts = useConflicts(session.identity!);
+  const conflicts = useConflicts(session.identity!, session.isTrashed.value);
   // It is held by the character before it, since others add and settle conflicts above. The number is for when it has gone.
   const linked = route.value.query.get("after");
   const [wanted, setWanted] = useState({ after: linked, number: 1 });

@@ -11,11 +11,13 @@ import "./conflicts.css";
 interface Props {
   conflict: Conflict;
   isReadOnly: boolean;
+  /** In a list of cards. */
+  rowsAbove?: number;
   /** Its heading. */
   children: ComponentChildren;
 }
 
-export function ConflictCard({ conflict, isReadOnly, children }: Props) {
+export function ConflictCard({ conflict, isReadOnly, rowsAbove, children }: Props) {
   const action = useAction();
   const [isEditing, setEditing] = useState(false);
   const choose = (text?: string) => action.run(() => settle(conflict, text));
@@ -25,13 +27,11 @@ export function ConflictCard({ conflict, isReadOnly, children }: Props) {
     </button>
   );
   const card = useRef<HTMLElement>(null);
-  const drawn = useRef<string>(undefined);
   // Others settle conflicts and answer them, so a button that has just come or moved is not the one that a click was meant for.
-  useLayoutEffect(() => {
-    const now = JSON.stringify([conflict.id, conflict.sides, card.current!.offsetTop]);
-    if (drawn.current !== now) card.current!.querySelectorAll(".choices").forEach(unsettle);
-    drawn.current = now;
-  });
+  useLayoutEffect(
+    () => card.current!.querySelectorAll(".choices").forEach(unsettle),
+    [conflict.id, JSON.stringify(conflict.sides), rowsAbove],
+  );
   return (
     <section class="conflict" ref={card}>
       <header>{children}</header>

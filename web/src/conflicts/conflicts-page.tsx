@@ -6,9 +6,12 @@ import { Empty } from "../parts/empty";
 import { useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { isFinal, status } from "../peer/status";
+import type { Conflict } from "../peer/types";
 import { docLink } from "../route";
 import { ConflictCard } from "./card";
 import { useConflicts } from "./list";
+
+const rowsOf = (cards: Conflict[]) => cards.reduce((rows, { sides }) => rows + sides.length + 2, 0);
 
 export function ConflictsPage() {
   const conflicts = useConflicts();
@@ -27,9 +30,9 @@ export function ConflictsPage() {
         People changed these passages while they were apart, so they may read as nobody wrote them. Settling one settles
         it for everyone.
       </p>
-      {shown.map((conflict) => (
+      {shown.map((conflict, index) => (
         <div class="card" key={conflict.id}>
-          <ConflictCard conflict={conflict} isReadOnly={isReadOnly}>
+          <ConflictCard conflict={conflict} isReadOnly={isReadOnly} rowsAbove={rowsOf(shown.slice(0, index))}>
             <h2>
               <a href={docLink(conflict.doc) + (conflict.after ? `&after=${conflict.after}` : "")}>{conflict.doc}</a>
             </h2>

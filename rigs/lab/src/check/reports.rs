@@ -125,7 +125,8 @@ impl Case<'_> {
         let agreed = self.evidence.fleet_record.agreed();
         let is_put_back = |claim| agreed.write_offs.get(claim).is_some_and(|it| it.cut.covers(original.ids));
         let is_kept = agreed.write_offs.keys().any(is_put_back) && self.history.claims_of(original).all(is_put_back);
-        (is_kept && !self.evidence.records[author].has_written_off).then(|| {
+        let record = &self.evidence.records[author];
+        (is_kept && record.damage.is_any && !record.has_written_off).then(|| {
             let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
             inserted(original).chars().filter(|it| !deleted.contains(it)).collect()
         })

@@ -155,9 +155,15 @@ impl Fleet {
         while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
             self.poll(peer);
         }
+        let read_before = self.machines[peer].host.record.read();
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
             // A lone voter can close it in the very poll that lets the answer out.
-            [Ok(Reply::Text { doc: read, .. })] if self.has_given_up(peer, &identity_of(&read)) => None,
+            [Ok(Reply::Text { doc: read, .. })] if self.has_given_up(peer, &identity_of(&read)) => {
+                if self.setup.fleet_record.closed_at(&identity_of(&read)) <= Some(read_before) {
+                    self.machines[peer].host.record.fail(self.now, format!("answers for {doc} with a closed document"));
+                }
+                None
+            }
             [Ok(Reply::Text { doc, text, revision, markers, confirmed, .. })] => {
                 Some(Reading { doc: identity_of(&doc), text, revision, markers, confirmed })
             }

@@ -3,7 +3,7 @@
 use super::{Fleet, Machine, Plan};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Known, Output, Rejection, Reply, Request, RequestId, Revision, RunId};
+use driftline_protocol::api::{Known, Loss, Lost, Output, Rejection, Reply, Request, RequestId, Revision, RunId};
 use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
 use driftline_protocol::naming::{pinned, unpinned};
 use driftline_protocol::time::Time;
@@ -328,6 +328,8 @@ impl Fleet {
                 sent.saved_as.is_some_and(|ids| is_in_a_write_off(it, doc, ids)) && it.peek(doc).is_err()
             };
             let cannot_look = reply == Err(Rejection::Damaged) && self.inspect(peer, is_unreadable) == Some(true);
+            let names_it = |loss: &Loss| matches!(loss.what, Lost::Edit { ids, .. } if Some(ids) == sent.saved_as);
+            let is_lost = self.inspect(peer, |it| it.losses().any(names_it)) == Some(true);
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
                 (Err(Rejection::MaybeWrittenOff), _) if is_in_doubt => {}
@@ -336,7 +338,7 @@ impl Fleet {
                     record.saved(self.now, sent.number, ids);
                     sent.saved_as = Some(ids);
                 }
-                (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier => {}
+                (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier && !is_lost => {}
                 (Err(Rejection::Revoked), None) => {}
                 // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
                 (Err(Rejection::Joining | Rejection::NoSuchDocument | Rejection::Damaged), None) if !has_first_try => {}
@@ -365,19 +367,18 @@ impl Fleet {
         self.poll_for_input(peer);
         self.inspect(peer, |it| it.shows(doc, ids)).filter(|&shows| shows)?;
         // Its ids are held then, but its text need not be.
-        if self.inspect(peer, |it| is_in_a_write_off(it, doc, ids))? {
-            return Some(());
-        }
+        let is_in_doubt = self.inspect(peer, |it| is_in_a_write_off(it, doc, ids))?;
         let names_a_run = sent.run.is_some() || matches!(sent.request, Request::Edit { base: Some(_), .. });
         let may_lack_stub = names_a_run || self.machines.iter().any(|it| it.client.has_lost_stubs);
         self.say(format_args!("{peer} is asked again, after its receipts were harmed, {:?}", sent.request));
         let [mut reply] = self.call(peer, [&Request::Recall { doc: doc.clone(), id: id.clone() }])?;
-        if reply.is_ok() || names_a_run {
+        if matches!(reply, Ok(_) | Err(Rejection::MaybeWrittenOff | Rejection::EditLost)) || names_a_run {
             [reply] = self.call(peer, [&sent.in_its_run()])?;
         }
         let is_right = match reply {
             Ok(Reply::Saved { ids: again, maybe_saved_before, .. }) => again == ids && !maybe_saved_before,
             Err(Rejection::InDoubt(_)) => may_lack_stub,
+            Err(Rejection::MaybeWrittenOff | Rejection::EditLost) => is_in_doubt,
             Err(Rejection::Joining | Rejection::Damaged | Rejection::Revoked | Rejection::NoSuchDocument) => {
                 return None;
             }

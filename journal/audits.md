@@ -249,3 +249,38 @@ lets a burst through and drops the rest may pass for a fast one.
 **What held.** 2.4 million packets with wild offsets, islands and acknowledgements on both streams, from a member and from a stranger: no panic, no packet too long, and no more
 read of the stranger than is allowed. Sixty histories at the usual thresholds, with pastes of up to 60 kB on 22 to 352 kbit/s, removals, cuts and power failures, kept every promise
 through 6,884 beginnings of bulk, 580 claims and 64 merges. By reading: the order of bulk, subscriptions and `Holds`, the early join, the plan's arithmetic on any survey, and twins.
+
+## The cures of the protocol's roots
+
+An independent reader took receipts, notices, runs, names and the trash, giving up, old disks, the paged logs, the lock, and the conversion of d614c6e3's data.
+They found 8 faults, each on real peers. Seven are mended, each with a test, and one answer is reworded. Five are in names, whose retries and collisions the fuzzer never meets: its clients hold identities.
+Each case was run once before its fix, and with no control.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `trash empty log` also destroyed an older `log`, with a ship's edit. | A name counted as naming every edited document that had it. | [Only if it can mean no other](bugs/emptying-took-an-edited-namesake.md). |
+| A retry by name took effect again in another document, after a collision or two renames. | The peer worked out afterwards where a name had led. | [It writes that down](bugs/retry-by-name-reached-another-document.md). |
+| After a lost disk, the retry of a rename moved another document. | It had neither a stub nor a run. | [A stub](bugs/retried-rename-moved-another-document.md). |
+| A day after an edit was saved, its retry was told "had not saved this edit; send it again". | Its receipt had expired. | The answer speaks of the last 24 hours. No peer can know more. |
+| `rm plan "plan (2)"` left the second, as `plan`. | The first deletion passed the name on. | [It looks all names up first](bugs/rm-followed-a-name-that-had-moved.md). |
+| An emptied document that a removed ship had renamed was said to be kept. | One wording served deleting and emptying. | [It says that the text may be gone](bugs/emptied-document-was-called-kept.md). |
+| After an upgrade, a document that had been given up and left empty was on some peers only. | It had no change to travel by. | [It gets one](bugs/empty-successor-was-on-some-peers-only.md). |
+| After an upgrade and a lost disk, a bare retry was doubled in a document that had once been given up. | Its stub is filed under the old identity. | [The conversion passes it on](bugs/stub-from-before-an-upgrade-is-not-found.md). |
+
+**Suspicions left,** from reading alone.
+
+- A neighbour that is new since the start is told the digests of only the last four documents to rest. A difference in another stays unseen until that is next edited.
+- A power cut in the middle of a commit may leave new inode times on both files of a log, with the old pages. A sound disk then counts as a copy, and an only voter waits for `restore-council`.
+- An edit whose ids a write-off covers, and which it kept, becomes `absent` once a colleague deletes its text.
+- `trash empty NAME` takes an edit that arrives after its operator has looked at the list.
+
+**What held,** on real peers.
+
+- Ten edits of a removed crew, with a mended typo, a shared footing and deletes that the shore had made too. Each had the outcome that the rule gives, through a rename and the reuse of the name.
+  So they did when made by d614c6e3 and converted at sea, and when a shipmate brought them home first, though six were then `unchecked`.
+- Fourteen harms to the logs and the tally. No harm to one file of each log lost anything. Every other loss was reported, or the disk counted as a copy, and no saved edit was called "not saved".
+- A backup of format 7, put back over its converted folder. A second folder with a link to the same data, also with the file `lock` deleted.
+- A member that missed 8,800 entries of a converted ledger, with claims and a retirement in it, saw no fork.
+- A give-up across a rename at sea. An emptying by an old disk that had missed the restoration. Two first texts under one name, one of them renamed, which make a conflict.
+
+Notices of a new order, the comparing of digests and deletes after a write-off were only read.

@@ -37,4 +37,4 @@ pub use receipts::Receipt;
 pub use retries::FirstTry;
 pub use rivalled::Redo;
 pub use state::Reports;
-pub use stubs::{RequestHash, Stub};
+pub use stubs::{RequestHash, Stub, Stubs};

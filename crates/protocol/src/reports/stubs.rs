@@ -9,6 +9,7 @@ use super::receipts::KEEP_SECONDS;
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::identity::PeerId;
+use crate::naming::{is_successor, parts_of};
 use crate::store::{Damaged, Kind, Slot, Store, encode};
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashSet;
@@ -56,18 +57,23 @@ type IdHash = [u8; 4];
 impl RequestHash {
     /// For the edit that a client calls `id`.
     pub fn of(doc: &str, id: &str, content: &impl Serialize) -> RequestHash {
-        RequestHash { id: hash(&(doc, id)), content: hash(&(id, content)) }
+        RequestHash { id: id_hash(doc, id), content: hash(&(id, content)) }
     }
 
     /// For an edit that was sent again after it was called "not saved". It leaves the content out, since that was placed
     /// on another base, and a receipt of the first try could not be compared with it.
     pub fn of_resent(doc: &str, id: &str) -> RequestHash {
-        RequestHash { id: hash(&(doc, id)), content: [0; 3] }
+        RequestHash { id: id_hash(doc, id), content: [0; 3] }
     }
 
     pub(super) fn is_of_a_resent_edit(&self) -> bool {
         self.content == [0; 3]
     }
+}
+
+/// A successor goes by its first name, which a build before identities hashed.
+fn id_hash(doc: &str, id: &str) -> IdHash {
+    hash(&(if is_successor(doc) { parts_of(doc).0 } else { doc }, id))
 }
 
 fn hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
@@ -124,6 +130,13 @@ pub struct Stubs {
 }
 
 impl Stubs {
+    /// For a conversion that gives a document another identity.
+    pub fn pass_on(store: &mut Store, from: &str, to: &str) {
+        for (stub, seconds) in store.load_each::<Filed>(DocHash::of(from).slot()).into_iter().flatten() {
+            store.push(DocHash::of(to).slot(), &(Stub::new(to, stub.request, stub.ids), seconds));
+        }
+    }
+
     /// At a start. Each stands by itself, so a hole costs only what was in it.
     pub(super) fn load(&mut self, store: &mut Store, me: Option<PeerId>) -> Result<(), Damaged> {
         let mut result = Ok(());
@@ -194,7 +207,7 @@ impl Stubs {
         if self.own.is_empty() {
             return Vec::new();
         }
-        self.find_id(store, me, DocHash::of(doc), hash(&(doc, id))).collect()
+        self.find_id(store, me, DocHash::of(doc), id_hash(doc, id)).collect()
     }
 
     /// The ids of the others for the same request as one of its own stubs.
@@ -318,6 +331,16 @@ mod tests {
         stubs.expire(store, 0);
         let ranges: usize = stubs.recent.iter().chain([&stubs.older]).map(|ids| ids.spans().count()).sum();
         assert!(ranges <= 2 * RECENT + 1 && stubs.open.is_none(), "{ranges} ranges");
+    }
+
+    #[test]
+    fn a_stub_from_before_identities_is_found_under_its_documents_successor() {
+        let store = &mut Store::open(Box::new(MemoryDisk::default())).unwrap();
+        let (mut stubs, successor) = (Stubs::default(), crate::naming::successor_at("log", crate::change::Index(9)));
+        Stubs::default().file(store, stub("log", 7), 0, Some(ME));
+        Stubs::pass_on(store, "log", &successor);
+        stubs.load(store, Some(ME)).unwrap();
+        assert_eq!(stubs.find(store, ME, &successor, "7"), [stub(&successor, 7)]);
     }
 
     #[test]

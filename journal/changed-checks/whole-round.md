@@ -8,7 +8,7 @@ No scenario file or gate has changed, and two are new. No test has become ignore
 
 ## Weaker than at 0d7b917
 
-Those of reports and of order are [strict again](receipts.md), but for `left_by_a_write_off`.
+[A later reader](since-the-first-release.md) says which are strict again.
 
 | Check | How | What would restore it |
 |---|---|---|

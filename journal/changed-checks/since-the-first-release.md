@@ -27,7 +27,7 @@ These are from [the earlier list](whole-round.md).
 |---|---|---|
 | `left_by_a_write_off` | A report with less text from any author. [The table](receipts.md) does not say that it was widened. | Only from a damaged one, as before. |
 | `Fleet::read` | An answer from a closed document, at any time | Only in the poll that closes it. |
-| `retry_forgotten` | Anything, for an edit among a write-off's ids with no text left | It is retried, and may not take effect. |
+| `retry_forgotten` | Anything, for an edit among a write-off's ids with no text left | It is asked after. If its id is known, it is retried and may not take effect. "In doubt" passes, since its stub may be lost with it: three seeds in 1,500 failed a first draft on that. |
 | `Fleet::retry` | "Saved" for an edit that the peer lists as lost | It fails. |
 | The stories' M7 | A restoration whenever most voters had ever had an old disk | Only copies since the last restoration count. |
 

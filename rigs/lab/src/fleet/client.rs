@@ -377,7 +377,7 @@ impl Fleet {
         }
         let is_right = match reply {
             Ok(Reply::Saved { ids: again, maybe_saved_before, .. }) => again == ids && !maybe_saved_before,
-            Err(Rejection::InDoubt(_)) => may_lack_stub,
+            Err(Rejection::InDoubt(_)) => may_lack_stub || is_in_doubt,
             Err(Rejection::MaybeWrittenOff | Rejection::EditLost) => is_in_doubt,
             Err(Rejection::Joining | Rejection::Damaged | Rejection::Revoked | Rejection::NoSuchDocument) => {
                 return None;

@@ -30,6 +30,7 @@ These are from [the earlier list](whole-round.md).
 | `retry_forgotten` | Anything, for an edit among a write-off's ids with no text left | It is asked after. If its id is known, it is retried and may not take effect. "In doubt" passes, since its stub may be lost with it: three seeds in 1,500 failed a first draft on that. |
 | `Fleet::retry` | "Saved" for an edit that the peer lists as lost | It fails. |
 | The stories' M7 | A restoration whenever most voters had ever had an old disk | Only copies since the last restoration count. |
+| The page on a phone | A page that fits 390 pixels, and not 375 | 375 again. |
 
 ## Weaker than at d614c6e3
 
@@ -44,7 +45,9 @@ These are from [the earlier list](whole-round.md).
 | A model's property, and three tests of the text crate | A delete may name what is missing. | Nothing: that is the new rule, and the lab's replica still demands every target that is not written off. |
 | A council of copies, in six tests, two stories and the outside check | It need not go on without an operator. | Nothing. The simulated tests demand the wait, and recovery after the order. |
 | The third voter | Two expected failures became tests that demand the stall, and its end. | Its fix. |
-| The page on a phone | It is 390 by 740 pixels, and was 375 by 667. More elements are measured. | The smaller size. |
+
+One new test is weaker than when it was first committed. `every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sealed` demanded that no invented word be missed.
+It now allows one in 200, where a seal has lost a neighbour.
 
 New ground that no random check covers: reports of hidden documents, requests by name across renames, emptying the trash, and a give-up that keeps text.
 
@@ -62,3 +65,4 @@ New ground that no random check covers: reports of hidden documents, requests by
 | [The story `commands`](promises.md) | Stricter: it also demands two refusals. |
 | [The footing, in the outside check](promises.md) | The old judge was wrong after a lost disk. It is as strict on sound ones. |
 | The story `imports` puts the file's new row before a colleague's. | As strict: one exact text. Such a log can be out of the order of its times. |
+| `an_edit_that_came_home_and_was_written_off…` aims at the bases by their slot, and not by a word. | As strict: the harm that it meant, and the same assertions. |

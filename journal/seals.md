@@ -76,7 +76,11 @@ Simulated `peak-short`, one run each. Its typists put the cursor anywhere in a f
 | Every crossed wording answers, with its whole line, and may itself be answered | 12.23 | 3.6 s |
 | Answers cut to the conflict, at most three sides, and none to an answer | 6.26 | 2.5 s |
 | And no seal for a brief interruption, unless it breaks | 4.45 | 2.3 s |
+| And answers wait in a crowded document | 4.23 | 2.4 s |
 
-The aim was 3%, and the first estimate 5%. Both were wrong. The estimate left out answers, which in the last row were as many as the seals, 1,623 against 1,581, and over twice as long in a smaller fleet.
+The aim was 3%, and the first estimate 5%. Both were wrong. The estimate left out answers, which in the fourth row were as many as the seals, 1,623 against 1,581, and over twice as long in a smaller fleet.
 It also took only outages to make edits late, whereas a surge or a lost hub made documents stale for a moment everywhere. Answers now also wait while many peers have unbroken seals
 in a document. That puts most of their bytes off until after the rush, and beyond this run's end, rather than saving them.
+
+Processor time was misjudged too. The outside check never ended: a large document and its companion evicted each other's views at every late edit, and each status
+loaded both. Hidden documents' views now have their own budget, a status works out no sides, and a document that must be loaded is left alone in proportion to its size.

@@ -8,6 +8,7 @@ use super::view::{TIME_TO_PATCH, View, ViewState};
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::env::Env;
+use crate::naming::is_hidden;
 use driftline_text::{Document, Span, Splice, for_each_removed_by};
 use rand::Rng;
 use smallvec::SmallVec;
@@ -66,10 +67,15 @@ impl Documents {
     pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
         if self.views.get(doc).is_none() {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
-            let view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
-            // One that is about to shed most of its weight need not crowd out the rest.
-            self.views
-                .make_room_for(env.now, if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+            let mut view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
+            view.is_hidden = is_hidden(self.name(doc));
+            if view.is_hidden {
+                self.views.make_room_for_hidden(view.weight);
+            } else {
+                // One that is about to shed most of its weight need not crowd out the rest.
+                self.views
+                    .make_room_for(env.now, if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+            }
             self.views.insert(doc, Box::new(view));
             self.views.review_later(env.now);
         }

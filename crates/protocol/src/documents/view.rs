@@ -65,6 +65,8 @@ pub struct View {
     pub purging: Option<PurgeCursor>,
     /// The markers that are in the base alone.
     pub shed: Shed,
+    /// A hidden document is used in turns with another, so neither may crowd the other out.
+    pub(super) is_hidden: bool,
 }
 
 impl View {
@@ -82,6 +84,7 @@ impl View {
             purged: (purged, now),
             purging: None,
             shed: Shed::default(),
+            is_hidden: false,
         }
     }
 
@@ -219,8 +222,13 @@ impl Views {
         let awaiting = self.iter().filter(|(_, view)| view.watchers == 0 && view.awaits_patches_until > now);
         let large = awaiting.filter(|(_, view)| view.weight > self.budget_bytes / 2);
         let spared = large.max_by_key(|(_, view)| view.weight).map(|(doc, _)| doc);
-        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), spared, |view| !view.has_shed());
-        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, spared, View::has_shed);
+        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), spared, |view| !view.has_shed() && !view.is_hidden);
+        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, spared, |view| view.has_shed() && !view.is_hidden);
+    }
+
+    /// The views of hidden documents have a budget of their own.
+    pub(super) fn make_room_for_hidden(&mut self, bytes: usize) {
+        self.evict_down_to((self.budget_bytes / 2).saturating_sub(bytes), None, |view| view.is_hidden);
     }
 
     fn evict_down_to(&mut self, room_bytes: usize, spared: Option<DocId>, counts: impl Fn(&View) -> bool) {

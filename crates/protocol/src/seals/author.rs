@@ -194,7 +194,9 @@ impl Author {
             let contact = if documents.shows_old_copy(doc) { Contact::Away } else { contact(doc) };
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
             let revision = documents.catalog[doc].revision;
-            if pending.revision.replace(revision) != Some(revision) {
+            let may_look = documents.views.get(doc).is_some() || pending.rests_until <= now;
+            if may_look && pending.revision.replace(revision) != Some(revision) {
+                pending.rests_until = now + published::rest_after(documents, doc, 0);
                 let is_by_crew = pending.typists.replace(PeerSet::default()).is_some_and(|it| it.iter().all(&is_crew));
                 let follow = |text: Text| pending.seals.iter_mut().for_each(|own| own.follow(text, now, is_by_crew));
                 let _damage_changes_no_seal = look_at(env, documents, doc, follow);

@@ -113,6 +113,8 @@ pub struct Pending {
     pub seals: Vec<Own>,
     /// The text that they were last held against.
     pub revision: Option<Revision>,
+    /// Without a view of the document, that is not done again before this.
+    pub rests_until: Time,
     /// Whose changes have come since, or None if some came in a way that live typing does not.
     pub typists: Option<PeerSet>,
 }

@@ -13,6 +13,11 @@ use crate::recovery::Recovery;
 use crate::reports::Reports;
 use driftline_text::Id;
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
+const BYTES_FOR_A_SECONDS_REST: u64 = 20_000;
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 /// What it takes to make a change.
 pub struct Editor<'a> {
@@ -29,6 +34,10 @@ pub struct Published(pub Vec<(Id, Seal)>);
 impl Published {
     /// A companion that is damaged has none until it is mended.
     pub fn read(env: &mut Env, documents: &mut Documents, doc: DocId) -> Published {
+        // One that is changing will be read again, and a view spares replaying its journal each time.
+        if let Some(busy) = companion(documents, doc).filter(|&it| !documents.catalog[it].journal.is_empty()) {
+            let _damaged = documents.view(env, busy);
+        }
         let lines = companion(documents, doc).and_then(|it| hidden::lines(env, documents, it).ok()).unwrap_or_default();
         Published(lines.iter().filter_map(|it| Some((it.id, line::read(&it.text)?))).collect())
     }
@@ -68,6 +77,13 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
         }
         result => result.map(drop),
     }
+}
+
+/// How long to leave a document alone after checking so many `seals`, so that this takes a small share of the time.
+pub fn rest_after(documents: &Documents, doc: DocId, seals: usize) -> Duration {
+    let meta = &documents.catalog[doc];
+    let loaded_bytes = if documents.views.get(doc).is_some() { 0 } else { meta.base.bytes + meta.journal.bytes };
+    LONGEST_REST.min(REST_FOR_EACH_SEAL * seals as u32 + Duration::from_secs(loaded_bytes / BYTES_FOR_A_SECONDS_REST))
 }
 
 /// Looks at the visible copy without keeping a view for it.

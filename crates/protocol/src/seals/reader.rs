@@ -1,7 +1,7 @@
 //! Conflicts as clients see them: listing them, and finding what it takes to settle one.
 
 use super::conflicts;
-use super::published::{Published, companion, look_at};
+use super::published::{Published, companion, look_at, rest_after};
 use super::seal::Seal;
 use super::text::{Text, common_words};
 use crate::api::{Conflict, ConflictId, Rejection, Revision};
@@ -9,12 +9,15 @@ use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::naming::sealed_by;
+use crate::time::Time;
 use driftline_text::{Id, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many conflicts are remembered after they have gone.
 const MOST_REMEMBERED: usize = 256;
 const MOST_LOADED_TO_COUNT: usize = 32;
+/// So many can be counted at every call.
+const FEW_SEALS: usize = 20;
 
 /// What it takes to settle a conflict.
 pub struct Settlement {
@@ -31,12 +34,20 @@ struct Found {
     conflicts: Vec<(Conflict, BTreeSet<Id>)>,
 }
 
+/// Like [`Found`], without working out the sides.
+struct Counted {
+    revisions: Option<[Revision; 2]>,
+    count: usize,
+    rests_until: Time,
+}
+
 /// Remembers what it has found, so that only a document which has seals and has changed is loaded.
 #[derive(Default)]
 pub struct Reader {
     found: BTreeMap<DocId, Found>,
     /// Conflicts that were listed and are no longer, each with its neighbours.
     gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
+    counted: BTreeMap<DocId, Counted>,
     last_counted: Option<DocId>,
 }
 
@@ -95,12 +106,28 @@ impl Reader {
     /// How many conflicts `docs` have. Each call looks anew at only a few, and goes on where the last one stopped.
     pub fn count(&mut self, env: &mut Env, documents: &mut Documents, docs: &[DocId]) -> usize {
         let (done, next) = docs.split_at(docs.partition_point(|&doc| Some(doc) <= self.last_counted));
-        let stale = next.iter().chain(done).filter(|&&doc| !self.is_current(documents, doc));
-        for &doc in Vec::from_iter(stale.take(MOST_LOADED_TO_COUNT)) {
-            self.look(env, documents, doc);
+        let is_due = |&&doc: &&DocId| {
+            self.counted
+                .get(&doc)
+                .is_none_or(|it| it.revisions != revisions(documents, doc) && it.rests_until <= env.now)
+        };
+        for &doc in Vec::from_iter(next.iter().chain(done).filter(is_due).take(MOST_LOADED_TO_COUNT)) {
+            let published = Published::read(env, documents, doc);
+            let (_, seals) = published.counting(documents, doc);
+            let count = match seals.is_empty() {
+                true => 0,
+                false => look_at(env, documents, doc, |text| conflicts::find(text, &seals).len()).unwrap_or(0),
+            };
+            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.0.len());
+            let rests_until = env.now + rest_after(documents, doc, seals.len().saturating_sub(FEW_SEALS));
+            self.counted.insert(doc, Counted { revisions, count, rests_until });
             self.last_counted = Some(doc);
         }
-        docs.iter().filter_map(|doc| self.found.get(doc)).map(|found| found.conflicts.len()).sum()
+        let count = |doc: &DocId| match self.found.get(doc).filter(|_| self.is_current(documents, *doc)) {
+            Some(found) => found.conflicts.len(),
+            None => self.counted.get(doc).map_or(0, |counted| counted.count),
+        };
+        docs.iter().map(count).sum()
     }
 
     fn is_current(&self, documents: &Documents, doc: DocId) -> bool {

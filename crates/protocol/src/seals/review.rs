@@ -18,8 +18,6 @@ use std::time::Duration;
 
 /// Lets an edit that follows its seal arrive, and a burst of seals share one review.
 const SOON: Duration = Duration::from_secs(1);
-/// A review checks every seal, so a document that has many is reviewed less often.
-const PAUSE_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
 const LATER: Duration = Duration::from_secs(30);
 const JUST_NOW: Duration = Duration::from_secs(5);
 const SERVED_AFTER: Duration = Duration::from_secs(300);
@@ -85,7 +83,7 @@ impl Reviews {
         }
         if let Some((&doc, review)) = self.docs.iter_mut().find(|(_, review)| review.due <= now) {
             let published = Published::read(editor.env, editor.documents, doc);
-            let rests_until = now + LATER.min(PAUSE_FOR_EACH_SEAL * published.0.len() as u32);
+            let rests_until = now + published::rest_after(editor.documents, doc, published.0.len());
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
             let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);

@@ -18,6 +18,8 @@ const MOST_RUNS: usize = 32;
 const MOST_RUNS_IN_A_LINE: usize = 256;
 /// An edit is held only against the seals that name a character within this many of it.
 const NEAR: usize = 80;
+/// A longer conflict is not settled by an edit that only deletes or only inserts.
+const LONGEST_CHOSEN: usize = 4000;
 
 /// A stretch of the new text that needs a seal.
 pub struct Part {
@@ -96,7 +98,15 @@ impl Sealing {
             changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
         // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them.
         let is_key = changed.0.iter().all(|it| it.old.len() + it.new.len() <= 1);
-        let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && (!is_key || extent.len() <= NEAR);
+        let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1);
+        let longest = if is_key {
+            NEAR
+        } else if replaces {
+            usize::MAX
+        } else {
+            LONGEST_CHOSEN
+        };
+        let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && extent.len() <= longest;
         let is_near_a_conflict = near.iter().any(|(_, verdict)| matches!(verdict, Verdict::Broken(it) if matters(it)));
         let conflicts = if is_near_a_conflict { Touched::all(text, published, &changed, matters) } else { Vec::new() };
         Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }

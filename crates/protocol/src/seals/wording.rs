@@ -85,6 +85,9 @@ pub fn join(text: Text, wordings: Vec<Wording>, extent: Range<usize>, unseen: &V
     }
     chosen.sort_by_key(|wording| (wording.replaces.start, wording.replaces.end));
     let seen_in = |range: Range<usize>| {
+        if !text.ids(range.clone()).into_iter().any(|ids| unseen.touches(ids)) {
+            return text.slice(range);
+        }
         let ids = text.ids(range.clone()).into_iter().flat_map(|ids| (0..ids.len).map(move |n| ids.start.plus(n)));
         String::from_iter(text.slice(range).chars().zip(ids).filter(|&(_, id)| !unseen.contains(id)).map(|(c, _)| c))
     };

@@ -84,3 +84,4 @@ in a document. That puts most of their bytes off until after the rush, and beyon
 
 Processor time was misjudged too. The outside check never ended: a large document and its companion evicted each other's views at every late edit, and each status
 loaded both. Hidden documents' views now have their own budget, a status works out no sides, and a document that must be loaded is left alone in proportion to its size.
+Any replacement inside a conflict also published all its wordings again. Now only one does that keeps the passage, or words of its lines.

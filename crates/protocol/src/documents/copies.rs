@@ -123,6 +123,10 @@ impl Documents {
 
     /// Does nothing unless the view has many markers.
     pub fn shed_view(&mut self, env: &mut Env, doc: DocId) {
+        // Peers delete the same lines of a hidden document, and each such change would have its view built again.
+        if self.views.get(doc).is_some_and(|view| view.is_hidden) {
+            return;
+        }
         let Some(view) = self.views.get(doc) else { return };
         let before = view.document.markers();
         let thrift = if view.has_shed() && view.watchers == 0 { IDLE_THRIFT } else { 1 };

@@ -13,9 +13,11 @@ use crate::api::{self, Rejection, Side};
 use crate::change::{DocId, Index};
 use crate::identity::PeerId;
 use driftline_text::{Document, Id, Span, last_ids};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 const LONGEST_WORDING_BYTES: usize = 64 << 10;
+const MOST_SIDES_CARRIED: usize = 6;
 
 fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
     for side in sides.iter_mut().filter(|side| side.text.len() > LONGEST_WORDING_BYTES) {
@@ -78,6 +80,8 @@ pub struct Touched {
     new: Range<usize>,
     /// The edit puts more than a keystroke in the place of some of it.
     is_typed_anew: bool,
+    /// It does so with one or more whole lines.
+    is_whole_line: bool,
 }
 
 impl Touched {
@@ -98,6 +102,10 @@ impl Touched {
                 words: [old.start..start, start..end, end..old.end].map(|range| text.slice(range)),
                 new,
                 is_typed_anew: changed.touching(&clash.extent).iter().any(replaces),
+                is_whole_line: changed
+                    .touching(&clash.extent)
+                    .iter()
+                    .any(|it| replaces(it) && text.is_whole_lines(it.old.clone())),
                 seals: clash.seals,
             }
         };
@@ -106,19 +114,25 @@ impl Touched {
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.
     pub fn after(self, text: Text, edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
-        let Touched { seals, mut sides, words: [before, merged, after], new, is_typed_anew } = self;
+        let Touched { seals, mut sides, words: [before, merged, after], new, is_typed_anew, is_whole_line } = self;
         let now = text.slice(new.clone());
         let middle = now.strip_prefix(&before).and_then(|rest| rest.strip_suffix(&after));
         if middle.is_some_and(|middle| middle != merged && sides.iter().any(|side| side.text == middle)) {
             return Some((seals, None));
-        } else if !is_typed_anew {
+        }
+        // Text that has nothing of the old is its author's own.
+        let old = [&*before, &merged, &after].concat();
+        let shares_a_word =
+            || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
+        if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
             return None;
         }
+        sides.truncate(MOST_SIDES_CARRIED);
         let same = now.match_indices(&merged).map(|(at, _)| at).filter(|_| !merged.is_empty());
         let bytes = match same.min_by_key(|at| at.abs_diff(before.len())) {
             Some(at) => at..at + merged.len(),
             None => {
-                let (head, tail) = common_words(&[&*before, &merged, &after].concat(), &now);
+                let (head, tail) = common_words(&old, &now);
                 let (head, tail) = (head.min(before.len()), tail.min(after.len()));
                 for side in &mut sides {
                     side.text = [&before[head..], &side.text, &after[..after.len() - tail]].concat();

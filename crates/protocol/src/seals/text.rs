@@ -7,7 +7,8 @@ use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
 /// How far a word or a line is followed in each direction.
-const REACH: usize = 200;
+const WORD_REACH: usize = 64;
+const LINE_REACH: usize = 200;
 /// About how much text can be indexed in the time that the document takes to find one id.
 const CHARACTERS_FOR_A_LOOKUP: usize = 200;
 
@@ -101,17 +102,17 @@ impl Text<'_> {
 
     /// `range`, widened until there is white space on both sides.
     pub fn words_around(self, range: Range<usize>) -> Range<usize> {
-        self.widen(range, ends_word)
+        self.widen(range, WORD_REACH, ends_word)
     }
 
     /// `range`, widened until there is a line end on both sides.
     pub fn line_around(self, range: Range<usize>) -> Range<usize> {
-        self.widen(range, |c| c == '\n')
+        self.widen(range, LINE_REACH, |c| c == '\n')
     }
 
-    fn widen(self, Range { start, end }: Range<usize>, stops: fn(char) -> bool) -> Range<usize> {
-        let before = self.slice(start.saturating_sub(REACH)..start).chars().rev().take_while(|&c| !stops(c)).count();
-        start - before..end + self.slice(end..end + REACH).chars().take_while(|&c| !stops(c)).count()
+    fn widen(self, Range { start, end }: Range<usize>, reach: usize, stops: fn(char) -> bool) -> Range<usize> {
+        let before = self.slice(start.saturating_sub(reach)..start).chars().rev().take_while(|&c| !stops(c)).count();
+        start - before..end + self.slice(end..end + reach).chars().take_while(|&c| !stops(c)).count()
     }
 }
 

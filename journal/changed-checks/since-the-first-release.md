@@ -14,7 +14,7 @@ These are from [the earlier list](whole-round.md).
 | Quiet reports on real processes | **Strict.** They are read. |
 | `moved` for a follower | **Strict** in the fuzzer, with its reason. |
 | `left_by_a_write_off` | **Still weaker.** A damaged author with an `unknown` loss owes no report of an edit that has no text left. |
-| `two_voters_that_lose_what_they_had_cut…` | **Still weaker**, at 30 minutes. Seeds 1 to 6 take 11 to 25, by their author's count. |
+| `two_voters_that_lose_what_they_had_cut…` | **Strict**, at 15 minutes, but on the edge: its seed failed at f599a43b, and passes since. Seeds 1 to 6 took 11 to 25 minutes there. |
 | `lines_that_are_in_already_are_not_doubled` | **Given up.** The tests now demand that such lines stand twice. |
 | [Three peers that rest in turn](delivery.md) | **Strict.** They rest no more, and three full voters must decide. |
 | [The search of an old disk](steady.md) | **Covered** by a new simulated test of reads. The tests on real peers are as they were. |

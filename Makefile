@@ -71,8 +71,8 @@ fuzz-decoders: toolchain
 .PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-firefox test-page-random
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
-	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated test-others
-	@$(SIDE_BY_SIDE) test-browser test-firefox test-processes test-units test-page-random damage-short
+	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated
+	@$(SIDE_BY_SIDE) test-others test-browser test-firefox test-processes test-units test-page-random damage-short
 
 # One build serves every part of `make test`.
 programs: toolchain page

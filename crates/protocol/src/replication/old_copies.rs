@@ -12,6 +12,7 @@ use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{read_change, write_change};
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
+use crate::naming::sealed_by;
 use crate::store::encode;
 use crate::time::Time;
 use driftline_text::{Document, Version, stretches_around};
@@ -23,6 +24,9 @@ const SHARE_BYTES: usize = 1 << 20;
 const PAUSE: Duration = Duration::from_secs(3);
 /// They take one of them at most.
 const PARTS_OF_A_LINK: u32 = 4;
+/// Seals change as often as their document, and soon outweigh it. Then they go only this often, so that it does not wait.
+const SEALS_PAUSE: Duration = Duration::from_secs(600);
+const MANY_SEAL_CHANGES: usize = 100;
 const MAX_BYTES: usize = 64 << 20;
 
 impl EncodedCopy {
@@ -113,7 +117,12 @@ impl OldCopiesSent {
         }
         self.looks.retain(|&doc, _| cx.docs.stranded.contains(doc));
         let may_be_news = |&doc: &DocId| {
-            let is_known = self.looks.get(&doc).is_some_and(|look| look.still_holds(&cx.docs, doc));
+            let must_wait = |look: &Look| {
+                cx.now < look.at + SEALS_PAUSE
+                    && cx.docs.stranded[doc].changes > MANY_SEAL_CHANGES
+                    && sealed_by(cx.docs.name(doc)).is_some()
+            };
+            let is_known = self.looks.get(&doc).is_some_and(|look| look.still_holds(&cx.docs, doc) || must_wait(look));
             cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_known
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));

@@ -1,10 +1,10 @@
 # An old disk was confirmed by a peer just as stale, and answered before it had caught up
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: the check from outside
 - Cases: none
-- Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` in `rigs/lab/tests/simulated/old_disks.rs`
+- Test: `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` and `a_disk_that_is_rolled_back_without_a_trace_is_not_confirmed_by_a_stale_shipmate_that_runs` in `rigs/lab/tests/simulated/old_disks.rs`
 
 **How it showed.** In the stories `old_disk`, `lost_cut` and `lone_voter_copy`. A restored laptop and a shipmate that had been off confirmed each other, and so did
 three restored voters. With members in contact, a restored disk served its old text.
@@ -32,3 +32,5 @@ others are, a restored laptop answers reads with 503 for four minutes after it f
 
 **Independent reading.** In 37 runs of `lost_cut` no old answer came while in contact, the seeds that had given one included. Those earlier runs, as far as their logs were found, came before
 the half minute was added, and left no record to trace. 16 of the 37 had a confirmed text without what it had shown. By the code, a socket still gets an old disk's text at once, as unconfirmed.
+
+**The cure.** After any start, a neighbour's word [counts only with half of the voters in contact](../old-disks-without-guessing.md). That ends the third case above. In the other two the newer text is on no disk in reach, and no program can mend that.

@@ -1,10 +1,10 @@
 # A majority of copies or of empty disks decided by an old roster
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: the audits of 0d7b917
 - Cases: `restored_voters_forget_a_newcomer`, `emptied_voters_go_by_an_old_roster`, `restored_voters_lose_saved_edits`, `restored_voters_split_the_text`
-- Test: `a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_member`, `a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_roster_lacks`, `copies_wait_for_a_newcomer_in_reach_that_no_other_disk_has_heard_of` and `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` in `rigs/lab/tests/simulated/council.rs`
+- Test: `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of`, `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` and `a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_roster_lacks` in `rigs/lab/tests/simulated/council.rs`
 
 **How it showed.** Voters that were put back from a backup, or had lost their data, went on deciding without a ship that had returned since, or a laptop that had
 joined since. They discarded markers without it, and forked the fleet.
@@ -30,3 +30,5 @@ What is kept: no peer that any disk in reach knows of is passed over, nor one th
 Now a seat that is found while the disk is behind its own row, or not yet confirmed since, counts as lost (`empty_disks_that_regain_their_seats_with_a_second_ledger_wait_for_a_removed_peer`).
 
 **A later reading.** With the minute's wait, the four cases hold. The proof holds for a program that must go on by itself. An operator may know of the newcomer, so always waiting for one would be safer, at a cost in availability.
+
+**The cure.** Copies now [always wait for an operator](../old-disks-without-guessing.md), whatever ledger has come. The minute for newcomers is gone. An operator who restores the council without a newcomer still forks from it, in plain sight.

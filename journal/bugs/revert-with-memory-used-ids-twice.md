@@ -1,10 +1,10 @@
 # A machine that was reverted with its memory used ids twice
 
 - Class: lost
-- State: partly mended
+- State: mended
 - Found by: the audits of 0d7b917
 - Cases: `snapshot_with_memory`
-- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_neighbours_sample_proves_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `a_revert_that_leaves_no_sign_keeps_both_texts`, `a_link_alone_can_prove_a_revert`, `a_neighbours_sample_proves_a_revert`, `a_reverted_peer_that_had_only_listened_gets_its_link_back` and `after_a_revert_that_nothing_proves_the_odd_peer_takes_the_others_text_and_keeps_its_own_as_a_loss` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** After a revert, "Valve SHUT" was saved under the ids that "Valve OPEN" had. It vanished, or the texts differed for good. With that prevented, the case
 still failed 2 runs of 41: the reverted peer said that all were in contact, and nothing passed either way.
@@ -32,3 +32,5 @@ took back an acknowledgement. Two fleets of real peers saved 19,642 appends thro
 A kill after the proof lost nothing, twice on real peers and at 40 moments in `a_crash_at_any_step_after_a_revert_loses_no_text`.
 
 **A later reading.** The samples took no sound peer for reverted, in 176 random faults on real peers that were typing. A process that was put back after one append kept both texts, as it did before the samples.
+
+**The cure.** We were wrong that a hash needs the markers: the live text and its ids will do. Neighbours [compare those](../old-disks-without-guessing.md). The ids can still be used twice, but the odd peer then takes the others' text, and gets its own as a loss.

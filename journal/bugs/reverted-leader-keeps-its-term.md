@@ -1,10 +1,10 @@
 # A leader that is reverted with its memory can fork the ledger unseen
 
 - Class: wrong
-- State: partly mended
+- State: mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` in `crates/protocol/src/council/tests/voters.rs`, `a_leader_that_is_reverted_with_its_memory_forks_in_plain_sight` in `crates/protocol/src/ledger/tests.rs`, and `the_only_voter_forks_in_plain_sight_though_no_clock_shows_the_revert` in `crates/protocol/src/peer/tests/reverts.rs`
+- Test: `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` in `crates/protocol/src/council/tests/voters.rs`, `a_leader_that_is_reverted_with_its_memory_forks_in_plain_sight` and `a_fork_within_a_term_is_seen_though_its_marks_are_gone` in `crates/protocol/src/ledger/tests.rs`, and `the_only_voter_forks_in_plain_sight_though_no_clock_shows_the_revert` in `crates/protocol/src/peer/tests/reverts.rs`
 
 **How it showed.** In tests of the council and the ledger alone, not on real peers. Two ledgers that had different entries in one term were taken for one, and kept different settings.
 
@@ -27,3 +27,5 @@ The longer ledger needs its mark at the place where the other ends. It keeps 32,
 On real peers, with one voter and with three, cleanup went on after some fifty steps of the clocks and thirty standstills. No leader was reverted.
 
 **A later reading.** The marks named no false fork on real peers, in 176 random faults, nor when peers that were 90 entries and a restoration behind came back and took the seats. A lone voter that was put back with its memory forked in plain sight, as it did before the marks, so that run does not test them.
+
+**The cure.** Where the marks are gone, an update has [a digest of the parts that it leaves out](../old-disks-without-guessing.md). A reader that differs there names the fork.

@@ -302,6 +302,23 @@ fn copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of() {
 }
 
 #[test]
+fn a_restoration_that_misses_a_newcomer_forks_in_plain_sight_and_each_side_keeps_its_edits() {
+    let ((mut fleet, _), peers @ [base, camp, ship, newcomer]) = (copies_and_a_newcomer(0), [0, 1, 2, 3]);
+    fleet.isolate(&[newcomer]);
+    fleet.append(newcomer, ", ice");
+    [base, camp, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.settle();
+    fleet.append(base, ", fog");
+    fleet.heal();
+    let names_a_fork = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.forked_from()).flatten().is_some();
+    assert!(fleet.run_until(|fleet| peers.into_iter().any(|peer| names_a_fork(fleet, peer))));
+    fleet.settle();
+    assert_eq!([ship, newcomer].map(|peer| fleet.text(peer)), ["wind 40 kn, fog", "wind 40 kn, ice"]);
+}
+
+#[test]
 fn a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_roster_lacks() {
     for is_newcomer in [false, true] {
         let mut fleet = Fleet::new(Plan { founders: 4 - usize::from(is_newcomer), ..Plan::new(&[0, 1, 2, 3], "wind") });

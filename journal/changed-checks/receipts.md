@@ -29,3 +29,4 @@ These are from [the list of weaker checks](whole-round.md).
 | `an_edit_that_was_given_up_and_lived_on_…` | `moved`, not `exact` | Another peer has deleted its anchor. Whether it was issued again no longer matters. |
 | The text crate's tests of stranded edits | They check places alone. | It has no outcomes. |
 | Kept folders of the first release | An old report of refused text may lose its position. | That number [went stale](../bugs/report-kept-a-stale-position.md). |
+| The checker's "`unchecked`, though cleanup waited" | It lets pass an edit that hangs on a character which its own author deleted, if that marker was discarded before the author held a cut with the edit. **Weaker** for that case. | It [contradicted the judge that demands equality](../bugs/checker-forbade-a-true-unchecked.md), which is unchanged. |

@@ -114,6 +114,20 @@ impl Case<'_> {
         first_return.map(|at| &deleted.unseen[at]).into_iter().chain(in_cut).collect()
     }
 
+    /// What its author's own deletes had had purged before it held a cut with the edit. They can overtake one that is stranded.
+    fn purged_by_its_author(&self, doc: &str, original: &Original, peer: usize) -> Version {
+        let Evidence { records, fleet_record, .. } = self.evidence;
+        let purged = || {
+            let &(first, _) = self.cuts.iter().find(|(_, cut)| cut.covers(original.ids))?;
+            let &(held_at, _) = records[peer].acknowledged.iter().find(|&&(_, index)| index >= first)?;
+            let (index, _) = fleet_record.discards(doc).into_iter().rfind(|&(it, at)| it < first && at <= held_at)?;
+            Some(fleet_record.newest_up_to(index).cut)
+        };
+        let purged = purged().unwrap_or_default();
+        let own = self.history.originals.iter().filter(|it| it.author == Some(peer) && purged.covers(it.ids));
+        Vec::from_iter(own.flat_map(|it| targets(&it.entry.edits))).into()
+    }
+
     fn is_dropped(&self, original: &Original) -> bool {
         let is_revoked = |author| self.evidence.fleet_record.agreed().revoked.contains(&author);
         !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
@@ -195,9 +209,9 @@ impl Case<'_> {
         let is_member = self.evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
         let footings = if inserted(original).is_empty() { &[] } else { record.footings_of(original.ids) };
         let lost_a_footing = |deleted: &Version| footings.iter().any(|&it| deleted.contains(it));
-        let is_late = lost_an_anchor(edits, &deleted.passed_by)
-            || lost_a_footing(&deleted.passed_by)
-            || targets(edits).any(|it| deleted.passed_by.touches(it));
+        let hangs_on = |ids: &Version| {
+            lost_an_anchor(edits, ids) || lost_a_footing(ids) || targets(edits).any(|it| ids.touches(it))
+        };
         let has_a_reason = match report.moved_by {
             Some(MovedBy::NeighbourGone) => lost_an_anchor(edits, &deleted.by_others),
             Some(MovedBy::FootingGone) => lost_a_footing(&deleted.by_others),
@@ -245,7 +259,8 @@ impl Case<'_> {
             {
                 None
             }
-            Outcome::Unchecked if is_member && !is_late && !record.damage.is_any => {
+            Outcome::Unchecked if hangs_on(&self.purged_by_its_author(&report.doc, original, peer)) => None,
+            Outcome::Unchecked if is_member && !hangs_on(&deleted.passed_by) && !record.damage.is_any => {
                 Some("though cleanup waited for it to look at the markers")
             }
             _ => None,

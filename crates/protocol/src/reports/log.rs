@@ -4,7 +4,7 @@ use super::cases::Case;
 use super::judge::Verdict;
 use super::place::Landmarks;
 use super::receipts::Receipts;
-use crate::api::{Outcome, Report};
+use crate::api::{Cause, Outcome, Report};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::store::{Kind, Slot, Store};
@@ -78,7 +78,9 @@ impl ReportLog {
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
             let ids = documents.renames.current(report.ids);
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
-                (report.outcome, report.remains) = (Outcome::Unchecked, Vec::new());
+                // A report that has no cause may lack its targets too.
+                let is_empty = report.text.is_empty() && report.targets.is_empty() && report.cause != Cause::Unknown;
+                (report.outcome, report.remains) = (as_told(Outcome::Unchecked, is_empty), Vec::new());
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
             let Some(earlier) = reports.get_mut(place) else {
@@ -197,9 +199,7 @@ impl ReportLog {
             // Without a receipt, an empty change only created the document.
             let id = receipt.map(|receipt| receipt.id.clone());
             let Some(id) = id.or(own_ids.first().map(|_| String::new())) else { continue };
-            // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
-            let outcome =
-                if own_ids.is_empty() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
+            let outcome = as_told(outcome, own_ids.is_empty());
             let remains = if outcome == Outcome::Refused { remains(&change, copy, &mut beyond) } else { Vec::new() };
             let position = own_ids.iter().find_map(|&id| copy.position_of(id));
             let end = |start| copy.stretches_of(change.span()).first().map_or(start, |text| text.end.max(start));
@@ -209,6 +209,11 @@ impl ReportLog {
             store.push(SLOT, &Entry::Report(report));
         }
     }
+}
+
+/// An edit that `is_empty` has nothing to insert or delete, and so one outcome by whichever way it came home.
+fn as_told(outcome: Outcome, is_empty: bool) -> Outcome {
+    if is_empty && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome }
 }
 
 /// See [`Report::remains`]. Damage can leave a copy that lacks the text, which then goes `beyond` its end, as it was typed.

@@ -327,3 +327,24 @@ fn a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out() {
     assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Member)));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_empty_edit_that_a_shipmate_delivers_is_already_gone_though_damage_has_taken_it_from_its_author() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.splice(ship, 0..0, "");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.connect(&[0, 1, 2, camp, ship]);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(String::new(), Outcome::Refused)]);
+
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Stranded.slot(0))]));
+    fleet.start(ship);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(String::new(), Outcome::AlreadyGone)]);
+    fleet.assert_promises_kept();
+}

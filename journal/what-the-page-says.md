@@ -35,7 +35,7 @@ Two people type over "120", and both undo. Each history puts the number back.
   A bare delete, or a single letter, that both undo while apart still doubles.
 - **And** what doubles is a conflict. We guessed that seals alone would see to that. Six kinds of delete were tried on real peers in three ways: all apart, undone apart after meeting, and within a stall too short to notice.
   15 of the 18 doubled, and 5 of those showed no conflict: four in the stall, where both edits pass for live typing, and a last line, which passes for two equal log entries.
-  So the page now tells the peer that an edit is an undo. Its seal is published at once, and never allows a twin. That costs one seal for each undo that puts text back.
+  So the page now tells the peer that an edit is an undo. Its seal is published at once, and never allows a twin. That costs one seal for each undo that puts text back. All 15 then showed, but an older wording could be given as an answer and pass for its author's last, so a later seal that says all now holds it back.
 
 ## Which markers are shown
 

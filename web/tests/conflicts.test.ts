@@ -127,3 +127,25 @@ test.each(["#/conflicts", docLink(DOC)])(
     expect(await (await hit).jsonValue()).not.toBe("BUTTON");
   },
 );
+
+test("a side is its author's last wording, and not one that they have undone", async () => {
+  const { station, ship, link } = await withManual();
+  const page = await openDoc(station, DOC);
+  link.isCut = true;
+  await ship.edit(DOC, [14, 1, "5"]);
+  const { checkpoint } = await station.status();
+  await page.getByText("Set 45 psi.").click();
+  for (const key of ["Home", ...Array(5).fill("ArrowRight"), "Delete"]) await page.keyboard.press(key);
+  await expect.poll(async () => (await station.status()).checkpoint).toBeGreaterThan(checkpoint);
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  await page.keyboard.press("ControlOrMeta+z");
+  await station.comesToShow(DOC, manual("45", "12"));
+  // Once the station has answered this second conflict, it has looked at the first too.
+  await ship.edit(DOC, [30, 1, "4"]);
+  const { checkpoint: later } = await station.status();
+  await station.edit(DOC, [30, 1, "6"]);
+  await expect.poll(async () => (await station.status()).checkpoint).toBeGreaterThan(later);
+  link.isCut = false;
+  await expect.poll(async () => (await wordings(ship))[1]).toEqual(["ada 16", "bo 14"]);
+  expect((await wordings(ship))[0]).toEqual(["ada 45", "bo 55"]);
+});

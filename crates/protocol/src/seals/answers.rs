@@ -95,6 +95,7 @@ impl Candidate<'_> {
         let mut published = seals.clone().filter(|seal| self.is_published_as(seal)).peekable();
         match published.peek() {
             Some(_) => !published.any(says_all),
+            None if seals.clone().any(|seal| self.is_outdated_by(seal) && says_all(seal)) => false,
             None => {
                 still_stands(text, self.ours)
                     && seals.any(|seal| self.may_have_crossed(seal) || is_late && seal.seen == UNCUT)
@@ -128,6 +129,11 @@ impl Candidate<'_> {
             .iter()
             .filter(|theirs| theirs.demand != Demand::Settled && !theirs.demand.is_of_lines() && meets(theirs));
         rivals.any(|theirs| !has_seen_some(theirs) && self.may_have_crossed(theirs))
+    }
+
+    /// Readers prefer an answer to a seal, and would take this wording for its author's last.
+    fn is_outdated_by(&self, seal: &Seal) -> bool {
+        !seal.is_answer && seal.edit.stream == self.ours.edit.stream && seal.edit > self.ours.edit
     }
 
     fn is_published_as(&self, seal: &Seal) -> bool {

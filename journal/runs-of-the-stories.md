@@ -1077,3 +1077,28 @@ The frozen check, `check.py --runs 30 --jobs 8`:
 | 597548308 | 11,872 | passed |  |
 | 597548309 | 13,120 | passed |  |
 | 597548310 | 12,199 | passed |  |
+
+## Since the first release, by another reader
+
+This reader wrote none of the product, [brought the list up to date](changed-checks/promises.md), and added five stories: `renames`, `crossed_renames`, `corrections`, `retries_by_run` and `mirrored`.
+Development builds and fresh seeds, with the folders in memory, under a load of 35 to 215 on 32 cores. No run was repeated.
+
+| Commit | Seeds | Stories | Runs | Saved edits | Failed |
+|---|---|---|--:|--:|---|
+| d03eb874 | from 174239653 | Three of the new | 6 | 2,010 | None |
+| d03eb874 | from 334387432 | All but `mirrored` | 38 | 52,199 | `backups_of_three_days` (1), `commands` (2), `imports` and `corrections` (3) |
+| Before 52f51462 | from 356718149 | `corrections` | 3 | 2,198 | None |
+| 3e92689e | from 739518845 | All | 39 | 55,462 | `backups_of_three_days` (1), `imports` and `corrections` (3) |
+| fdbc13e0 | from 161613125 | The new, `commands`, `imports` | 14 | 4,295 | `commands` twice (4), `imports` 161613131 (5) |
+| 753dc47e | from 576956826 | `imports`, `corrections` | 18 | 5,188 | `imports` 576956833 (6) |
+
+1. F2, as in every run before: [copies that reach only each other answer with old text](bugs/old-disk-passed-for-current.md), unconfirmed.
+2. The story made two names that are now refused.
+3. These builds had no conflicts yet, which both stories need.
+4. The story's new claim expected other words in the lock's refusal.
+5. **A fault.** An import at sea replaced every row up to the document's end. The shore's four words landed behind them, run together, with no conflict. Its author had found that too, and 085099fd mends it.
+6. A row that the file added below a changed one came before the colleague's new row, where the manual said "theirs, then yours". Nothing was lost, and `import` named the place.
+   To put it second takes a guess at which of the two lines is the correction, so the manual and the story were changed, and `import` was not.
+
+Two runs by the author of the reports, at f599a43b, failed too. In `newcomer` 7, two peers that had come to rest each said for a moment that one document was still to come from the other, which breaks W1, F1 and M10.
+Their texts were equal. That [was seen once before](runs-of-the-stories-for-crews.md), and is not traced. `steady_churn` 17 broke C4, [as known](bugs/cleaned-document-takes-over-three-times.md).

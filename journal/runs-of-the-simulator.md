@@ -180,3 +180,34 @@ They are 3861097469 ([a needless `moved`](bugs/needless-moved-in-a-storm.md)) an
 All 3,000 trials of `make damage` pass, with the folders in memory.
 `rigs/cases/run`: 292 cases hold, 13 are broken as expected, and one is broken. In `two_full_halves_shut_newcomers_out`, a newcomer did not have a document of 1 GiB after 150 s, on a machine with four times its load.
 To tell that from a new bug, it was run once more on a quiet machine, beside 14b8a757. Both held, in the same time.
+
+## The six cures, names and conflicts together
+
+The aim was 50,000 fresh seeds and 5,000 voyages. **9,200 and 1,100 were run, and none on the final code.** Seals had made a seed take about a second with assertions on, 40% of it in them, and the machine was overloaded.
+A release build with assertions was no faster, on four seeds. Batches that were cut short showed no verdict, and are not counted.
+
+| Commit | Kind | Seeds | Failed |
+|---|---|--:|--:|
+| 753dc47e | plain | 4,500 | 12 |
+| 753dc47e | voyages | 1,000 | 0 |
+| 753dc47e | backups | 2,250 | 0 |
+| 753dc47e | corrections | 2,250 | 0 |
+| aac3905e, with the checker of c20f08f1 | plain | 850 | 1 |
+| 82022313, with that and a draft of dc6c327c | plain | 3,850 | 0 |
+| The same | voyages | 100 | 0 |
+
+| Seed | What failed |
+|---|---|
+| 2850702583, 879276170, 879276223, 879276485, 879276650, 879276783, and untraced 2660954308, 2660954692, 4198561039 | [A seal was removed in a fleet at rest](bugs/seal-was-removed-in-a-fleet-at-rest.md). |
+| 2850702275, and untraced 4198560865 | [The checker forbade a true `unchecked`](bugs/checker-forbade-a-true-unchecked.md). |
+| 2660954327, 2785275386 | [An empty edit was `unchecked`](bugs/empty-edit-was-unchecked.md). |
+| 3607590984, from another run | [A lost edit that returns is `unchecked`](bugs/lost-edit-that-returns-is-unchecked.md). Open. |
+| Voyage 49, in the tests at 82022313 | [Seals held up an old copy](bugs/seals-held-up-an-old-copy.md). |
+
+The first seed of each batch:
+
+- 753dc47e, 1,000 plain: 879275802, 2660954226, 2850701976, 4198560730. 250 plain: 111746739, 3856430792. 500 voyages: 1927647804, 3837954561.
+- 753dc47e, 250 backups: 91970195, 384034218, 1062496586, 1533723497, 3264139480, 3429160941, 3530435490, 3746406744, 3808416307.
+- 753dc47e, 250 corrections: 127057587, 282690648, 362117668, 1349479958, 1378718661, 1790352706, 2071038837, 3083343672, 3788515795.
+- aac3905e, 50 plain: 170009061, 616598584, 740491927, 916194772, 1485321370, 1541361803, 1979158814, 2000203066, 2117316902, 2535512121, 2785275356, 2896160676, 2940648600, 3453948350, 3571476473, 3689526150, 3822091637.
+- 82022313, 50 voyages: 3842297014, 3959035922. 50 plain: 8142314, 36645744, 47963167, 61574170, 115049074, 232818395, 365232210, 385393750, 393990994, 515036014, 564762381, 596809030, 694220769, 747722130, 794437203, 810820587, 840092095, 869299833, 898425532, 992491392, 1058866012, 1071094662, 1094699208, 1113433529, 1219183894, 1272676366, 1290796477, 1491765967, 1494312964, 1564536696, 1576224156, 1654287274, 1682199302, 1769263138, 1830286002, 1923688986, 1994449431, 2009071347, 2073935349, 2189703520, 2204688696, 2280682185, 2334925748, 2357238573, 2373428773, 2374726109, 2409578999, 2502931860, 2591673176, 2616915686, 2653000180, 2660349283, 2678464529, 2756092931, 2906056178, 2975242276, 2980006323, 3006536789, 3217306510, 3226256236, 3305004110, 3385538119, 3394773389, 3433845061, 3449859150, 3500065326, 3682540459, 3718259561, 3787007598, 3859505009, 3985928770, 4047596718, 4144540450, 4155004404, 4216341989, 4222982813, 4291011978.

@@ -151,7 +151,8 @@ def fleet(it: Fleet) -> None:
     ada.append(MANUAL, "# Engine\n\nOil: 15W-40.\n\nTorque: 80 Nm.\n\nFilter: monthly.\n")
     bo.append("odd-text.md", "\ufeffCRLF\r\nCR\rNUL\0 e\u0301 🐧\n")
     for name in ODD_NAMES:
-        cy.append(name, f"This is {name}.\n")
+        # Since the first release, such a name is made only by its identity, as a backup is restored.
+        cy.append(name + "\x1f0" if "identity" in ada.get("/v1/docs")[0] else name, f"This is {name}.\n")
     give_up(voters, camp)
 
     ship, mate, stray = it.add("ship", "aurora"), it.add("mate", "aurora"), it.add("stray", "polarstern")

@@ -1,103 +1,69 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 325 mended, 41 partly mended, 27 open, and 3 that no program can mend.
+One file for each bug that has been found since 0d7b917: 401 mended, 17 partly mended, 8 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | open | `known_issue_an_unsent_edit_to_the_new_text_is_given_up_with_the_old_text_that_was_fetched` |
-| [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | open | `known_issue_a_backup_brings_back_an_unanswered_edit_that_was_retried_since` |
-| [An edit that a write-off has taken is still reported as `exact`](exact-beside-a-write-offs-loss.md) | wrong | open | `known_issue_an_edit_that_never_died_is_exact_though_it_is_written_off` |
-| [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | open | `known_issue_a_new_file_that_is_imported_on_two_peers_apart_stands_once` |
-| [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | open | `known_issue_an_edit_that_follows_an_unclaimed_move_is_exact` |
-| [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | open | `known_issue_stranded_passages_change_sides_while_a_damaged_old_copy_is_guessed_at` |
-| [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | open | `known_issue_a_late_word_among_words_that_are_typed_anew_moves_behind_them` |
-| [An edit is `moved` because another part of its anchor's edit has moved](move-spread-through-an-edit-of-several-patches.md) | wrong | open | `known_issue_an_edit_follows_a_move_that_another_part_of_its_anchors_edit_has_made` |
-| [An edit that died twice is `moved` with an anchor that its author never saw](moved-with-an-anchor-from-its-first-issue.md) | wrong | open | `known_issue_an_edit_that_dies_twice_is_moved_with_an_anchor_that_its_author_never_saw` |
-| [An edit that kept its place is `moved`, in one fuzz seed](needless-moved-in-a-storm.md) | wrong | open | `known_issue_an_edit_that_kept_its_place_is_moved` |
-| [A damaged peer's old copy shows an edit that it has reported lost, and so a retry stands twice there](old-copy-shows-a-lost-edit.md) | wrong | open | `known_issue_a_retry_of_a_lost_edit_stands_twice_in_an_old_copy` |
-| [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | open | `page.mjs old_draft_brings_back_deleted_typing` |
-| [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | open | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
-| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `known_issue_a_forged_ledger_can_remove_members_and_seat_its_maker` |
-| [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `revoked_operator_captures_a_ship` |
+| [An edit that the first release made at sea merges with no conflict shown](first-releases-edits-have-no-seals.md) | wrong | open | see its file |
+| [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
+| [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
-| [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | open | `known_issue_voters_that_get_a_turn_only_every_two_minutes_decide_nothing` |
-| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | open | `known_issue_an_exact_edit_changes_sides_with_a_concurrent_one_on_a_third_peer` |
-| [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | open | `known_issue_a_crews_return_waits_while_the_shore_deletes_what_it_has_typed_beside` |
-| [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `every_start_stays_in_memory` |
+| [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `rigs/cases/open.txt` |
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
-| [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | open | `known_issue_two_members_edits_beside_stranded_text_change_sides_on_a_third_peer` |
-| [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | open | see its file |
-| [A crew waits two minutes for each claim that replaces an outdated one](outdated-claim-waits-its-turn.md) | promise | open | `known_issue_an_outdated_claim_costs_a_crew_two_minutes` |
-| [The retry of a delete that a write-off has kept is refused](retry-of-a-kept-delete-is-refused.md) | promise | open | `giving_up.py retry_of_a_kept_delete_is_refused` |
-| [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | open | `bytes_per_edit` |
-| [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `known_issue_a_third_voter_is_of_no_use_if_the_second_goes_as_it_is_seated` |
-| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | partly mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
-| [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | partly mended | `an_older_log_that_is_cut_short_with_its_copy_in_the_middle_of_a_flush_is_a_loss` |
-| [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | partly mended | `an_entry_that_reads_like_part_of_a_colleagues_is_kept_unless_it_may_have_been_sent` |
-| [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | partly mended | `known_issue_copies_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
-| [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | partly mended | `known_issue_a_revert_that_nothing_proves_takes_two_edits_for_one` |
-| [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | partly mended | `and though the keys come before the other's writes` |
-| [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | partly mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
-| [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | partly mended | `known_issue_an_edit_is_exact_beside_the_delete_of_a_shipmate_that_had_not_seen_it` |
-| [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | partly mended | `a_renumbered_step_is_not_taken_for_its_twin` |
-| [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | partly mended | `known_issue_a_list_is_not_named_if_just_its_number_has_changed` |
-| [`import` leaves a note under another item if its own has been moved or dropped](import-leaves-a-note-whose-item-is-gone.md) | wrong | partly mended | `known_issue_a_note_does_not_move_with_its_item` |
-| [`import` of a changed column mistook the rows of a table, or typed them anew](import-mistook-rows-of-readings.md) | wrong | partly mended | `known_issue_readings_that_have_all_shifted_by_a_row_take_its_characters_along` |
-| [`import` took one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | partly mended | `a_rule_that_is_left_over_where_both_sides_drop_a_section_is_named` |
-| [`import` put a colleague's change on the wrong row, if two rows had swapped their times](import-took-swapped-rows-for-corrected.md) | wrong | partly mended | `known_issue_rows_that_have_swapped_times_leave_their_characters_behind` |
-| [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | partly mended | `known_issue_a_give_up_that_outlasts_its_process_leaves_the_document_empty` |
-| [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | partly mended | `known_issue_an_edit_that_the_carrier_lacked_follows_an_unforeseen_move_unreported` |
-| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | partly mended | `known_issue_an_edit_that_a_write_off_moves_has_no_report_once_its_receipt_has_expired` |
-| [An edit was called `moved` though its anchor had moved before it was typed](moved-after-the-move.md) | wrong | partly mended | `an_edit_has_not_moved_if_its_anchor_moved_before_it_was_typed` |
-| [A stranded edit that was written off was called `moved` or `exact`](moved-without-being-issued-again.md) | wrong | partly mended | `known_issue_a_stranded_edit_that_is_written_off_is_exact_once_cleanup_has_passed` |
-| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | partly mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
-| [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | partly mended | `known_issue_a_keystroke_without_a_base_is_doubled_by_its_retry_on_an_empty_disk` |
-| [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | partly mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
-| [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | partly mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
+| [An edit that damage took, and a shipmate brought back, is `unchecked`](lost-edit-that-returns-is-unchecked.md) | promise | open | see its file |
+| [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
-| [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `known_issue_a_forged_ledger_can_have_any_number_of_epochs` |
+| [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
-| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | partly mended | `known_issue_three_peers_that_rest_in_turn_can_take_over_an_hour_to_be_up_together` |
-| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time` |
-| [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted` |
-| [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `known_issue_letters_that_were_each_typed_at_a_random_place_take_under_three_times_their_text` |
-| [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | partly mended | `known_issue_a_numbered_row_that_both_sides_changed_stands_twice` |
+| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
+| [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
+| [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
-| [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer` |
-| [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice` |
-| [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `no_credentials_pass_that_no_operator_in_office_stands_behind` |
+| [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
+| [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
+| [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
-| [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `known_issue_shipmates_write_apart_on_a_preview_with_new_text_beside_a_missing_marker` |
+| [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
+| [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [A peer that restarts beside a slow return stays unconfirmed, and does not say why](unconfirmed-beside-a-slow-return.md) | promise | partly mended | `neighbours.py restart_beside_a_slow_return` |
 | [With everyone in contact, a document took thousands of times its text](views-outgrow-their-text.md) | promise | partly mended | `a_small_busy_document_keeps_within_its_multiple_between_cleanups` |
+| [A backup brings back an unanswered edit that has been retried since](backup-brings-back-an-unanswered-edit.md) | wrong | cannot be mended | `a_backup_that_brings_back_an_unanswered_edit_reports_both_copies_and_deletes_neither` |
+| [An edit that a damaged leader moves at a write-off has no `moved` report on a damaged author](move-at-a-write-off-is-not-told-to-its-author.md) | wrong | cannot be mended | `an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author` |
 | [The only voter's original folder, started again after a move, forks the fleet](original-folder-comes-back.md) | wrong | cannot be mended | `a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit` |
-| [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `known_issue_a_passage_that_followed_a_lost_edit_can_change_order_with_another` |
+| [Two passages that damage has separated may end up in the wrong order](passages-change-order-after-damage.md) | wrong | cannot be mended | `a_passage_that_followed_a_lost_edit_is_kept_and_both_the_loss_and_its_move_are_reported` |
 | [A leader's clock that is far ahead for a moment ends open tickets for good](wrong-clock-ends-open-tickets.md) | promise | cannot be mended | `known_issue_a_leaders_clock_that_is_far_ahead_for_a_moment_ends_open_tickets` |
 | [After a lost disk, another edit under an id that had been used was called saved, and was not](another-edit-passed-for-a-retry.md) | lost | mended | `another_edit_under_an_id_that_went_with_the_disk_is_saved` |
 | [After a revert with memory, an edit was lost if the other life's began with the same text](append-passed-for-the-start-of-another.md) | lost | mended | `an_append_that_the_other_lifes_begins_with_is_kept` |
 | [A crash of the browser lost up to a minute of waiting typing](browser-crash-lost-a-minute.md) | lost | mended | `typing is kept though a crash has taken localStorage back to before it` |
+| [Drafts lost their protection once the browser closed IndexedDB](closed-indexeddb-was-never-reopened.md) | lost | mended | `typing is still kept through a crash after the browser has closed its database` |
 | [Damage to a returning peer took a saved edit, and no loss named it](damage-in-a-return-names-no-loss.md) | lost | mended | `a_hole_in_a_journal_is_a_loss_though_the_preview_beneath_it_is_damaged_too` |
-| [A power cut and one damaged bit or sector lost saved edits, with no report](damage-passed-for-a-torn-write.md) | lost | mended | `a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit` |
+| [A power cut and one damaged bit or sector lost saved edits, with no report](damage-passed-for-a-torn-write.md) | lost | mended | `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` |
 | [A waiting delete was dropped when its text had been renamed](delete-across-a-renaming.md) | lost | mended | `a waiting delete finds its text, though damage to an earlier edit has had that renamed` |
+| [A delete that was `already-gone` is undone when a write-off gives up the rival delete, and its author is not told](delete-is-lost-with-its-rival.md) | lost | mended | `a_delete_that_was_already_gone_is_not_lost_with_its_rival` |
 | [A delete within an edit that may have been saved was neither made nor listed](delete-within-a-sent-edit-went-unlisted.md) | lost | mended | `a delete within an edit that may have been saved is listed with it` |
 | [A delta that was coded before a give-up brought the old text back, and an edit to that was lost](delta-outlived-a-give-up.md) | lost | mended | `a_delta_that_was_coded_before_a_give_up_does_not_bring_the_old_text_back` |
 | ["Dismiss" destroyed rescued texts that the page had never shown](dismiss-dropped-unseen-texts.md) | lost | mended | `Dismiss takes only the losses that are drawn, and asks before it drops a text` |
 | [Moving text with the mouse undid a colleague's edit to it](drag-destroys-a-colleagues-edit.md) | lost | mended | `the line moves with the change` |
+| [A log that was emptied with its copy lost saved edits, with no report](emptied-log-passed-for-a-new-one.md) | lost | mended | `an_emptied_log_loses_nothing_and_with_its_copy_is_a_loss_until_the_next_commit` |
+| [Emptying a name from the trash also took an older document of that name, with a ship's edit](emptying-took-an-edited-namesake.md) | lost | mended | `emptying_by_name_spares_an_edited_namesake` |
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
-| [`import` dropped an entry that took the place of "(none yet)"](import-dropped-a-first-entry.md) | lost | mended | `a_first_entry_in_the_place_of_a_stub_counts_twice_and_any_line_that_both_replaced_is_named` |
-| [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `empty_lines_beyond_an_entry_do_not_make_it_count_once` |
+| [`import` dropped an entry that took the place of "(none yet)"](import-dropped-a-first-entry.md) | lost | mended | `the_same_change_counts_once` |
+| [`import` dropped an entry from a log that ends in an empty line](import-dropped-an-entry-above-an-empty-line.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
+| [`import` dropped a log entry that read like part of a colleague's](import-dropped-an-entry.md) | lost | mended | `an_entry_that_both_added_stands_twice` |
 | [`import` dropped an entry because the file equalled one of long ago](import-took-a-file-for-a-copy-of-an-old-one.md) | lost | mended | `a_file_that_equals_one_from_before_its_export_is_no_copy_of_that` |
 | [A leader that had joined again without a document pieced it together from a base that was too old](old-base-passed-for-a-missing-one.md) | lost | mended | `a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one` |
-| [One old sector of the log threw away saved edits that its copy had](old-sector-of-a-log-hid-its-copy.md) | lost | mended | `of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins` |
+| [A majority of copies or of empty disks decided by an old roster](old-disks-decided.md) | lost | mended | `copies_do_not_go_on_without_a_newcomer_that_no_other_disk_has_heard_of` |
+| [Firefox 115 said “Saved on this laptop”, and saved nothing](old-firefox-saved-nothing.md) | lost | mended | `after a key has thrown, nothing is called saved and no more is taken` |
+| [One old sector of the log threw away saved edits that its copy had](old-sector-of-a-log-hid-its-copy.md) | lost | mended | `a_power_cut_and_then_any_harm_to_one_file_loses_no_commit` |
 | [An old table went unnoticed if the other log seemed to follow on from it](old-table-hid-behind-the-other-log.md) | lost | mended | `an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it` |
 | [An old table among new files lost saved edits with no report](old-table-went-unnoticed.md) | lost | mended | `an_old_table_among_new_files_is_a_loss_until_the_next_commit` |
 | [Past parity, one damaged page could cost the whole table](one-page-past-parity-cost-the-table.md) | lost | mended | `without_parity_neither_the_header_nor_any_of_redbs_own_pages_costs_the_whole_table` |
@@ -110,34 +76,41 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [After a crash of the browser, a nearly full storage kept a draft from being recovered](recovery-in-a-full-storage.md) | lost | mended | `a draft that took the room which another gave up is recovered in a full storage` |
 | [An import that was refused took effect later, and undid a colleague's work](refused-import-took-effect-later.md) | lost | mended | `a_refused_import_that_its_user_has_taken_back_undoes_nobodys_work` |
 | [After a restore, a peer deleted a saved edit that it took for a doubled retry](repeated-edit-taken-for-a-double.md) | lost | mended | `the_same_edit_a_day_later_stays_when_a_backup_from_between_is_put_back` |
-| [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_in_place_is_a_copy` |
+| [Data that was restored in place passed for a restart](restore-in-place-passed-for-a-restart.md) | lost | mended | `data_that_is_put_back_is_a_copy_however_that_is_done` |
 | [A restore under a running peer replaced its lock, and let a second process in](restore-replaced-the-lock.md) | lost | mended | `a_restore_of_every_file_does_not_let_a_second_process_in` |
 | [A retired carrier kept a revoked laptop's edits, and a log that it alone had stayed deleted](retired-carrier-keeps-a-thiefs-edit.md) | lost | mended | `a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log` |
 | [A retired laptop silently dropped a shipmate's log that it alone had](retired-laptop-dropped-its-shipmates-log.md) | lost | mended | `a_laptop_that_is_shut_out_goes_on_showing_its_shipmates_log_and_names_it` |
 | [After a write-off, a delete was both done again and named as lost, so that its retry deleted other text](retry-of-a-delete-that-was-done-again.md) | lost | mended | `a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect` |
 | [After a write-off, the retry of a lost delete takes other text, since its own was deleted again](retry-of-a-lost-rival-deletes-other-text.md) | lost | mended | `the_retry_of_a_lost_rival_takes_no_other_text_once_its_own_is_deleted_again` |
+| [A machine that was reverted with its memory used ids twice](revert-with-memory-used-ids-twice.md) | lost | mended | `a_revert_that_leaves_no_sign_keeps_both_texts` |
 | [A saved delete came back when another peer's delete of the same text was revoked](saved-delete-comes-back.md) | lost | mended | `a_saved_delete_stays_though_a_revoked_peer_had_deleted_the_same_a_moment_before` |
+| [An unsent edit to a new text is given up, if its peer loses its ledger and fetches the old text](second-give-up-takes-an-unsent-edit.md) | lost | mended | `an_unsent_edit_to_the_new_text_outlasts_the_old_text_that_was_fetched` |
 | [A selection took in the passage that replaced its text, and the next key deleted that](selection-swallowed-a-colleagues-passage.md) | lost | mended | `a selection does not take in the text that replaces %s of it` |
 | [A second, stale give-up emptied the mended document](stale-give-up-emptied-the-new-text.md) | lost | mended | `a_give_up_that_was_asked_before_another_was_read_spares_the_new_text` |
 | [Typing that a paused tab took back stayed in silence, if another tab had saved it](taken-back-typing-stays.md) | lost | mended | `typing that a paused tab takes back is deleted or listed, though another has saved it` |
 | [After a write-off, text that both sides had replaced is deleted again, though both new texts are lost](text-that-both-replaced-is-deleted-again.md) | lost | mended | `text_that_both_sides_replaced_stays_if_both_new_texts_are_lost` |
 | [Two histories of the ledger were taken for one, and saved edits vanished](two-histories-taken-for-one.md) | lost | mended | `histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer` |
 | [After a revert with memory, keystrokes that both lives had in common hid what only one had typed](two-lives-lost-the-keystrokes-they-shared.md) | lost | mended | `lives_that_have_keystrokes_in_common_each_keep_their_whole_line` |
+| [Two peers wrote one `data` folder, and saved lines vanished](two-peers-wrote-one-data-folder.md) | lost | mended | `two_folders_that_share_their_data_do_not_run_together` |
 | [An undo selected a colleague's new passage, and the next key deleted that](undo-selected-a-colleagues-passage.md) | lost | mended | `an undo does not select the text that has replaced %s of an old selection` |
 | [A peer took out one copy of a doubled entry while a colleague deleted the other](undoing-a-double-lost-both-copies.md) | lost | mended | `a_doubled_entry_stands_once_whichever_copy_a_colleague_deletes` |
 | [A give-up or a write-off dropped text that a peer held and did not show, with no report](unshown-text-went-unreported.md) | lost | mended | `edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_up` |
 | [The way out of a fork dropped an edit in silence](way-out-of-a-fork.md) | lost | mended | `an_import_names_every_file_whose_edits_stayed_on_a_retired_laptop` |
-| [Backspaces at a tab that is just waking delete saved text in front of its typing](woken-tab-deletes-saved-text.md) | lost | mended | `woken_tab_deletes_saved_text` |
+| [Backspaces at a tab that is just waking delete saved text in front of its typing](woken-tab-deletes-saved-text.md) | lost | mended | `web/src/sync/tab.test.ts` |
 | [A tab that woke after a takeover could show a wrong text, and lose all later typing](woken-tab-went-on-with-shared-typing.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
+| [Keys that waited behind a long task hid a takeover, and were lost in silence](woken-tab-wiped-out-the-news-of-a-takeover.md) | lost | mended | `and though the keys come before the other's writes` |
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
+| [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
+| [A click in the preview ticked another box](click-ticked-the-box-above.md) | wrong | mended | `the box under the pointer stays there when a colleague %s` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
 | [A peer was `confirmed` and `fresh` without stranded text that its neighbours showed](confirmed-without-a-neighbours-stranded-text.md) | wrong | mended | `a_restarted_peer_is_not_confirmed_without_the_stranded_text_that_its_neighbour_shows` |
 | [A council of copies confirmed its text by its old roster](copies-confirmed-by-their-old-roster.md) | wrong | mended | `a_council_of_copies_does_not_confirm_itself_by_its_old_roster` |
+| [A running copy of a folder acknowledged for its original](copy-acknowledged-for-its-original.md) | wrong | mended | `a_copy_of_a_folder_does_not_acknowledge_for_its_original` |
 | [A voter and its running copy fork the ledger across a partition](copy-of-a-voter-forks-in-a-partition.md) | wrong | mended | `a_voter_and_its_running_copy_do_not_fork_across_a_partition` |
 | [A voter and its running copy each went on as the only voter](copy-of-a-voter-went-on-alone.md) | wrong | mended | `a_voter_whose_running_copy_became_the_only_one_decides_nothing` |
 | [`restore-council` was accepted beside a living council, and forked the fleet](council-restored-while-it-lived.md) | wrong | mended | `a_working_council_is_not_restored_while_its_refusal_is_on_its_way` |
@@ -151,47 +124,74 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A document's own socket was refused while an old disk caught up](documents-socket-waited-for-an-old-disk.md) | wrong | mended | `a_documents_socket_does_not_wait_for_an_old_disk_to_catch_up` |
 | [The page saved a draft a second time on an old disk](draft-doubled-on-an-old-disk.md) | wrong | mended | `typing that may have been saved goes in again only on a confirmed disk: %s` |
 | [The editor showed an emoji that the peer had as two U+FFFD](emoji-in-halves.md) | wrong | mended | `an emoji that comes in halves is saved whole, and a lone half is shown as it is saved` |
+| [A document whose text had been emptied was said to be kept](emptied-document-was-called-kept.md) | wrong | mended | `a_rename_that_crosses_an_emptying_is_not_said_to_have_kept_the_text` |
+| [After an upgrade, a document that had been given up and left empty was on some peers only](empty-successor-was-on-some-peers-only.md) | wrong | mended | `one_that_was_left_empty_reaches_the_peers_that_read_of_it_after_their_upgrade` |
+| [Emptying the trash took what its operator had not seen](emptying-took-unseen-trash.md) | wrong | mended | `emptying the trash spares what a colleague has put there since the question was asked` |
+| [Escape seemed to cancel a retirement](escape-seemed-to-cancel-a-retirement.md) | wrong | mended | `a request that the council cannot decide promises nothing, and Escape does not pass for cancelling it` |
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` |
 | [After damage, an edit from an earlier absence was called `exact` without a look](exact-after-damage-of-an-edit-from-an-earlier-absence.md) | wrong | mended | `an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at` |
+| [An edit that a write-off has taken is still reported as `exact`](exact-beside-a-write-offs-loss.md) | wrong | mended | `an_edit_that_never_died_is_absent_if_it_is_written_off` |
+| [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | mended | `a_members_delete_is_a_rival_though_it_is_removed_soon_after` |
 | [An edit was called `exact` though nothing was left to show that](exact-without-evidence.md) | wrong | mended | `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` |
 | [A file that was exported from a trimmed view was said to hold edits that the peer lacked](export-from-a-trimmed-view.md) | wrong | mended | `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` |
+| [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | mended | `a_new_file_that_is_imported_on_two_peers_apart_stands_twice_as_a_conflict` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
+| [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
 | [A removed ship's edit to a document that was given up got no report, and its sound disk was blamed](give-up-blames-a-sound-disk.md) | wrong | mended | `a_removed_peers_edit_is_reported_whenever_its_document_is_given_up` |
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
+| [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
+| [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |
 | [A large import was cut in mid-line](import-cut-a-line-in-two.md) | wrong | mended | `a_large_paste_leaves_the_line_below_it_to_a_colleague` |
-| [`import` doubled a last line in brackets that both sides had corrected alike](import-doubled-a-correction-in-brackets.md) | wrong | mended | `the_same_correction_of_a_last_line_in_brackets_counts_once` |
-| [`import` doubled a ticked job in a plain list, and kept one that was struck](import-doubled-a-job-in-a-plain-list.md) | wrong | mended | `a_list_merges_though_its_title_or_its_first_job_is_new` |
-| [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | mended | `so_is_a_note_whose_item_has_become_another` |
+| [`import` doubled a last line in brackets that both sides had corrected alike](import-doubled-a-correction-in-brackets.md) | wrong | mended | `the_same_change_counts_once` |
+| [`import` doubled a ticked job in a plain list, and kept one that was struck](import-doubled-a-job-in-a-plain-list.md) | wrong | mended | `changes_to_different_lines_merge_in_silence` |
+| [`import` changed a form that had got another name, with no warning](import-filled-in-another-form.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
+| [`import` gives a note to the item that has taken its own item's place, with no warning](import-hands-a-note-to-another-item.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
 | [`import` does not name a change if a heading further up has been reworded](import-heeds-only-the-nearest-heading.md) | wrong | mended | `import_fills_in_a_part_of_another_form` |
-| [`import` put its lines ahead of a colleague's that went on with the same section](import-jumped-ahead-of-a-colleagues-lines.md) | wrong | mended | `a_colleagues_lines_that_go_on_with_the_section_stay_first` |
-| [`import` kept, with no warning, a line that one side deleted and the other moved and changed](import-kept-a-deleted-line-that-was-moved-and-changed.md) | wrong | mended | `a_line_that_one_side_deleted_and_the_other_moved_and_changed_is_named` |
-| [`import` still put a reading under the wrong heading, in a text with a title, rules or no blank lines](import-knew-too-few-headings.md) | wrong | mended | `nor_does_it_leave_its_heading_in_silence_under_a_title_after_a_rule_or_with_no_blank_lines` |
-| [`import` put a line that was added to a section under another heading](import-left-an-addition-under-another-heading.md) | wrong | mended | `a_line_that_is_added_to_the_last_section_stays_above_a_colleagues_new_one` |
-| [`import` mistook one line for another, and rewrote more than its user had changed](import-mistook-lines.md) | wrong | mended | `a_line_that_only_one_side_changed_keeps_its_place_its_wording_and_its_characters` |
+| [`import` put its lines ahead of a colleague's that went on with the same section](import-jumped-ahead-of-a-colleagues-lines.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
+| [`import` kept, with no warning, a line that one side deleted and the other moved and changed](import-kept-a-deleted-line-that-was-moved-and-changed.md) | wrong | mended | `a_line_that_one_moved_and_the_other_deleted_is_named` |
+| [`import` still put a reading under the wrong heading, in a text with a title, rules or no blank lines](import-knew-too-few-headings.md) | wrong | mended | `a_change_stays_under_its_heading_where_sections_have_the_same_lines` |
+| [`import` leaves a note under another item if its own has been moved or dropped](import-leaves-a-note-whose-item-is-gone.md) | wrong | mended | `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` |
+| [`import` put a line that was added to a section under another heading](import-left-an-addition-under-another-heading.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
+| [`import` mistook one line for another, and rewrote more than its user had changed](import-mistook-lines.md) | wrong | mended | `no_new_line_is_lost_and_none_is_made_up_however_often_a_file_is_imported` |
+| [`import` of a changed column mistook the rows of a table, or typed them anew](import-mistook-rows-of-readings.md) | wrong | mended | `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` |
 | [`import` put a tick or a reading under the wrong heading](import-moved-a-change-to-another-section.md) | wrong | mended | `a_change_stays_under_its_heading_where_sections_have_the_same_lines` |
 | [An import of a salvage made documents of `lost+found/`](import-of-a-salvage-published-its-oddments.md) | wrong | mended | `an_import_of_a_salvage_leaves_its_oddments_out_but_no_document_that_is_named_like_them` |
 | [`import` typed in again what the peer had yet to get back](import-on-an-old-disk.md) | wrong | mended | `an_import_on_an_old_disk_waits_for_what_that_lacks` |
-| [`import` put an indented note under a colleague's new item](import-put-a-note-under-another-item.md) | wrong | mended | `an_indented_note_stays_under_its_item` |
-| [After `import` had corrected an item of one word, a late tick landed on the next line](import-retyped-a-corrected-item.md) | wrong | mended | `an_item_of_one_word_that_is_corrected_keeps_its_box` |
+| [`import` put an indented note under a colleague's new item](import-put-a-note-under-another-item.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
+| [After `import` had corrected an item of one word, a late tick landed on the next line](import-retyped-a-corrected-item.md) | wrong | mended | `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` |
 | [`import` put a new section in the middle of a colleague's new one](import-split-a-new-section.md) | wrong | mended | `a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another` |
-| [`import` puts any line that is indented further ahead of a colleague's, with no warning](import-takes-a-deeper-line-for-a-note.md) | wrong | mended | `a_tab_is_deeper_than_two_spaces` |
+| [`import` puts any line that is indented further ahead of a colleague's, with no warning](import-takes-a-deeper-line-for-a-note.md) | wrong | mended | `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` |
+| [`import` took one `---` rule for another](import-takes-a-rule-for-its-twin.md) | wrong | mended | `a_rule_is_not_taken_for_its_twin` |
+| [`import` put a colleague's change on the wrong row, if two rows had swapped their times](import-took-swapped-rows-for-corrected.md) | wrong | mended | `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` |
 | [A file with no base doubled lines on a ship that was cut off](import-with-no-base-on-a-cut-off-ship.md) | wrong | mended | `a_file_with_no_base_adds_to_no_document_while_its_site_is_cut_off` |
 | [`import` took bases that it could not use for none, and misnamed files](import-without-its-bases.md) | wrong | mended | `a_base_that_cannot_be_read_or_written_is_not_taken_for_none` |
 | [An imported line lost its spaces and its end, if a colleague deleted the line that it replaced](imported-line-lost-its-spaces.md) | wrong | mended | `a_new_line_in_the_place_of_one_that_a_colleague_deleted_stays_whole` |
 | [A `give-up` that was interrupted gave the document up later, held up the next, and could double its text](interrupted-give-up-went-on.md) | wrong | mended | `a_give_up_that_is_interrupted_while_it_finds_no_council_changes_nothing_and_holds_up_no_other` |
 | [`lacks` left out a run of which the peer had only a part](lacks-part-of-a-run.md) | wrong | mended | `a_run_is_lacking_until_all_of_it_has_come` |
 | [An operator's own large claim lets it restore a council that lives](large-claim-hides-a-living-council.md) | wrong | mended | `an_idle_council_is_not_restored_while_the_request_is_on_its_way` |
-| [A late edit took a word of one character that `import` had corrected](late-edit-took-an-imported-digit.md) | wrong | mended | `a_late_line_takes_no_word_of_one_character` |
+| [A late edit within text that `import` typed anew lands behind it, and can run into the next line](late-edit-leaves-text-that-was-typed-anew.md) | wrong | mended | `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` |
+| [A late edit took a word of one character that `import` had corrected](late-edit-took-an-imported-digit.md) | wrong | mended | `a_late_word_in_a_line_that_was_typed_anew_is_a_conflict` |
 | [A late give-up puts back text that somebody else has put back too](late-give-up-doubles-its-text.md) | wrong | mended | `giving_up.py late_give_up_doubles_its_text` |
+| [A give-up that is agreed after the command has timed out leaves the document empty](late-give-up-leaves-it-empty.md) | wrong | mended | `the_name_never_reads_empty_whenever_a_give_up_is_cut_short` |
+| [An edit that was clear of stranded text changed sides with some that is not reported as moved](live-edit-is-passed-by-a-follower.md) | wrong | mended | `an_edit_that_the_carrier_lacked_is_moved_with_its_passage` |
+| [A line of a log vanished from the preview](log-line-vanished-as-a-link-definition.md) | wrong | mended | `nor is %j, which nothing links to, left out` |
+| [An edit is `moved` because another part of its anchor's edit has moved](move-spread-through-an-edit-of-several-patches.md) | wrong | mended | `an_edit_does_not_follow_a_move_that_another_part_of_its_anchors_edit_has_made` |
+| [An edit was called `moved` though its anchor had moved before it was typed](moved-after-the-move.md) | wrong | mended | `an_edit_is_exact_though_text_came_and_went_before_its_passage` |
 | [A laptop that moved to a cut-off ship made all its text `fresh`](moved-laptop-makes-a-ship-fresh.md) | wrong | mended | `a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there` |
+| [An edit that died twice is `moved` with an anchor that its author never saw](moved-with-an-anchor-from-its-first-issue.md) | wrong | mended | `an_edit_that_dies_twice_is_not_moved_with_an_anchor_that_its_author_never_saw` |
+| [A stranded edit that was written off was called `moved` or `exact`](moved-without-being-issued-again.md) | wrong | mended | `a_stranded_edit_that_is_written_off_is_absent_though_cleanup_has_passed` |
+| [An edit that kept its place is `moved`, in one fuzz seed](needless-moved-in-a-storm.md) | wrong | mended | `rigs/lab/src/fleet/outcomes.rs` |
 | [An edit was `moved` because its passage had passed deleted text](needless-moved-in-a-voyage.md) | wrong | mended | `an_edit_has_not_moved_if_its_passage_only_changes_sides_with_deleted_text` |
 | [One emptied voter forked the ledger, if it had been seated again without noticing](new-seat-was-taken-on-trust.md) | wrong | mended | `council.py reseated_voter_forks` |
+| [A damaged peer's old copy shows an edit that it has reported lost, and so a retry stands twice there](old-copy-shows-a-lost-edit.md) | wrong | mended | `an_edit_that_only_an_old_copy_still_has_is_not_lost` |
 | [A peer that was put back from a backup called its re-anchored edit `exact`](old-disk-calls-a-moved-edit-exact.md) | wrong | mended | `an_old_disk_does_not_call_exact_what_a_later_one_issued_again` |
 | [An old disk gave its list at once, and `ls`, `search` and `export` never said that they might be old](old-disk-listed-in-silence.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
+| [An old disk was confirmed by a peer just as stale, and answered before it had caught up](old-disk-passed-for-current.md) | wrong | mended | `an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other` |
+| [After a write-off, an old draft brings back typing that a colleague has deleted](old-draft-brings-back-deleted-typing.md) | wrong | mended | `a draft whose next id a write-off may have taken is listed, and not saved under a later one` |
 | [A draft that another tab had saved was saved again after a day](old-draft-saved-twice.md) | wrong | mended | `a saved draft that a crash of the browser brings back is not saved again two days later` |
 | [With the parity lost, an old page of the table was believed, and a voter's records went back unseen](old-page-is-believed.md) | wrong | mended | `without_parity_no_old_page_or_sector_is_believed` |
 | [A member is told of a refusal that it met before it joined](old-refusal-haunts-a-member.md) | wrong | mended | `a_removed_peer_is_not_told_of_a_refusal_from_before_it_joined` |
@@ -200,22 +200,32 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An old voter counted itself among the voters that confirm it](old-voter-counted-itself.md) | wrong | mended | `an_old_voter_does_not_count_itself_among_those_that_confirm_it` |
 | [The page showed a provisional report as final](page-hid-provisional.md) | wrong | mended | `a provisional report is shown as such until it is settled` |
 | [The page showed an old disk's text with no warning](page-ignored-confirmed.md) | wrong | mended | `a text is not fresh on the word of a neighbour that may be as stale` |
+| [The page said “Held by everyone” on a laptop with the last copy of a log](page-left-out-the-last-copy.md) | wrong | mended | `a retired laptop with the last copy of a shipmate's log gets the warning that…` |
 | [Replacing `^` or `$` wrote between CR and LF](pattern-split-line-ends.md) | wrong | mended | `replacing the pattern %s splits no line end` |
 | [`policy --warn-after` turned automatic removal back on](policy-completed-from-an-old-ledger.md) | wrong | mended | `half_a_policy_is_not_completed_from_an_old_ledger` |
 | [The preview left out lines such as `[14:00]: Calm`](preview-hid-log-lines.md) | wrong | mended | `a line of a log is not taken for the definition of a link` |
+| [A large preview was out of date for 29 s, or printed blank](preview-was-stale-or-blank-on-paper.md) | wrong | mended | `paper gets the whole text while the preview is still being made, and the screen says that it is` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
+| [The report forgot that refused text had been added](refused-text-was-added-twice.md) | wrong | mended | `the report remembers that refused text was added, though it has been corrected since` |
 | [A revocation that was answered 503 was carried out later](rejected-motion-took-effect.md) | wrong | mended | `a_motion_that_may_have_left_is_never_called_rejected` |
 | [A removed peer took a shipmate's delete for its own side's, though the cut that it held showed a rival](removed-peer-forgot-the-cut-that-it-held.md) | wrong | mended | `a_shipmates_delete_is_a_rival_if_the_cut_that_a_removed_peer_holds_has_it_and_lacks_the_edit` |
 | [A word that an input method had only opened again was left beside its result](reopened-word-left-beside-its-result.md) | wrong | mended | `so is one that ends at once, even a word that was only opened again: %j, %j` |
-| [A report had an imported phrase backwards](report-had-an-imported-phrase-backwards.md) | wrong | mended | `a_phrase_is_sent_in_the_order_in_which_it_is_read` |
+| [A report had an imported phrase backwards](report-had-an-imported-phrase-backwards.md) | wrong | mended | `report_of_an_import_has_its_words_backwards` |
+| [A report of text that is not in the document pointed at a place that had moved on](report-kept-a-stale-position.md) | wrong | mended | `a_report_points_at_its_place_for_as_long_as_any_id_holds_that` |
+| [The page guessed why an edit had a report, and could be wrong](report-named-a-false-cause.md) | wrong | mended | `a_report_names_its_true_cause` |
 | [A report told of the revocation of an earlier laptop with the same name](report-told-a-namesakes-story.md) | wrong | mended | `a report does not tell of the revocation of an earlier laptop with the same name` |
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
+| [After a lost disk, the retry of a rename moved another document](retried-rename-moved-another-document.md) | wrong | mended | `the_retry_of_a_rename_moves_no_other_document_after_a_lost_disk` |
+| [A retry by name took effect again, in another document](retry-by-name-reached-another-document.md) | wrong | mended | `a_retry_by_name_is_known_after_any_number_of_renames` |
 | [A retry that crossed a give-up took effect again, in the new text](retry-crossed-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_does_not_take_effect_again` |
+| [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | mended | `a_retry_takes_effect_once_after_an_old_or_empty_disk` |
 | [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
+| [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
+| [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
 | [Importing a salvage brought back what colleagues had deleted](salvage-brought-deleted-text-back.md) | wrong | mended | `a_salvage_brings_in_new_documents_and_no_text_that_others_have_deleted` |
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
 | [Search left documents and phrases out in silence](search-left-things-out.md) | wrong | mended | `every_match_is_counted` |
@@ -223,22 +233,29 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A draft was saved twice, because an id was skipped after `base-too-old`](skipped-id-let-a-draft-be-saved-twice.md) | wrong | mended | `an edit whose base was too old leaves no id unused, under which an older draft would be saved again` |
 | [A ticket that was made under a slow clock died when the clock was set right](slow-clock-ended-a-ticket.md) | wrong | mended | `a_ticket_outlives_the_setting_of_a_slow_leaders_clock` |
 | [A snapshot that was written back in place after a crash passed for a restart](snapshot-put-back-after-a-crash.md) | wrong | mended | `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` |
+| [Space deleted a search hit for everyone](space-deleted-a-search-hit.md) | wrong | mended | `no key replaces a search hit: Space scrolls, until %s begins editing` |
 | [A stopped `append` saved half a line](stopped-append-saved-half-a-line.md) | wrong | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
+| [After an upgrade and a lost disk, a bare retry is doubled in a document that was once given up](stub-from-before-an-upgrade-is-not-found.md) | wrong | mended | `a_stub_from_before_identities_is_found_under_its_documents_successor` |
+| [A table broke 1009.8 over two lines](table-broke-its-numbers.md) | wrong | mended | `a table keeps its numbers whole, in %s` |
+| [The tour described what had not happened](tour-lost-its-story.md) | wrong | mended | `its story holds through typing, Restore, double clicks and reloads` |
 | [Replacing `\s+$` joined the lines of a CRLF document](trimming-joined-lines.md) | wrong | mended | `trimming the spaces at the ends of lines joins none` |
-| [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_each_stay_whole` |
+| [Two imports of one phrase interleaved](two-imports-of-a-phrase-interleaved.md) | wrong | mended | `two_imports_of_a_phrase_interleave` |
 | [A new log entry began at the cursor of a colleague's empty one](two-log-entries-ran-together.md) | wrong | mended | `a new entry leaves a line for the one above it, if that is still empty` |
+| [Two undos put a number back twice](two-undos-doubled-a-number.md) | wrong | mended | `two people %s the same number, type over it and undo, and it is back once` |
 | [The page put typing in the wrong place, if its peer came back without the text beside it](typing-beside-text-that-an-old-disk-lacks.md) | wrong | mended | `typing %s text that an old disk lacks is listed` |
 | [Typing within a run of control characters was saved backwards](typing-in-a-box-went-backwards.md) | wrong | mended | `what is typed within a run of zeros is saved in its order` |
 | [An entry that was typed during a restart landed under a colleague's heading](typing-landed-under-a-colleagues-heading.md) | wrong | mended | `typing at the end of %j stays above a colleague's later entry, or is listed` |
 | [An entry that was begun during a restart went between a colleague's heading and their words](typing-split-a-colleagues-entry.md) | wrong | mended | `typing %j on an empty line does not split a colleague's %j` |
 | [An open tab sent its typing to another peer that had taken the address](typing-went-to-another-peer.md) | wrong | mended | `typing is not sent to another peer that has taken the address` |
 | [With no receipt, `import` guessed wrongly whether a failed import was saved](unanswered-import-is-guessed-at.md) | wrong | mended | `a_file_that_changed_after_an_unanswered_import_is_left_to_the_peer_that_has_the_receipt` |
+| [With no receipt, `import` makes a saved change again over a colleague's work](unanswered-import-is-made-again.md) | wrong | mended | `stopped_imports.py unchanged_file_brings_in_a_rewritten_line` |
 | [A folder that the roster did not name still decided alone](unnamed-folder-still-decided-alone.md) | wrong | mended | `a_voter_that_has_run_since_it_got_its_ledger_gives_way_to_its_copy_too` |
 | [`voters` named another laptop when the operator's roster was old](voters-by-an-old-roster.md) | wrong | mended | `an_operator_with_an_old_roster_names_the_present_bearer_as_a_voter` |
 | [A document that was watched but not open was called fresh while a paste was on its way](watched-but-not-open-called-fresh.md) | wrong | mended | `a_document_that_is_watched_but_not_open_is_not_fresh_while_a_paste_is_on_its_way` |
 | [The last columns of a wide table were not on the paper](wide-table-cut-off-on-paper.md) | wrong | mended | `a table of a month's days fits on paper` |
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | mended | `woken_tab_types_before_its_own_words` |
+| [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | mended | `one_host_s_announcements_push_out_no_other_s` |
@@ -247,9 +264,9 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
 | [An expired ticket worked again when a clock was put back, and wrote an entry at each knock](expired-ticket-lives-on.md) | security | mended | `a_ticket_expires_by_either_clock_and_stays_dead` |
 | [A forged ledger with a date in the future could mute every operator for good](forged-ledger-dated-ahead.md) | security | mended | `no_forged_ledger_dates_anything_ahead` |
-| [A forged ledger with a date in the past could frame an honest peer, undo a revocation, or destroy a ledger](forged-ledger-dated-back.md) | security | mended | `no_forged_ledger_dates_an_epoch_or_its_lines_back` |
+| [A forged ledger with a date in the past could frame an honest peer, undo a revocation, or destroy a ledger](forged-ledger-dated-back.md) | security | mended | `crates/protocol/src/ledger/tests/forgeries.rs` |
 | [A forged ledger at the last index left no room to restore the council, so the liar could never be revoked](forged-ledger-leaves-no-room-to-restore.md) | security | mended | `however_far_a_forged_ledger_jumps_an_operator_can_restore_the_council` |
-| [Forged ledgers could revive a dead ticket or a withdrawn order, hide a thief's name, or make `revoke` say "done"](forged-ledger-revives-a-signature.md) | security | mended | `a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_who_have_heard` |
+| [Forged ledgers could revive a dead ticket or a withdrawn order, hide a thief's name, or make `revoke` say "done"](forged-ledger-revives-a-signature.md) | security | mended | `crates/protocol/src/ledger/tests/forgeries.rs` |
 | [One member with a changed program could revoke the founder, or put a motion in an operator's name](forged-motion-or-ledger-changes-the-roster.md) | security | mended | `no_forged_ledger_admits_or_appoints_anyone` |
 | [`import` published a peer's key and token](import-published-a-peers-key.md) | security | mended | `an_import_leaves_out_a_peers_own_folder` |
 | [Any link could sign the browser out](link-signed-the-browser-out.md) | security | mended | `a link with a bad token signs nobody out` |
@@ -264,12 +281,14 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A command waited for ever, or called a busy peer an impostor](command-waited-for-ever.md) | hang | mended | `a_port_that_says_nothing_is_given_up` |
 | [A document full of control characters froze the tab](control-characters-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
 | [Two copies of a folder took a slow link from each other before either could use it](copies-take-a-link-from-each-other.md) | hang | mended | `two_copies_take_turns_at_a_slow_link` |
+| [The council held six seats, and three sites of five decided nothing](council-has-six-seats.md) | hang | mended | `a_council_never_has_six_seats_and_so_outlives_two_sites_as_a_ship_takes_its_seat_back` |
 | [Small changes to many documents never crossed in short contacts](dates-held-up-their-batch.md) | hang | mended | `small_changes_to_many_documents_do_not_wait_for_all_their_dates` |
 | [With a cut full of holes, catching up stops the sender](delta-over-holes-is-quadratic.md) | hang | mended | `a_fingerprint_of_a_version_full_of_holes_is_not_quadratic` |
 | [`import` took quadratic time on lines that repeat](diff-of-repeating-lines.md) | hang | mended | `a_million_readings_that_repeat_are_all_found_again` |
 | [`join --find-again` ignored the ticket's address for a member that it knew](find-again-ignored-new-addresses.md) | hang | mended | `a_ticket_to_find_the_fleet_again_gives_a_known_member_its_new_address` |
 | [A fork went unnamed, and the peers of one side lost each other](fork-not-named.md) | hang | mended | `two_sides_that_have_removed_each_other_both_name_the_fork` |
-| [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `many_lines_are_dropped_before_a_long_word_in_good_time` |
+| [Two voters whose disks were nearly full rested in turn, and never met](full-voters-rested-in-turn.md) | hang | mended | `rigs/lab/tests/simulated/full_disks.rs` |
+| [`import` took minutes to drop many lines before a long word](import-was-quadratic-beside-a-long-word.md) | hang | mended | `import_is_quadratic_beside_a_long_word` |
 | [A large return, or reading its reports, stops the peer for many seconds](large-return-stops-the-peer.md) | hang | mended | `the_reports_of_many_documents_read_their_bundle_once` |
 | [A removed ship changed its parent every half minute, and never got a ledger that came in chunks](ledger-in-chunks-passed-for-idle.md) | hang | mended | `the_first_seeds_pass` |
 | [A large paste filled the logs of a nearly full disk, and could never be flushed](logged-paste-could-not-be-flushed.md) | hang | mended | `a_commit_goes_past_the_logs_if_they_would_leave_no_room_to_flush_it` |
@@ -291,31 +310,39 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
+| [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
 | [On a thin link, a returned ship's edits come home last, or never](stranded-document-comes-home-last.md) | hang | mended | `a_document_that_nobody_ashore_has_changed_or_heard_of_comes_home_first` |
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
-| [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | see its file |
+| [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
+| [The checker forbade a true `unchecked`](checker-forbade-a-true-unchecked.md) | promise | mended | see its file |
+| [The checker said that a ship held an insert without its anchor](checker-misread-a-preview-at-the-end.md) | promise | mended | `a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right` |
 | [An edit was `unchecked` though cleanup had waited for its author to look](checker-refutes-a-true-unchecked.md) | promise | mended | `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` |
 | [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` |
 | [The checker wanted a report of given-up text from a disk that never had it](checker-took-a-later-backup-for-a-reading.md) | promise | mended | `a_backup_from_after_a_give_up_owes_no_report_for_the_disk_that_it_replaces` |
 | [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
+| [Without times of birth, `chown -R` made a lone voter take its data for a copy](chown-without-birth-times.md) | promise | mended | `a_handle_outlasts_a_rename_and_differs_for_a_file_that_is_made_in_its_place` |
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |
+| [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [A removed laptop refused every base from a shipmate that had not said how far it had purged](crew-in-a-chain-disagrees-on-stable.md) | promise | mended | `what_one_removed_laptop_has_from_the_shore_passes_along_a_chain` |
 | [A removed crew stopped syncing when its laptops reached each other only in a chain](crew-in-a-chain.md) | promise | mended | `a_removed_crew_syncs_along_any_chain` |
 | [A crew stopped syncing when only some of it was admitted again](crew-of-which-one-is-back.md) | promise | mended | `a_crew_of_which_one_is_back_goes_on_syncing` |
 | [A crew wrote apart after one of it was removed again](crew-writes-apart.md) | promise | mended | `a_crew_goes_on_syncing_after_one_of_it_is_removed_again` |
 | [Silent connections held up a new client of a busy peer](crowd-holds-up-a-busy-peer.md) | promise | mended | `the_owner_does_not_wait_a_turn_for_each_stranger_in_the_queue` |
-| [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `a_damaged_birthmark_or_format_makes_no_copy_but_a_deleted_birthmark_does` |
+| [One damaged sector made a lone voter take its data for a copy](damaged-birthmark.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
+| [A crew's edits wait while the shore keeps deleting the text beside them](deletes-ashore-put-off-a-return.md) | promise | mended | `a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside` |
 | [The demo now and then did not start, because a port was taken](demo-loses-its-port.md) | promise | mended | `no_port_is_one_that_another_program_could_be_handed` |
 | [`import` took documents for a peer's own files](documents-taken-for-a-peers-folder.md) | promise | mended | `documents_with_the_names_of_a_peers_files_are_imported` |
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
 | [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
+| [An edit that changed nothing was reported as `unchecked`](empty-edit-was-unchecked.md) | promise | mended | `an_empty_edit_that_a_shipmate_delivers_is_already_gone_though_damage_has_taken_it_from_its_author` |
+| [A journal's entry referred back into a flush that damage had taken](entry-leaned-on-a-lost-flush.md) | promise | mended | `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` |
 | [A full disk that went read-only was still called full](failed-disk-was-still-called-full.md) | promise | mended | `a_full_disk_that_then_fails_is_no_longer_called_full` |
 | [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | mended | `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` |
 | [`join --find-again` failed if `contacts.json` was missing](find-again-needed-contacts.md) | promise | mended | `a_member_with_no_contacts_is_given_some_of_its_own_fleet` |
@@ -330,6 +357,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A member in good standing was re-anchored because 48 hours ran out](good-standing-reanchored.md) | promise | mended | `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` |
 | [The page said that an edit on one disk would survive anything](held-by-everyone-on-one-disk.md) | promise | mended | `an edit that only one laptop has is not said to be held by everyone` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
+| [`import` doubled a row of readings in which two people had changed different words](import-doubles-a-row-that-both-changed.md) | promise | mended | `two_wordings_of_a_line_both_stay_whole_as_a_conflict` |
 | [An `init` or `join` that was cut short could neither be run again nor its peer started](interrupted-init-could-not-be-repeated.md) | promise | mended | `a_peer_that_was_left_unfinished_cannot_run_and_can_be_made_again` |
 | [The judge missed the anchor of a moved edit, beyond six deleted characters](judge-missed-a-distant-anchor.md) | promise | mended | `the_anchor_of_a_moved_insert_may_be_beyond_the_recorded_characters_if_those_are_deleted` |
 | [Status did not name a last copy whose author was at another site](last-copy-at-another-site-was-not-named.md) | promise | mended | `a_carrier_that_has_moved_names_its_author_until_the_edits_have_left` |
@@ -345,8 +373,10 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [After a give-up, markers stayed in other documents of an idle fleet, and status did not say why](markers-outlast-a-give-up.md) | promise | mended | `markers_go_when_a_give_up_takes_back_the_only_uncut_edit` |
 | [With no council, status said that a member in contact held up cleanup](member-in-contact-named-without-a-council.md) | promise | mended | `a_member_that_is_back_is_not_named_for_want_of_a_council` |
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
+| [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
+| [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | mended | `rigs/lab/src/fleet/outcomes.rs` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
 | [A newcomer stayed refused for a name that had become free](newcomer-refused-for-a-freed-name.md) | promise | mended | `a_newcomer_joins_once_the_bearer_of_its_name_is_renamed` |
 | [A newcomer whose ticket named only retired laptops was told to check its link](newcomer-waited-for-a-retired-host.md) | promise | mended | `a_newcomer_whose_ticket_names_only_a_retired_laptop_is_told_to_get_another` |
@@ -357,6 +387,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A ship's old request to return undid a later removal, while the ship was switched off](old-request-undid-a-removal.md) | promise | mended | `a_request_to_return_that_was_held_up_undoes_no_later_removal` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |
+| [A crew waits two minutes for each claim that replaces an outdated one](outdated-claim-waits-its-turn.md) | promise | mended | `no_delete_ashore_outdates_a_claim` |
 | [The page refused text that was dropped from elsewhere after a drag](page-refused-drops-after-a-drag.md) | promise | mended | `text from elsewhere is dropped though the end of such a drag was never announced` |
 | [The page stopped saving after the text around a selection was replaced](page-stopped-saving-after-a-replace.md) | promise | mended | `saving goes on after the text around a selection has been replaced` |
 | [The part of a repair stayed on the disk after another neighbour had mended the document](part-of-a-repair-stayed.md) | promise | mended | `the_part_of_a_repair_goes_once_another_neighbour_has_mended_the_document` |
@@ -365,20 +396,23 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
 | [After a restore, an edit that was typed beside stranded text had no report](quiet-report-after-a-restore.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back` |
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
-| [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `a_table_that_is_rebuilt_is_no_copy_unless_it_was_one_before` |
+| [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
 | [Renaming a hub cut off the ships that dialled it by `[addresses]`](renamed-hub-is-not-dialled.md) | promise | mended | `an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed` |
 | [Renaming a hub cut off the ships that reached it by `[addresses]` and TCP](renamed-hub-is-not-tunnelled-to.md) | promise | mended | `a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed` |
 | [A report that damage had made `unchecked` was hidden from its user](report-for-no-client.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchecked` |
 | [`remove` of a retired laptop said that it had been removed](retired-laptop-was-said-to-be-removed.md) | promise | mended | `a_retired_laptop_is_not_said_to_be_removed` |
+| [The retry of a delete that a write-off has kept is refused](retry-of-a-kept-delete-is-refused.md) | promise | mended | `the_retry_of_a_delete_that_has_outlasted_a_write_off_is_called_saved` |
 | [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | mended | `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` |
 | [A returned member's edits waited for the council](returned-members-edits-wait-for-the-council.md) | promise | mended | `a_returned_members_edits_reach_another_site_without_the_council` |
+| [A sound ship took its own carried edits for a sign of a lost disk](returning-ship-doubted-its-receipts.md) | promise | mended | `a_sound_ship_that_comes_home_document_by_document_is_in_no_doubt` |
 | [Shipmates showed different texts if a revoked peer's edit was stranded aboard, and the fleet had it](revoked-peers-delivered-edit-keeps-shipmates-apart.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_the_fleet_has_the_edit_before` |
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
 | [A scenario failed now and then on an `unchecked` that was true](scenarios-refute-a-true-unchecked.md) | promise | mended | `cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits` |
+| [A seal was removed in a fleet at rest](seal-was-removed-in-a-fleet-at-rest.md) | promise | mended | `rigs/lab/src/fuzz/storm/administration.rs` |
 | [A `give-up` of several documents could not be finished by running it again](second-give-up-stopped-at-what-was-done.md) | promise | mended | `a_give_up_goes_on_past_a_document_that_needs_none` |
-| [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `a_usual_flush_writes_little_parity` |
+| [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode real` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
@@ -386,6 +420,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Status gave no reason for refusing reads after a move](status-gave-no-reason-for-held-reads.md) | promise | mended | `a_peer_whose_fleet_was_moved_says_why_it_holds_back_reads` |
 | [SIGTERM ended in exit code 1 if the stop was the first to find the disk full](stop-fails-on-a-full-disk.md) | promise | mended | `a_stop_that_is_the_first_to_find_the_disk_full_is_no_failure` |
 | [Stranded edits never left their site while a council that was in contact decided nothing](stranded-edits-wait-for-a-council-in-contact.md) | promise | mended | `stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing` |
+| [With stubs for retries, an edit in a busy fleet costs over four bytes](stubs-cost-over-four-bytes.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode sim` |
 | [TCP was not tried while UDP worked one way](tcp-is-not-tried-while-udp-comes-in.md) | promise | mended | `a_member_that_is_heard_but_never_answers_is_named_to_the_transport_until_it_does` |
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
@@ -395,7 +430,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it](withdrawn-alive-had-no-look.md) | promise | mended | `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |
 | [A tab that is just waking drops what is typed over a selection](woken-tab-drops-typing-over-a-selection.md) | promise | mended | `while shared typing is out of the editor, what %s would write over a selection is kept beside it` |
-| [A woken tab says "You deleted some of this" of typing that nobody deleted](woken-tab-says-that-typing-was-deleted.md) | promise | mended | `woken_tab_says_that_typing_was_deleted` |
+| [A woken tab says "You deleted some of this" of typing that nobody deleted](woken-tab-says-that-typing-was-deleted.md) | promise | mended | `web/src/sync/tab.test.ts` |
 | [A cut was written off while a member that held it was away](write-off-went-by-an-old-word.md) | promise | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
 | [One damaged pointer in a table without parity made every start ask for 4 GiB](damaged-pointer-asked-for-four-gib.md) | crash | mended | `no_damaged_pointer_has_redb_ask_for_more_than_the_file_has` |
 | [The page was blank in a browser that stores nothing](denied-storage-blanked-the-page.md) | crash | mended | `where a browser stores nothing, the page works, and says that its tab must stay open` |

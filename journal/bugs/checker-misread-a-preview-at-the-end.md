@@ -1,6 +1,6 @@
 # The checker said that a ship held an insert without its anchor
 
-- Class: test
+- Class: promise
 - State: mended
 - Found by: a run of `week-away` at d614c6e3
 - Cases: none

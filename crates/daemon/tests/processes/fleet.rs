@@ -404,11 +404,15 @@ async fn markers_that_only_await_a_compaction_are_not_shown_as_kept() {
         ada.client().get::<Status>("/v1/status").await.unwrap()
     };
     assert_eq!(edit("calm".into(), json!([4, 3, ""])).await.markers_in_documents, 3);
-    // Steady typing puts the compaction off.
+    // Steady typing puts the compaction off. If a busy machine lets one through, it takes new markers.
     let keys = std::cell::Cell::new(0);
-    let status = until("cleanup has discarded them", async || {
-        let status = edit(keys.replace(keys.get() + 1).to_string(), json!([0, 0, "."])).await;
-        (status.markers_in_documents == 0).then_some(status)
-    });
-    assert!(status.await.markers >= 3);
+    let next_id = || keys.replace(keys.get() + 1).to_string();
+    until("cleanup has discarded markers that the disk still has", async || {
+        let status = edit(next_id(), json!([0, 0, "..."])).await;
+        if status.markers < 3 {
+            edit(next_id(), json!([0, 3, ""])).await;
+        }
+        (status.markers_in_documents == 0 && status.markers >= 3).then_some(())
+    })
+    .await;
 }

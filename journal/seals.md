@@ -58,8 +58,9 @@ The misses that were read are neighbouring words that each side changed, and lik
 
 - **A changed line break** is closed: added lines must still begin and end lines. In 100,000 random merges with one side sealed (`SEEDS=100000`, in `seals/tests.rs`), 76,594 words
   were invented. The seal alone left 411 unmarked, and with the rival's answer 25. In each of those a seal lacked a neighbour, and could not say how far its passage reached.
-- **A laptop that is shut at once** is narrowed. An edit that is no keystroke is sealed in its own commit, and a gateway seals for a silent shipmate. In 400 seeds of `fuzz --corrections`,
-  all 167 invented words were under a conflict in the end, and 6 times one was not while a laptop was still shut. That was before a laptop could take over from a sleeping gateway.
+- **A laptop that is shut at once** is narrowed. An edit that is no keystroke is sealed in its own commit, and a gateway seals for a silent shipmate. In 1,200 seeds of `fuzz --corrections`,
+  all 602 invented words were under a conflict in the end, and 11 times one was not while a laptop was still shut. On the build before that, seed 13296940, one of 2,000, left a word unmarked
+  for good. It was not traced. Neither run was repeated after the cuts in processor time, below.
   Sending pending seals to shipmates would need a new message, and was not tried.
 
 ## Settling alike
@@ -85,3 +86,5 @@ in a document. That puts most of their bytes off until after the rush, and beyon
 Processor time was misjudged too. The outside check never ended: a large document and its companion evicted each other's views at every late edit, and each status
 loaded both. Hidden documents' views now have their own budget, a status works out no sides, and a document that must be loaded is left alone in proportion to its size.
 Any replacement inside a conflict also published all its wordings again. Now only one does that keeps the passage, or words of its lines.
+
+Stranded seals were sent whole at every change, and their document waited behind them: a voyage on a thin link failed. They now go every ten minutes once they are many.

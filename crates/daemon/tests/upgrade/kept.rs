@@ -93,7 +93,7 @@ impl Kept {
         assert_eq!(until("it reads", async || texts(station).await).await, seen.texts, "{name}");
         for (request, then) in &seen.answers {
             let now: Value = station.client().get(&format!("/v1/{request}")).await.unwrap();
-            let then = &without_stored_places(then);
+            let then = if self.format == 7 { &without_stored_places(then) } else { then };
             assert!(says_the_same(then, &now), "{name}'s {request} in format {}:\n{then}\nnow:\n{now}", self.format);
         }
     }

@@ -226,6 +226,26 @@ A keystroke counts as lost if it never reaches the shore, also if it is still on
 losses, only a general notice. The last column is two faults at once, which is more than is promised: eight of its nine failures were sectors of
 `blobs.redb`, which took 151 to 1,100 keystrokes, some of them outside the sector.
 
+## Since the first release
+
+By a reader who wrote none of the product. Development builds and fresh seeds, with the folders in memory, under a load of 20 to 215 on 32 cores. These are not in the totals above.
+
+| Commit | Seeds from | Runs | Saved edits | Failed |
+|---|---|--:|--:|---|
+| d03eb874 | 60297142 | 6 | 77,135 | None |
+| 3e92689e | 751488558 | 12 | 145,427 | 751488564, as `reports-true`. [The judge was wrong](changed-checks/promises.md), and the record passes the mended one. |
+| 753dc47e | 499342375 | 3 | | **All**: they had not ended after eight minutes, and were stopped. |
+| 180cf18d | 668896232 | 11 | 111,475 | 668896234, as `one-order` |
+| **baa77075**, after the last fixes | 729711985 | 24 | 275,469 | 729711999, as `one-order` |
+
+No run that ended lost or doubled a saved edit. Both breaches of `one-order` are [a member's edit that follows a moved one](bugs/follower-of-a-moved-edit-is-quiet.md), which is open.
+
+At 753dc47e, the first build with [seals](seals.md) that was tried, all peers spun, with up to 380 MB each, and some answered no status. The build before had taken 45 to 100 s under the same load.
+Stacks showed each review, and each status, replaying the seals' whole journal or joining every wording. 22214a34 and 180cf18d mend that.
+
+The sweep at 180cf18d was cut short to free the machine, and the runs under way have no verdict. Nor have two on a build between those two commits.
+`planted/catch` was built at 89b6dae7, and stopped as its runs began. **So it has not been seen to catch its bugs with these judges.**
+
 ## Reviews of the judge
 
 Each change that excuses something was read by someone who had not made it, who tried to get a real fault past it.

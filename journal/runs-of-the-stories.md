@@ -1081,7 +1081,7 @@ The frozen check, `check.py --runs 30 --jobs 8`:
 ## Since the first release, by another reader
 
 This reader wrote none of the product, [brought the list up to date](changed-checks/promises.md), and added five stories: `renames`, `crossed_renames`, `corrections`, `retries_by_run` and `mirrored`.
-Development builds and fresh seeds, with the folders in memory, under a load of 35 to 215 on 32 cores. No run was repeated.
+Development builds and fresh seeds, with the folders in memory, under a load of 20 to 215 on 32 cores. No run was repeated.
 
 | Commit | Seeds | Stories | Runs | Saved edits | Failed |
 |---|---|---|--:|--:|---|
@@ -1091,6 +1091,9 @@ Development builds and fresh seeds, with the folders in memory, under a load of 
 | 3e92689e | from 739518845 | All | 39 | 55,462 | `backups_of_three_days` (1), `imports` and `corrections` (3) |
 | fdbc13e0 | from 161613125 | The new, `commands`, `imports` | 14 | 4,295 | `commands` twice (4), `imports` 161613131 (5) |
 | 753dc47e | from 576956826 | `imports`, `corrections` | 18 | 5,188 | `imports` 576956833 (6) |
+| 7e784456 | around 304145635 | All, cut short for a newer build | 5 | 3,240 | None |
+| 180cf18d | from 329853032 | All, cut short to free the machine | 25 | 38,683 | `steady_churn` (7), `lost_cut` 329853055 (8) |
+| **baa77075**, after the last fixes | from 721733877 | All | 39 | 56,909 | `backups_of_three_days` 721733912 (1), `steady_churn` 721733900 (7), `no_council` 721733888 (9) |
 
 1. F2, as in every run before: [copies that reach only each other answer with old text](bugs/old-disk-passed-for-current.md), unconfirmed.
 2. The story made two names that are now refused.
@@ -1099,6 +1102,11 @@ Development builds and fresh seeds, with the folders in memory, under a load of 
 5. **A fault.** An import at sea replaced every row up to the document's end. The shore's four words landed behind them, run together, with no conflict. Its author had found that too, and 085099fd mends it.
 6. A row that the file added below a changed one came before the colleague's new row, where the manual said "theirs, then yours". Nothing was lost, and `import` named the place.
    To put it second takes a guess at which of the two lines is the correction, so the manual and the story were changed, and `import` was not.
+7. C4: [a cleaned document takes over three times its text](bugs/cleaned-document-takes-over-three-times.md).
+8. F2: confirmed texts lacked what only the lost disks had had.
+9. T4, by its admitted exception: two edits of a member in good standing, beside a removed ship's, were reported as `moved`.
+
+**At baa77075, 79 promises held, and F2, C4 and T4 were broken.** Every story reached its state. C5, C6, F14, P1 to P3, N1 to N5 and N7 were not checked.
 
 Two runs by the author of the reports, at f599a43b, failed too. In `newcomer` 7, two peers that had come to rest each said for a moment that one document was still to come from the other, which breaks W1, F1 and M10.
 Their texts were equal. That [was seen once before](runs-of-the-stories-for-crews.md), and is not traced. `steady_churn` 17 broke C4, [as known](bugs/cleaned-document-takes-over-three-times.md).

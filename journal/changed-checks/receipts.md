@@ -30,3 +30,6 @@ These are from [the list of weaker checks](whole-round.md).
 | The text crate's tests of stranded edits | They check places alone. | It has no outcomes. |
 | Kept folders of the first release | An old report of refused text may lose its position. | That number [went stale](../bugs/report-kept-a-stale-position.md). |
 | The checker's "`unchecked`, though cleanup waited" | It lets pass an edit that hangs on a character which its own author deleted, if that marker was discarded before the author held a cut with the edit. **Weaker** for that case. | It [contradicted the judge that demands equality](../bugs/checker-forbade-a-true-unchecked.md), which is unchanged. |
+
+A reader who did not write the last row, c20f08f1, **agrees**. It excuses only the author's own deletes, and only if the record has their discard before the author acknowledged a cut with the edit.
+That is the manual's own case of `unchecked`. No scripted test reaches it, and the seed was not run again for this.

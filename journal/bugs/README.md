@@ -300,7 +300,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | see its file |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
 | [An edit was `unchecked` though cleanup had waited for its author to look](checker-refutes-a-true-unchecked.md) | promise | mended | `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` |
-| [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` |
+| [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renumbered` |
 | [The checker wanted a report of given-up text from a disk that never had it](checker-took-a-later-backup-for-a-reading.md) | promise | mended | `a_backup_from_after_a_give_up_owes_no_report_for_the_disk_that_it_replaces` |
 | [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 401 mended, 17 partly mended, 11 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 401 mended, 17 partly mended, 12 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -15,6 +15,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
 | [An edit that damage took, and a shipmate brought back, is `unchecked`](lost-edit-that-returns-is-unchecked.md) | promise | open | see its file |
 | [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | open | see its file |
+| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | open | see its file |
 | [Seals make a fast typist's keystrokes many times dearer](seals-make-each-keystroke-dear.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |

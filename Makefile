@@ -72,7 +72,10 @@ fuzz-decoders: toolchain
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
 	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated
-	@$(SIDE_BY_SIDE) test-others test-browser test-firefox test-processes test-units test-page-random damage-short
+	@$(SIDE_BY_SIDE) test-others test-browser test-processes test-units damage-short
+	@# These draw their ports from the same ranges as test-browser, so each runs by itself.
+	@$(SIDE_BY_SIDE) test-firefox
+	@$(SIDE_BY_SIDE) test-page-random
 
 # One build serves every part of `make test`.
 programs: toolchain page

@@ -30,10 +30,13 @@ export async function stop(child: ChildProcess | undefined, signal: NodeJS.Signa
   await once(child, "exit");
 }
 
+let portsDrawn = randomInt(200);
+
 /** Below the range that the system hands out, so that it is still free after a restart. */
 export async function freePort(): Promise<number> {
   const server = createServer();
-  const port = randomInt(12_000, 32_000);
+  // Each worker has ports of its own, and takes them in turn.
+  const port = 12_000 + 100 * (portsDrawn++ % 200) + (Number(process.env.VITEST_POOL_ID ?? 0) % 100);
   try {
     await once(server.listen(port, "127.0.0.1"), "listening");
   } catch {

@@ -50,6 +50,11 @@ impl Change {
         Span::new(first.stream, first.counter..last.counter)
     }
 
+    /// Whether it adds any text.
+    pub(crate) fn inserts(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }))
+    }
+
     /// The characters that it deletes.
     pub(crate) fn targets(&self) -> impl Iterator<Item = Span> {
         self.edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names)

@@ -3,14 +3,16 @@
 //! It knows nothing of documents. A part never acts on the world itself: it writes to the store and queues its effects
 //! here, and [`Peer`](crate::Peer) drains them. So outputs can all be held back until the store has committed.
 
-use crate::api::{Observation, Output};
+use crate::api::{Cause, Observation, Output, Revision};
 use crate::change::{Change, DocId};
 use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
+use crate::disk_age::DiskAge;
 use crate::job::{Job, Pending};
 use crate::ledger::Checkpoint;
 use crate::store::Store;
 use crate::time::{Time, Wall};
+use driftline_text::{Document, Intent, Renaming, Span};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,11 +24,14 @@ const START_GRACE: Duration = Duration::from_secs(60);
 /// Room for more than these is given back once a burst is over.
 pub const USUAL_OUTPUTS: usize = 1024;
 const USUAL_EVENTS: usize = 256;
+const USUAL_EDIT_EVENTS: usize = 4;
 
 /// The world, as far as the parts of a peer can see it.
 pub struct Env {
     /// Writes to it are durable together, at the peer's next commit.
     pub store: Store,
+    /// Whether the store may be an old copy.
+    pub disk_age: DiskAge,
     /// The time of the poll or request that is under way.
     pub now: Time,
     /// The wall clock, as of the last poll.
@@ -46,10 +51,21 @@ pub struct Env {
 
 impl Env {
     /// For a peer that starts `now`.
-    pub fn new(store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Env {
+    pub fn new(mut store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Env {
         let effects = Effects { is_observed: config.is_observed, ..Effects::default() };
         let (rng, thresholds) = (SmallRng::seed_from_u64(seed), config.thresholds);
-        Env { store, now, wall, lag: Duration::ZERO, rng, thresholds, counts: Counts::default(), effects, started: now }
+        Env {
+            disk_age: DiskAge::load(&mut store),
+            store,
+            now,
+            wall,
+            lag: Duration::ZERO,
+            rng,
+            thresholds,
+            counts: Counts::default(),
+            effects,
+            started: now,
+        }
     }
 
     /// Whether it is too soon after the start to say that no neighbour has what was lost here.
@@ -78,11 +94,34 @@ pub enum DocEvent {
     Retracted,
 }
 
-/// Three queues: outputs for the driver, events for the links, and jobs for another thread.
+/// Something that has become of edits here. The reports hear of each, in order, before the commit that has it.
+///
+/// They may hear only after more has happened, so an event brings along whatever may be gone by then.
+pub enum EditEvent {
+    /// A client's edit, which it calls `id`, was made.
+    Saved { id: String, doc: DocId, ids: Span, revision: Revision, intent: Intent },
+    /// An edit to a current document is stranded, only because it touches stranded text. So were this peer's `earlier` ones.
+    StrandedBeside { ids: Span, earlier: Vec<Span> },
+    /// The fleet's copy holds these changes again, which were stranded for this `cause`.
+    Restored { doc: DocId, changes: Vec<Change>, cause: Cause },
+    /// A revoked author's inserts have left the `old_copy` for good.
+    Dropped { doc: DocId, changes: Vec<Change>, old_copy: Box<Document> },
+    /// These changes have found no place on the fleet's copy, and are let go.
+    Unplaced { doc: DocId, changes: Vec<Change> },
+    /// This peer can never return, so the document's stranded changes stay as they are.
+    ShutOut(DocId),
+    /// After a revert, this peer has given its edits other ids.
+    Renamed(Renaming),
+    /// The document's slots were deleted.
+    Erased(DocId),
+}
+
+/// Four queues: outputs for the driver, events for the links and for the reports, and jobs for another thread.
 #[derive(Default)]
 pub struct Effects {
     outputs: Vec<Output>,
     events: Vec<DocEvent>,
+    edit_events: VecDeque<EditEvent>,
     jobs: VecDeque<Job>,
     is_observed: bool,
     /// Spares the checker an [`Observation::Grew`] for each of many changes in a row to one document.
@@ -142,6 +181,19 @@ impl Effects {
         events.clear();
         events.shrink_to(USUAL_EVENTS);
         self.events = events;
+    }
+
+    /// Tells the reports.
+    pub fn tell(&mut self, event: EditEvent) {
+        self.edit_events.push_back(event);
+    }
+
+    /// The oldest that the reports have not heard of.
+    pub fn next_edit_event(&mut self) -> Option<EditEvent> {
+        if self.edit_events.is_empty() {
+            self.edit_events.shrink_to(USUAL_EDIT_EVENTS);
+        }
+        self.edit_events.pop_front()
     }
 
     /// Has the driver run `work`, which goes through about so many markers.

@@ -10,7 +10,6 @@ use crate::documents::{Documents, look_at};
 use crate::env::Env;
 use crate::naming::is_hidden;
 use crate::recovery::Recovery;
-use crate::reports::Reports;
 use driftline_text::{Document, Id, Span, Splice};
 
 /// One member of the set. Damage or a faulty member can leave any text, so skip a line that does not parse.
@@ -31,7 +30,6 @@ pub fn lines(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Vec
 pub fn rewrite(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     recovery: &mut Recovery,
     doc: DocId,
     remove: impl FnMut(&Line) -> bool,
@@ -41,7 +39,7 @@ pub fn rewrite(
     if splices.is_empty() {
         return Ok(None);
     }
-    recovery.issue(env, documents, reports, doc, splices.into(), None).map(|(_, ids)| Some(ids))
+    recovery.issue(env, documents, doc, splices.into(), None).map(|(_, ids)| Some(ids))
 }
 
 /// What [`rewrite`] would do to the visible text.

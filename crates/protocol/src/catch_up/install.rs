@@ -2,11 +2,10 @@
 
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Fetch, preview, replace_ground};
-use crate::env::{DocEvent, Env};
+use crate::documents::{Documents, Fetch, do_without_base, preview, put_base, put_preview};
+use crate::env::Env;
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
-use crate::reports::Reports;
 use driftline_text::{Document, with_markers_of};
 use std::sync::Arc;
 
@@ -78,15 +77,38 @@ impl Installing {
         self.decoded.is_done()
     }
 
-    /// Puts it in place, unless the document has become as new meanwhile.
-    pub fn finish(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) -> Result<Installed, Unfit> {
+    /// None if the document has become as new meanwhile.
+    pub fn finish(self, documents: &mut Documents) -> Result<Option<Decoded>, Unfit> {
         let Installing { doc, since, at, purged, form, decoded } = self;
-        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(Installed::Nothing) };
+        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
         let most_clock = highest_clock(documents.progress.read());
-        let Some(mut base) = decoded.result().filter(|base| base.clock() <= most_clock) else {
+        let Some(base) = decoded.result().filter(|base| base.clock() <= most_clock) else {
             return Err(ask_for_whole_base(documents, doc));
         };
-        reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
+        Ok(Some(Decoded { doc, base, at, purged, form, since, purged_here }))
+    }
+}
+
+/// A neighbour's copy that fits, and is about to take the place of this peer's.
+pub struct Decoded {
+    /// Of this document.
+    pub doc: DocId,
+    /// As it was sent.
+    pub base: Document,
+    /// The checkpoint that it holds.
+    pub at: Checkpoint,
+    /// The one whose markers it has lost.
+    pub purged: Checkpoint,
+    /// In which it came.
+    pub form: Form,
+    since: Index,
+    purged_here: Checkpoint,
+}
+
+impl Decoded {
+    /// Puts it in place.
+    pub fn install(self, env: &mut Env, documents: &mut Documents) -> Result<Installed, Unfit> {
+        let Decoded { doc, mut base, at, purged, form, since, purged_here } = self;
         if form.is_preview() {
             return match form {
                 _ if at.index == documents.shown(doc).index => Ok(add_markers(env, documents, doc, &base, &at)),
@@ -97,10 +119,7 @@ impl Installing {
                 _ => install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer),
             };
         }
-        reports.report_own_written_off(env, documents, doc, &base, at.index, &purged.cut);
-        if let Fetch::Replacement(_) = std::mem::replace(&mut documents.catalog[doc].fetch, Fetch::Difference) {
-            reports.losses.report_difference(env, documents, doc);
-        }
+        documents.ask_for(doc, Fetch::Difference);
         if purged_here.index > purged.index {
             base.purge(&purged_here.cut);
         }
@@ -118,26 +137,9 @@ pub fn install_base(
     at: &Checkpoint,
     purged: &Checkpoint,
 ) -> Installed {
-    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
-    documents.progress.keep_cut(&mut env.store, at);
-    documents.progress.keep_cut(&mut env.store, purged);
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
-    replace_ground(env, documents, doc, base, at.index, |env, documents, base| {
-        documents.replace_base(env, doc, base, at, purged.index);
-        documents.previews.remove_up_to(&mut env.store, doc, at.index);
-    });
+    put_base(env, documents, doc, base, at, purged);
     installed
-}
-
-/// A neighbour has sent all that checkpoint `at` has of this whole document, which so needs no base to hold it.
-pub fn raise_level(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) {
-    let (level, progress) = (documents.level(doc).index, &mut documents.progress);
-    if level < at.index && at.index <= progress.newest().index && progress.write_offs(level, at.index).is_empty() {
-        env.counts.bump("level raised without a base");
-        progress.keep_cut(&mut env.store, at);
-        documents.catalog[doc].told_level = at.index;
-        documents.stranded.disturb(doc);
-    }
 }
 
 /// A shipmate's preview was made for that laptop, and may lack markers that the changes here are anchored at.
@@ -156,8 +158,7 @@ fn add_markers(env: &mut Env, documents: &mut Documents, doc: DocId, theirs: &Do
         return Installed::Nothing;
     };
     env.counts.bump("markers from a shipmate's preview");
-    env.effects.raise(DocEvent::Base(doc, at.clone()));
-    show_preview(env, documents, doc, text, Index(0), at);
+    put_preview(env, documents, doc, text, Index(0), at);
     Installed::Newer
 }
 
@@ -177,36 +178,19 @@ fn install_preview(
             return Err(ask_for_whole_base(documents, doc));
         }
     }
-    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
-    documents.catalog.create(&mut env.store, doc);
     env.counts.bump("preview");
-    show_preview(env, documents, doc, text, since, at);
+    put_preview(env, documents, doc, text, since, at);
     Ok(())
 }
 
-fn show_preview(env: &mut Env, documents: &mut Documents, doc: DocId, text: Document, since: Index, at: &Checkpoint) {
-    replace_ground(env, documents, doc, text, at.index, |env, documents, text| {
-        documents.previews.save(&mut env.store, doc, text, at, since);
-    });
-    documents.previews.tell_if_hiding(&mut env.effects, doc);
-}
-
-/// Takes a document to be at this checkpoint, and as damaged here as it is on the neighbour that could not send it.
+/// Only a newcomer goes on without a base that its neighbour cannot send.
 fn do_without(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) -> Result<(), Unfit> {
     if at.index > documents.progress.newest().index || documents.progress.held().index > Index(0) {
         return Err(Unfit);
     }
     if at.index > documents.level(doc).index {
         env.counts.bump("joined without a document");
-        env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
-        env.effects.raise(DocEvent::Retracted);
-        documents.progress.keep_cut(&mut env.store, at);
-        let least = documents.catalog[doc].least_base().max(at.index);
-        let base = &mut documents.catalog[doc].base;
-        (base.left_at, base.at) = (base.left_at.or(Some(base.at)), at.index);
-        documents.catalog.mark_incomplete(&mut env.store, doc, least);
-        documents.previews.remove_up_to(&mut env.store, doc, at.index);
-        documents.rebuild_view(env, doc);
+        do_without_base(env, documents, doc, at);
     }
     Ok(())
 }
@@ -225,7 +209,7 @@ fn purge_for(
     if form.is_preview() && at.index <= documents.shown(doc).index && !(hides && form == Form::PreviewImage) {
         return Ok(None);
     } else if !form.is_preview() && at.index <= level && !meta.is_damaged() && !is_a_replacement {
-        documents.catalog[doc].fetch = Fetch::Difference;
+        documents.ask_for(doc, Fetch::Difference);
         return Ok(None);
     }
     if at.index < meta.least_base() || at.index > documents.progress.newest().index || purged.index > at.index {
@@ -240,6 +224,6 @@ fn purge_for(
 }
 
 fn ask_for_whole_base(documents: &mut Documents, doc: DocId) -> Unfit {
-    documents.catalog[doc].fetch = Fetch::WholeBase;
+    documents.ask_for(doc, Fetch::WholeBase);
     Unfit
 }

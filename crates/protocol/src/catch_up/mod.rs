@@ -24,7 +24,7 @@ mod thin;
 pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
 pub use cut_log::CutLog;
 pub use encoder::missing;
-pub use install::{Installed, Installing, Unfit, install_base, raise_level};
+pub use install::{Installed, Installing, Unfit, install_base};
 pub use kept::What;
 pub use net_change::{Form, NetChange, Priority, Recipient, Shipment};
 pub use parts::{Brings, Label, NamedPart, PartId};

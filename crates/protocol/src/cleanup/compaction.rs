@@ -3,14 +3,12 @@
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
 //! every document is done. A *review* lists the work, and *steps* with pauses between them go through the list.
 
-use crate::api::Observation;
 use crate::change::DocId;
-use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
+use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, purge_view, review_views};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::store::Room;
 use crate::time::Time;
-use driftline_text::PurgeCursor;
 use rand::Rng;
 use std::ops::Range;
 use std::time::Duration;
@@ -98,7 +96,6 @@ impl Compactor {
             return false;
         }
         self.review_at = Time::NEVER;
-        documents.views.note_reviewed();
         let is_quiet = is_quiet(documents);
         self.was_busy = !is_quiet;
         let is_due =
@@ -107,35 +104,13 @@ impl Compactor {
             documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
         self.flush_after |= is_quiet && !self.to_compact.is_empty();
         let patience = if is_quiet { Duration::ZERO } else { REVIEW_WAIT };
-        documents.views.docs().into_iter().for_each(|doc| self.review_view(env, documents, doc, patience));
+        let views = review_views(env, documents, patience);
+        self.to_purge.extend(views.to_purge);
+        if views.is_unfinished {
+            self.review_later(env.now);
+        }
         self.step_at = self.step_at.min(env.now);
         true
-    }
-
-    /// A view with few markers is purged once `patience` has passed since the last time.
-    fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
-        let (now, level, visible) = (env.now, documents.purge_level(doc).index, documents.visible(doc));
-        let Some(view) = documents.views.get(doc) else { return };
-        if view.is_idle(now) && !(view.has_shed() && view.purged.0 >= level) {
-            return documents.views.evict(doc);
-        }
-        documents.shed_view(env, doc);
-        let Some(view) = documents.views.get_mut(doc) else { return };
-        view.lighten_history(now, documents.catalog[doc].revision);
-        if view.has_heavy_history() {
-            self.review_later(now);
-        }
-        if view.watchers == 0 {
-            view.weight = view.heap_bytes();
-        }
-        let is_unpurged = view.purged.0 < level && visible == Visible::Base;
-        let has_many = view.markers() * 8 > view.document.live_bytes() as u64;
-        if is_unpurged && view.purging.is_none() && (has_many || now - view.purged.1 >= patience) {
-            (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
-            self.to_purge.push(doc);
-        } else if is_unpurged || view.watchers == 0 {
-            self.review_later(now);
-        }
     }
 
     /// Does some of the listed work, if that is due.
@@ -151,7 +126,10 @@ impl Compactor {
                 let doc = self.to_compact.swap_remove(at);
                 spent += self.compact(env, documents, doc, large);
             } else if let Some(doc) = self.to_purge.pop() {
-                spent += self.purge_view(env, documents, doc);
+                spent += purge_view(env, documents, doc, STEP_RUNS);
+                if documents.views.get(doc).is_some_and(|view| view.purging.is_some()) {
+                    self.to_purge.push(doc);
+                }
             } else if let Some(doc) = self.to_compact.pop() {
                 spent += self.compact(env, documents, doc, large);
             } else {
@@ -174,26 +152,6 @@ impl Compactor {
         let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
         compact(env, documents, doc);
         work
-    }
-
-    /// Returns the work done, in bytes.
-    fn purge_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> u64 {
-        let stable = documents.purge_level(doc).clone();
-        let Some(view) = documents.views.get_mut(doc) else { return 0 };
-        let Some(mut cursor) = view.purging.take() else { return 0 };
-        let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
-        if view.has_shed() {
-            // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
-            let _same_text = documents.make_view_whole(env, doc);
-        } else if !view.document.purge_some(&stable.cut, &mut cursor, STEP_RUNS) {
-            view.purging = Some(cursor);
-            self.to_purge.push(doc);
-        }
-        if documents.views.get(doc).is_some_and(|view| view.markers() < markers) {
-            env.effects
-                .observe(|| Observation::Discarded { doc: documents.name(doc).clone(), checkpoint: stable.index });
-        }
-        bytes + markers
     }
 
     pub(super) fn check_invariants(&self, documents: &Documents) {

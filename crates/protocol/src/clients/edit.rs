@@ -11,8 +11,9 @@ use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::recovery::Recovery;
-use crate::reports::{Reports, RequestHash, Stub};
+use crate::reports::Reports;
 use crate::seals::Issuer;
+use crate::stub::{RequestHash, Stub};
 use driftline_text::Splice;
 use serde::Serialize;
 
@@ -39,12 +40,11 @@ impl Draft {
 pub fn create(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     recovery: &mut Recovery,
     identity: &str,
 ) -> Result<DocId, Rejection> {
-    let doc = documents.catalog.intern(env, identity);
-    recovery.issue(env, documents, reports, doc, Patches::default(), None).map(|_| doc)
+    let doc = documents.intern(env, identity);
+    recovery.issue(env, documents, doc, Patches::default(), None).map(|_| doc)
 }
 
 /// Unless its id is known, or it was meant for an earlier run.
@@ -73,7 +73,8 @@ pub fn save<'a>(
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
     let patches = patches_of(env, documents, doc, draft)?;
-    let (revision, ids) = issuer.into().issue(env, documents, reports, doc, patches, &id)?;
+    let (revision, ids) = issuer.into().issue(env, documents, doc, patches, &id)?;
+    reports.listen(env, documents);
 
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
     let request = request.or_else(|| is_resent.then(|| RequestHash::of_resent(&name, &id)));
@@ -102,9 +103,12 @@ fn patches_of(env: &mut Env, documents: &mut Documents, doc: DocId, draft: Draft
                 Some(base) => view.history.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
                 None => Vec::new(),
             };
-            view.awaits_patches_until = env.now;
-            let Rebased { splices, gone } = rebase(patches, &unseen, view.document.len())?;
-            Ok(Patches { splices, gone: ids_at(gone, view.history.removed_since(base.unwrap_or(current))) })
+            let rebased = rebase(patches, &unseen, view.document.len()).map(|Rebased { splices, gone }| Patches {
+                splices,
+                gone: ids_at(gone, view.history.removed_since(base.unwrap_or(current))),
+            });
+            documents.note_patched(env.now, doc);
+            rebased
         }
     }
 }

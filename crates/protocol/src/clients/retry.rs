@@ -5,7 +5,8 @@ use crate::api::{Rejection, Reply, RunId};
 use crate::change::DocId;
 use crate::documents::{Documents, renew_revisions, with_visible};
 use crate::env::Env;
-use crate::reports::{FirstTry, Reports, RequestHash, is_undone};
+use crate::reports::{FirstTry, Reports, is_undone};
+use crate::stub::RequestHash;
 use driftline_text::Document;
 use rand::Rng;
 

@@ -7,7 +7,7 @@ use super::read::look_at;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::codec::JournalReader;
-use crate::documents::{Documents, Renames, Visible};
+use crate::documents::{Documents, Renames};
 use crate::env::Env;
 use crate::store::{Kind, Store};
 use driftline_text::{Document, Id, Span};
@@ -90,7 +90,7 @@ impl Reading {
 /// None if there is a view, if the user sees something other than base and journal, or if the base is damaged.
 fn as_stored(store: &mut Store, documents: &Documents, doc: DocId) -> Option<Source> {
     let meta = &documents.catalog[doc];
-    if documents.views.get(doc).is_some() || meta.is_damaged() || documents.visible(doc) != Visible::Base {
+    if documents.views.get(doc).is_some() || meta.is_damaged() || documents.visible(doc).covers_the_base() {
         return None;
     }
     let has_base = meta.base.at > Index(0);

@@ -16,9 +16,9 @@ impl Documents {
     ///
     /// That changes no meaning, so it bypasses the store's log. A crash before the next flush undoes all of it.
     pub fn compact(&mut self, env: &mut Env, doc: DocId, mut base: Document) {
-        let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.catalog[doc].base);
+        let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.parts.catalog[doc].base);
         let mut changed = old.changed;
-        let (entries, journal) = journal::split(&mut env.store, doc, self.me, &at.cut, |change| {
+        let (entries, journal) = journal::split(&mut env.store, doc, self.parts.me, &at.cut, |change| {
             change.apply_to(&mut base);
             changed = at.index;
         });
@@ -38,13 +38,12 @@ impl Documents {
         let snapshot = self.adopt(env, doc, Cow::Owned(base), info, journal);
         env.store.rearrange(Kind::Base.slot(doc.0), snapshot);
         env.store.rearrange(Kind::Journal.slot(doc.0), entries);
-        env.store.rearrange(Kind::Metadata.slot(doc.0), self.catalog[doc].encode());
+        env.store.rearrange(Kind::Metadata.slot(doc.0), self.parts.catalog[doc].encode());
     }
 
     /// Saves a base of checkpoint `at`, and drops what it covers from the journal. The document is sound afterwards.
-    /// The caller keeps the two cuts, and sees to the view.
-    pub fn replace_base(&mut self, env: &mut Env, doc: DocId, base: &Document, at: &Checkpoint, purged: Index) {
-        let (entries, journal) = journal::split(&mut env.store, doc, self.me, &at.cut, drop);
+    pub(super) fn replace_base(&mut self, env: &mut Env, doc: DocId, base: &Document, at: &Checkpoint, purged: Index) {
+        let (entries, journal) = journal::split(&mut env.store, doc, self.parts.me, &at.cut, drop);
         if base.markers() > env.thresholds.many_markers {
             self.shed_views(env);
         }
@@ -52,17 +51,17 @@ impl Documents {
         let snapshot = self.adopt(env, doc, Cow::Borrowed(base), info, journal);
         env.store.put_large(Kind::Base.slot(doc.0), snapshot);
         env.store.put_large(Kind::Journal.slot(doc.0), entries);
-        self.catalog.save_as_sound(&mut env.store, doc);
+        self.parts.catalog.save_as_sound(&mut env.store, doc);
     }
 
     /// Adds a document that the fleet is founded with.
     pub fn found(&mut self, env: &mut Env, name: &str, base: &Document, at: Index) {
-        let doc = self.catalog.intern(env, name);
+        let doc = self.parts.catalog.intern(env, name);
         let info = BaseInfo { at, changed: at, purged: at, ..BaseInfo::default() };
         let snapshot = self.adopt(env, doc, Cow::Borrowed(base), info, Journal::default());
         env.store.rearrange(Kind::Base.slot(doc.0), snapshot);
-        self.catalog.note_edited(env, doc, env.wall);
-        self.catalog.create(&mut env.store, doc);
+        self.parts.catalog.note_edited(env, doc, env.wall);
+        self.parts.catalog.create(&mut env.store, doc);
     }
 
     /// Brings the catalog in line with a new base, and returns its snapshot.
@@ -72,7 +71,7 @@ impl Documents {
             Cow::Owned(base) if markers > env.thresholds.many_markers => base.into_snapshot_fast(),
             base => base.snapshot_fast(),
         };
-        let meta = &mut self.catalog[doc];
+        let meta = &mut self.parts.catalog[doc];
         if info.purged > meta.base.purged {
             meta.dirty_since = env.now;
         }

@@ -172,7 +172,7 @@ pub struct Catalog {
 
 impl Catalog {
     /// Lists the documents whose names can be read.
-    pub fn load(&mut self, env: &mut Env) {
+    pub(super) fn load(&mut self, env: &mut Env) {
         for doc in env.store.numbers(Kind::Metadata).into_iter().map(DocId) {
             if let Ok(Some(stored)) = env.store.try_load(Kind::Metadata.slot(doc.0)) {
                 self.list(env, doc, stored);
@@ -181,7 +181,7 @@ impl Catalog {
     }
 
     /// Lists a document that was created after a commit which damage has taken. Only its name still counts.
-    pub fn list_orphan(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
+    pub(super) fn list_orphan(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
         if self.find(&stored.name).is_none() && env.store.try_read(Kind::Metadata.slot(doc.0)) == Ok(None) {
             self.list(env, doc, StoredMetadata { base: BaseInfo::default(), is_incomplete: false, ..stored });
             self.save(&mut env.store, doc);
@@ -203,7 +203,7 @@ impl Catalog {
     }
 
     /// The number of this name, whether or not such a document exists yet.
-    pub fn intern(&mut self, env: &mut Env, name: &str) -> DocId {
+    pub(super) fn intern(&mut self, env: &mut Env, name: &str) -> DocId {
         self.find(name).unwrap_or_else(|| {
             let (name, doc) = (Arc::<str>::from(name), DocId(self.all.len() as u32));
             self.by_name.insert(name.clone(), doc);
@@ -239,7 +239,7 @@ impl Catalog {
     }
 
     /// The documents that have come to exist, or ceased to, since the last call.
-    pub fn take_come_or_gone(&mut self) -> Vec<DocId> {
+    pub(super) fn take_come_or_gone(&mut self) -> Vec<DocId> {
         std::mem::take(&mut self.come_or_gone)
     }
 
@@ -286,7 +286,7 @@ impl Catalog {
     }
 
     /// For a document whose base has just been replaced or emptied.
-    pub fn save_as_sound(&mut self, store: &mut Store, doc: DocId) {
+    pub(super) fn save_as_sound(&mut self, store: &mut Store, doc: DocId) {
         self.come_or_gone.extend((!self[doc].exists()).then_some(doc));
         self[doc].condition = Condition::Sound;
         self.save(store, doc);
@@ -308,7 +308,7 @@ impl Catalog {
     }
 
     /// From now on nobody is sent the journal as though it began before `level`, and nobody reads it by itself.
-    pub fn mark_incomplete(&mut self, store: &mut Store, doc: DocId, level: Index) {
+    pub(super) fn mark_incomplete(&mut self, store: &mut Store, doc: DocId, level: Index) {
         self.come_or_gone.extend((!self[doc].exists()).then_some(doc));
         self.once_damaged.insert(doc);
         let meta = &mut self[doc];
@@ -317,7 +317,7 @@ impl Catalog {
     }
 
     /// The caller deletes its slots.
-    pub fn mark_absent(&mut self, doc: DocId) {
+    pub(super) fn mark_absent(&mut self, doc: DocId) {
         let meta = &mut self[doc];
         assert!(meta.base.at == Index(0) && meta.journal.is_empty(), "only an empty document ceases to exist");
         meta.condition = Condition::Absent;

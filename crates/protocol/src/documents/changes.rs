@@ -5,6 +5,7 @@
 use super::journal::{self, Block};
 use super::state::Documents;
 use super::streams::Fate;
+use super::visible::Visible;
 use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::EncodedChange;
@@ -68,13 +69,13 @@ impl Documents {
         let span = change.span();
         if self.holds(doc, span) {
             Arrival::Duplicate
-        } else if change.basis < self.stability.stable() && !self.progress.newest().cut.covers(span) {
+        } else if change.basis < self.parts.stability.stable() && !self.parts.progress.newest().cut.covers(span) {
             env.counts.bump("dead on arrival");
             Arrival::Dead
         } else {
             self.append(env, doc, change);
             self.show(env, doc, change);
-            self.previews.tell_if_hiding(&mut env.effects, doc);
+            self.parts.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New
         }
     }
@@ -87,17 +88,17 @@ impl Documents {
         Patches { mut splices, gone }: Patches,
         edit_id: Option<&str>,
     ) -> Result<Authored, Rejection> {
-        let me = self.me.ok_or(Rejection::Joining)?;
+        let me = self.parts.me.ok_or(Rejection::Joining)?;
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
-        let stranded = self.shown(doc).index < self.stability.stable()
+        let stranded = self.shown(doc).index < self.parts.stability.stable()
             || self.shows_old_copy(doc) && !is_clear_of_stranded(self, env, doc, &splices, &gone)?;
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
-        if (stranded || !gone.is_empty()) && self.views.has_shed(doc) {
+        if (stranded || !gone.is_empty()) && self.parts.views.has_shed(doc) {
             // It is about to become the old copy, or the change names markers.
             self.make_view_whole(env, doc)?;
         }
-        let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
+        let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), &mut env.rng);
 
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));
@@ -105,21 +106,21 @@ impl Documents {
             doc: self.name(doc).clone(),
             change: change.clone(),
             stranded,
-            read: self.progress.read(),
+            read: self.parts.progress.read(),
             settled,
             footings: intent.inserts.iter().map(|insert| insert.footing).collect(),
         });
-        self.catalog.note_edited(env, doc, env.wall);
+        self.parts.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
         let name = self.name(doc).clone();
-        self.streams.advance(fate, &name, &change, env.now);
-        let revision = self.catalog[doc].revision;
+        self.parts.streams.advance(fate, &name, &change, env.now);
+        let revision = self.parts.catalog[doc].revision;
         if stranded {
             return Ok(Authored { revision, ids, intent, dead: Some(change) });
         }
         if self.shows_old_copy(doc) {
             env.counts.bump("live on an old copy");
-            self.stranded.push_live(&mut env.store, doc, &change);
+            self.parts.stranded.push_live(&mut env.store, doc, &change);
         }
         self.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
@@ -137,8 +138,8 @@ impl Documents {
     ) -> Result<Change, Rejection> {
         let basis = self.shown(doc).index;
         let (most_bytes, most_clock) =
-            (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
-        let document = &mut self.view(env, doc)?.document;
+            (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.parts.progress.read()));
+        let document = &mut self.view_mut(env, doc)?.document;
         let inserted_bytes: usize = splices.iter().map(|splice| splice.inserted.len()).sum();
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
             return Err(Rejection::TooLarge);
@@ -150,16 +151,21 @@ impl Documents {
         }
         env.counts.bump("edit too large");
         let document = self.visible_copy(env, doc).unwrap_or_else(|| env.store.fail(damaged(Kind::Base.slot(doc.0))));
-        self.view(env, doc)?.replace(document);
+        self.view_mut(env, doc)?.replace(document);
         Err(Rejection::TooLarge)
     }
 
     /// Journals a live change. The caller sees to the view, and tells the links.
     pub fn append(&mut self, env: &mut Env, doc: DocId, change: &Change) {
-        self.catalog.create(&mut env.store, doc);
+        self.parts.catalog.create(&mut env.store, doc);
         let [mut edits, mut entry] = std::mem::take(&mut self.buffers);
         let (record, slot) = (EncodedChange::of(change, &mut edits), Kind::Journal.slot(doc.0));
-        match journal::encode(self.catalog[doc].journal.writer_for(&env.store), &mut entry, &record, self.me) {
+        match journal::encode(
+            self.parts.catalog[doc].journal.writer_for(&env.store),
+            &mut entry,
+            &record,
+            self.parts.me,
+        ) {
             Block::Own => env.store.append(slot, &entry),
             Block::Shared => env.store.append_packed(slot, &entry),
         }
@@ -171,7 +177,7 @@ impl Documents {
     }
 
     /// At a start, takes stock of a journal as far as its first hole.
-    pub fn index_journal(&mut self, env: &mut Env, doc: DocId) -> Result<(), Damaged> {
+    pub(super) fn index_journal(&mut self, env: &mut Env, doc: DocId) -> Result<(), Damaged> {
         journal::scan_to_a_hole(&mut env.store, doc, |record| {
             record.read().iter().for_each(|change| self.index_change(env.now, doc, change, &record));
             true
@@ -179,30 +185,45 @@ impl Documents {
     }
 
     fn index_change(&mut self, now: Time, doc: DocId, change: &Change, record: &EncodedChange) {
-        let meta = &mut self.catalog[doc];
+        let meta = &mut self.parts.catalog[doc];
         if meta.is_clean() {
             meta.dirty_since = now;
         }
         meta.journal.note(change, record);
-        self.inventory.add_change(change.basis, record.span);
+        self.parts.inventory.add_change(change.basis, record.span);
     }
 
-    /// Takes these changes out of the journal. The caller sees to the inventory and the view, and must ask the store for a
-    /// flush: this journal may rest on a compaction that is not in the log.
-    pub fn strike(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
-        let (entries, journal) = journal::split(store, doc, self.me, ids, drop);
+    /// Follows the withdrawals from all documents, since one at a time would riddle the inventory with holes.
+    pub fn finish_withdrawing(&mut self, env: &mut Env, withdrawn: &Version) {
+        self.parts.inventory.remove(withdrawn);
+        // The journals are rewritten from compactions that are not in the log, so both must reach the disk together.
+        env.store.want_flush();
+        env.effects.raise(DocEvent::Retracted);
+    }
+
+    /// Strands a change that [`Documents::author`] has just made on the old copy, and handed back.
+    pub fn add_to_old_copy(&mut self, store: &mut Store, doc: DocId, change: &Change) {
+        assert!(self.shows_old_copy(doc), "a change is made on the visible copy");
+        self.parts.stranded.push(store, doc, change);
+    }
+
+    /// Takes these changes out of the journal. A flush must follow: it may rest on a compaction that is not in the log.
+    pub(super) fn strike(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+        let (entries, journal) = journal::split(store, doc, self.parts.me, ids, drop);
         store.put_entries(Kind::Journal.slot(doc.0), entries);
-        self.catalog[doc].journal = journal;
+        self.parts.catalog[doc].journal = journal;
     }
 }
 
 /// For a change that was just made on the view. Also returns the checkpoint in which its footings lie.
 fn intent_of(documents: &mut Documents, doc: DocId, change: &Change) -> (Index, Intent) {
     // An old copy may show text in its old place that a newer cut has somewhere else.
-    let of_old_copy = documents.stranded.get(doc).filter(|_| documents.shows_old_copy(doc));
-    let of_old_copy = of_old_copy.and_then(|it| documents.progress.cut(it.provenance.level));
+    let of_old_copy = match documents.visible(doc) {
+        Visible::OldCopy(stranded) => documents.progress.cut(stranded.provenance.level),
+        Visible::Base | Visible::Damaged | Visible::Preview(_) => None,
+    };
     let settled = of_old_copy.unwrap_or(documents.shown(doc)).clone();
-    let view = documents.views.get_mut(doc).expect("the change was made on it");
+    let view = documents.parts.views.get_mut(doc).expect("the change was made on it");
     if view.footings.0 != settled.index {
         view.footings = (settled.index, Footings::default());
     }

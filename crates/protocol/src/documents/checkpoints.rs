@@ -1,68 +1,102 @@
 //! What follows for the documents when the ledger, the held checkpoint or the purged one moves on.
 
 use super::catalog::Metadata;
-use super::inventory::Inventory;
-use super::progress::Progress;
+use super::replace::replace_visible;
 use super::state::Documents;
+use super::transition::Transition;
 use crate::api::Observation;
-use crate::change::Index;
+use crate::change::{DocId, Index};
 use crate::codec::JournalWriter;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
 use crate::store::Store;
+use driftline_text::Renaming;
 
 impl Documents {
     /// Takes the ledger's newest and stable checkpoints. Changes may be dead from here on, and must be withdrawn before
-    /// [`Progress::finish_reading`].
+    /// [`Documents::finish_reading`].
     pub fn begin_reading(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
-        self.me = me;
-        self.progress.begin_reading(ledger);
+        self.parts.me = me;
+        self.parts.progress.begin_reading(ledger);
         let standing = me.and_then(|me| ledger.roster().get(me)).map(|me| me.standing);
-        self.stability.read(env, &self.catalog, standing, self.progress.read(), ledger.stable().index);
+        self.parts.stability.read(
+            env,
+            &self.parts.catalog,
+            standing,
+            self.parts.progress.read(),
+            ledger.stable().index,
+        );
+        self.parts.inventory.note_cut(&ledger.newest().cut);
+    }
+
+    /// Takes in the ledger's newer renamings, and returns them for the stranded changes to follow.
+    pub fn read_renames(&mut self, ledger: &Ledger) -> Vec<Renaming> {
+        self.parts.renames.read(ledger)
+    }
+
+    /// All that the ledger had killed by `read` is withdrawn. This peer was last `admitted` there.
+    pub fn finish_reading(&mut self, store: &mut Store, read: Index, admitted: Index) {
+        self.parts.progress.finish_reading(store, read, admitted);
+        self.parts.stranded.disturb_all();
+    }
+
+    /// A crewmate takes this checkpoint for `stable`. Returns whether the ledger must be read again.
+    pub fn agree_with_crewmate(&mut self, env: &mut Env, stable: Index) -> bool {
+        self.parts.stability.agree_with_crewmate(env, stable)
+    }
+
+    /// This peer has been confirmed, and so has had the fleet's documents at least once.
+    pub fn note_caught_up(&mut self, store: &mut Store) {
+        self.parts.progress.note_caught_up(store);
+    }
+
+    /// A neighbour has sent all that checkpoint `at` has of this whole document, which so needs no base to hold it.
+    pub fn raise_level(&mut self, env: &mut Env, doc: DocId, at: &Checkpoint) {
+        let (level, progress) = (self.level(doc).index, &mut self.parts.progress);
+        if level < at.index && at.index <= progress.newest().index && progress.write_offs(level, at.index).is_empty() {
+            env.counts.bump("level raised without a base");
+            progress.keep_cut(&mut env.store, at);
+            self.parts.catalog[doc].told_level = at.index;
+            self.parts.stranded.disturb(doc);
+        }
     }
 
     /// Every document now holds this checkpoint.
     pub fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
-        self.inventory.add_held(&checkpoint.cut);
+        self.parts.inventory.add_held(&checkpoint.cut);
         env.effects.observe(|| Observation::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
         let held = checkpoint.index;
-        self.progress.set_held(&mut env.store, checkpoint);
+        self.parts.progress.set_held(&mut env.store, checkpoint);
 
         // A document's own base and journal can catch up with its preview.
-        let overtaken = self.previews.iter().filter(|(_, preview)| preview.at.index <= held);
+        let overtaken = self.parts.previews.iter().filter(|(_, preview)| preview.at.index <= held);
         for doc in Vec::from_iter(overtaken.map(|(doc, _)| doc)) {
-            self.previews.remove(&mut env.store, doc);
-            self.rebuild_view(env, doc);
-            self.observe_growth(env, doc);
+            replace_visible(env, self, doc, Transition::OvertakePreview, |env, it| {
+                it.parts.previews.remove(&mut env.store, doc)
+            });
         }
-        self.demand.cool();
+        self.parts.demand.cool();
         // Start new coding contexts: a journal's entries refer back to earlier ones to save bytes, and may do so only
         // among changes with the same basis.
-        self.catalog.all.iter_mut().for_each(|meta| meta.journal.writer = JournalWriter::default());
+        self.parts.catalog.all.iter_mut().for_each(|meta| meta.journal.writer = JournalWriter::default());
         self.forget_unused_cuts(&mut env.store);
-        self.stranded.disturb_all();
+        self.parts.stranded.disturb_all();
     }
 
     /// From now on the markers of this checkpoint may go, from any copy.
     pub fn allow_purge(&mut self, store: &mut Store, stable: Checkpoint) {
-        self.progress.set_purged(store, stable);
+        self.parts.progress.set_purged(store, stable);
         self.forget_unused_cuts(store);
     }
 
-    /// At a start, before any journal is indexed. See [`Progress::forget`].
-    pub fn forget_progress(&mut self, store: &mut Store) {
-        Progress::forget(store);
-        (self.progress, self.inventory) = (Progress::load(store), Inventory::default());
-    }
-
     fn forget_unused_cuts(&mut self, store: &mut Store) {
-        let (held, purged) = (self.progress.held().index, self.progress.purged().index);
+        let (held, purged) = (self.parts.progress.held().index, self.parts.progress.purged().index);
         let is_in_use = |index: Index| {
             let is_ahead = |meta: &Metadata| index > held && [meta.base.at, meta.told_level].contains(&index);
-            (index > purged && self.catalog.iter().any(|(_, meta)| is_ahead(meta) || meta.base.purged == index))
-                || self.stranded.iter().any(|stranded| stranded.provenance.level == index)
+            (index > purged && self.parts.catalog.iter().any(|(_, meta)| is_ahead(meta) || meta.base.purged == index))
+                || self.parts.stranded.iter().any(|stranded| stranded.provenance.level == index)
         };
-        self.progress.retain_cuts(store, is_in_use);
+        self.parts.progress.retain_cuts(store, is_in_use);
     }
 }

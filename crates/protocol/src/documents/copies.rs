@@ -1,9 +1,10 @@
 //! Loading a document from the store. This is where a damaged base is noticed, and each `None` here means that.
 
 use super::catalog::Condition;
-use super::state::{Documents, Visible};
+use super::state::Documents;
 use super::stranded::Fidelity;
 use super::view::View;
+use super::visible::Visible;
 use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
 use crate::env::Env;
@@ -23,16 +24,16 @@ const TRIM_CREDIT: Duration = Duration::from_secs(300);
 impl Documents {
     /// What this peer's user sees.
     pub fn visible_copy(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        if self.shows_old_copy(doc) {
-            self.stranded[doc].is_fit_to_show(env).then(|| stranded::old_copy(&mut env.store, doc))
-        } else {
-            self.fleet_copy(env, doc)
+        match self.visible(doc) {
+            Visible::OldCopy(stranded) => stranded.is_fit_to_show(env).then(|| stranded::old_copy(&mut env.store, doc)),
+            // A base that failed its checksum is tried again.
+            Visible::Base | Visible::Damaged | Visible::Preview(_) => self.fleet_copy(env, doc),
         }
     }
 
     /// What the rest of the fleet sees, as far as it has come here: base or preview, with the journal.
     pub fn fleet_copy(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        let base = match self.previews.get(doc) {
+        let base = match self.parts.previews.get(doc) {
             Some(_) => preview::load(&mut env.store, doc),
             None => self.load_base(env, doc)?,
         };
@@ -48,16 +49,16 @@ impl Documents {
         });
         let mut copies = vec![fleets];
         let mut hidden = Vec::new();
-        if let Some(preview) = self.previews.get(doc) {
+        if let Some(preview) = self.parts.previews.get(doc) {
             journal::for_each(&mut env.store, doc, |span| preview.hidden.touches(span), |change| hidden.push(change));
         }
         let mut left_out = Vec::new();
-        if let Some(it) = self.stranded.get(doc) {
+        if let Some(it) = self.parts.stranded.get(doc) {
             if it.provenance.fidelity != Fidelity::Missing {
                 copies.insert(usize::from(!self.shows_old_copy(doc)), stranded::old_copy(&mut env.store, doc));
             }
             left_out = stranded::changes(&mut env.store, doc);
-            left_out.retain(|change| !it.shows(&self.progress, change.span()));
+            left_out.retain(|change| !it.shows(&self.parts.progress, change.span()));
         }
         for changes in [hidden, left_out].iter().filter(|changes| !changes.is_empty()) {
             let mut copy = Document::new();
@@ -79,12 +80,12 @@ impl Documents {
 
     /// Applies the journal to the document's preview, if it has one, and notes what that hides. Or else to its base.
     pub(super) fn with_journal(&mut self, env: &mut Env, doc: DocId, mut document: Document) -> Document {
-        if let Some(preview) = self.previews.get_mut(doc) {
+        if let Some(preview) = self.parts.previews.get_mut(doc) {
             preview.hidden = preview::apply_journal(&mut env.store, doc, &mut document, &preview.at);
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));
-        let (meta, purge) = (&self.catalog[doc], self.purge_level(doc));
+        let (meta, purge) = (&self.parts.catalog[doc], self.purge_level(doc));
         if meta.base.purged < purge.index && !meta.is_clean() {
             document.purge(&purge.cut);
         }
@@ -93,12 +94,16 @@ impl Documents {
 
     /// Without the journal.
     pub fn load_base(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        if self.catalog[doc].condition() == Condition::Incomplete { None } else { self.load_base_as_it_is(env, doc) }
+        if self.parts.catalog[doc].condition() == Condition::Incomplete {
+            None
+        } else {
+            self.load_base_as_it_is(env, doc)
+        }
     }
 
     /// Even if the document is incomplete.
     pub fn load_base_as_it_is(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        if self.catalog[doc].base.at == Index(0) {
+        if self.parts.catalog[doc].base.at == Index(0) {
             return Some(Document::new());
         }
         self.read_base(env, doc, |bytes| Document::from_own_snapshot(bytes).ok())
@@ -111,41 +116,41 @@ impl Documents {
         }
         let base = env.store.try_read(Kind::Base.slot(doc.0)).ok().flatten().and_then(read);
         if base.is_none() {
-            self.catalog.mark_damaged(env, doc);
+            self.parts.catalog.mark_damaged(env, doc);
         }
         base
     }
 
     /// Comes before the loading of any large base, so that only one large document is ever whole in memory.
     pub fn shed_views(&mut self, env: &mut Env) {
-        self.views.docs().into_iter().for_each(|doc| self.shed_view(env, doc));
+        self.parts.views.docs().into_iter().for_each(|doc| self.shed_view(env, doc));
     }
 
     /// Does nothing unless the view has many markers.
-    pub fn shed_view(&mut self, env: &mut Env, doc: DocId) {
+    pub(super) fn shed_view(&mut self, env: &mut Env, doc: DocId) {
         // Peers delete the same lines of a hidden document, and each such change would have its view built again.
-        if self.views.get(doc).is_some_and(|view| view.is_hidden) {
+        if self.parts.views.get(doc).is_some_and(|view| view.is_hidden) {
             return;
         }
-        let Some(view) = self.views.get(doc) else { return };
+        let Some(view) = self.parts.views.get(doc) else { return };
         let before = view.document.markers();
         let thrift = if view.has_shed() && view.watchers == 0 { IDLE_THRIFT } else { 1 };
-        if before <= view.shed.left + env.thresholds.many_markers / thrift || self.visible(doc) != Visible::Base {
+        if before <= view.shed.left + env.thresholds.many_markers / thrift || self.visible(doc).covers_the_base() {
             return;
         }
         let thin = view.document.thinned(&Default::default(), &self.level(doc).cut);
-        self.views.get_mut(doc).expect("it was there above").shed_to(thin);
+        self.parts.views.get_mut(doc).expect("it was there above").shed_to(thin);
         env.counts.bump("view shed its markers");
     }
 
     /// Ends each poll, and keeps every view within a multiple of its text, however far cleanup lags.
     pub fn trim_views(&mut self, env: &mut Env) {
-        self.reorderings.at_start_of_poll.clear();
+        self.parts.reorderings.at_start_of_poll.clear();
         let is_due = |view: &View| {
             !view.shed.is_weighed && view.document.markers() > view.shed.left + view.document.live_bytes() as u64 / 256
         };
-        for doc in Vec::from_iter(self.views.iter().filter(|(_, view)| is_due(view)).map(|(doc, _)| doc)) {
-            if self.views.trims_paid <= env.now + TRIM_CREDIT {
+        for doc in Vec::from_iter(self.parts.views.iter().filter(|(_, view)| is_due(view)).map(|(doc, _)| doc)) {
+            if self.parts.views.trims_paid <= env.now + TRIM_CREDIT {
                 self.trim_view(env, doc);
             }
         }
@@ -153,9 +158,9 @@ impl Documents {
 
     fn trim_view(&mut self, env: &mut Env, doc: DocId) {
         // Neither of these could be made whole again.
-        let must_stay = self.shows_old_copy(doc) || self.catalog[doc].is_damaged();
+        let must_stay = self.shows_old_copy(doc) || self.parts.catalog[doc].is_damaged();
         let (settled, none) = (self.shown(doc).cut.clone(), Version::default());
-        let view = self.views.get_mut(doc).expect("it is due");
+        let view = self.parts.views.get_mut(doc).expect("it is due");
         view.shed.is_weighed = true;
         let (heap, room) = (view.heap_bytes(), env.thresholds.view_bytes + 3 * view.document.live_bytes());
         if heap <= room || must_stay {
@@ -169,7 +174,7 @@ impl Documents {
             env.counts.bump("view trimmed of every marker");
         }
         view.shed_to(thin);
-        self.views.trims_paid = self.views.trims_paid.max(env.now) + TRIM_COST * (heap >> 10) as u32;
+        self.parts.views.trims_paid = self.parts.views.trims_paid.max(env.now) + TRIM_COST * (heap >> 10) as u32;
         env.counts.bump("view trimmed");
     }
 }

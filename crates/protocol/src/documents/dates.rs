@@ -15,7 +15,7 @@ const DATES_PER_SLOT: usize = 16;
 
 impl Catalog {
     /// The document has an edit that was made `at` that time.
-    pub fn note_edited(&mut self, env: &mut Env, doc: DocId, at: Wall) {
+    pub(super) fn note_edited(&mut self, env: &mut Env, doc: DocId, at: Wall) {
         let meta = &mut self[doc];
         // A date in the future is from before the clock was put right.
         meta.edited = meta.edited.min(env.wall).max(at);
@@ -28,7 +28,7 @@ impl Catalog {
     }
 
     /// Before a clean stop.
-    pub fn save_dates(&mut self, store: &mut Store) {
+    pub(super) fn save_dates(&mut self, store: &mut Store) {
         for slot in 0..self.all.len().div_ceil(DATES_PER_SLOT) {
             if self.dated_in(slot).any(|meta| meta.edited != meta.edited_on_disk) {
                 self.save_dates_in(store, slot);
@@ -37,7 +37,7 @@ impl Catalog {
     }
 
     /// At a start, once the documents are listed. A damaged slot is dropped.
-    pub fn load_dates(&mut self, store: &mut Store) {
+    pub(super) fn load_dates(&mut self, store: &mut Store) {
         for number in store.numbers(Kind::Dates) {
             let slot = Kind::Dates.slot(number);
             let dates: Option<Vec<Wall>> = store.try_load(slot).inspect_err(|_| store.delete(slot)).ok().flatten();
@@ -48,7 +48,7 @@ impl Catalog {
     }
 
     /// Writes one slot of dates afresh.
-    pub fn save_dates_in(&mut self, store: &mut Store, slot: usize) {
+    pub(super) fn save_dates_in(&mut self, store: &mut Store, slot: usize) {
         self.dated_in(slot).for_each(|meta| meta.edited_on_disk = meta.edited);
         // The number of an absent document may be another's after a restart.
         let dates = self.dated_in(slot).map(|meta| if meta.exists() { meta.edited } else { Wall::default() });

@@ -5,10 +5,12 @@ use super::history::History;
 use super::preview;
 use super::state::Documents;
 use super::view::{TIME_TO_PATCH, View, ViewState};
+use super::visible::Visible;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::env::Env;
 use crate::naming::is_hidden;
+use crate::time::Time;
 use driftline_text::{Document, Span, Splice, for_each_removed_by};
 use rand::Rng;
 use smallvec::SmallVec;
@@ -16,15 +18,15 @@ use smallvec::SmallVec;
 /// Gives every document a revision that no client has, and tells those who watch. No earlier one is a base from now on.
 pub fn renew_revisions(env: &mut Env, documents: &mut Documents, seed: u64) {
     for doc in Vec::from_iter(documents.catalog.iter().map(|(doc, _)| doc)) {
-        let meta = &mut documents.catalog[doc];
+        let meta = &mut documents.parts.catalog[doc];
         let (old, new) = (meta.revision, Revision((env.rng.random::<u64>() ^ seed) >> 1));
         meta.revision = new;
-        if let Some(view) = documents.views.get_mut(doc) {
+        if let Some(view) = documents.parts.views.get_mut(doc) {
             view.history = History::starting_at(new);
         }
         documents.announce(env, doc, Vec::new(), None, None);
         // The text is the same, so the next listing need not load it.
-        let meta = &mut documents.catalog[doc];
+        let meta = &mut documents.parts.catalog[doc];
         meta.measured =
             meta.measured.filter(|it| it.revision == old).map(|it| Measurement { revision: meta.revision, ..it });
     }
@@ -56,59 +58,78 @@ pub fn with_visible<T>(
 /// Whether a read would include all that was saved under these ids.
 pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
-    if documents.shows_old_copy(doc) {
-        return documents.stranded[doc].shows(&documents.progress, ids);
+    match documents.visible(doc) {
+        Visible::Base => documents.holds_all(doc, ids),
+        Visible::Damaged => false,
+        Visible::Preview(preview) => {
+            documents.holds_all(doc, ids) && !preview.hidden.touches(ids) && !documents.catalog[doc].is_damaged()
+        }
+        Visible::OldCopy(stranded) => stranded.shows(&documents.progress, ids),
     }
-    documents.holds_all(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }
 
 impl Documents {
     /// Builds it if need be, which may evict others.
-    pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
-        if self.views.get(doc).is_none() {
+    pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&View, Rejection> {
+        self.view_mut(env, doc).map(|view| &*view)
+    }
+
+    pub(super) fn view_mut(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
+        if self.parts.views.get(doc).is_none() {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
-            let mut view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
+            let mut view = View::new(document, self.parts.catalog[doc].revision, self.purge_level(doc).index, env.now);
             view.is_hidden = is_hidden(self.name(doc));
             if view.is_hidden {
-                self.views.make_room_for_hidden(view.weight);
+                self.parts.views.make_room_for_hidden(view.weight);
             } else {
                 // One that is about to shed most of its weight need not crowd out the rest.
-                self.views
+                self.parts
+                    .views
                     .make_room_for(env.now, if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
             }
-            self.views.insert(doc, Box::new(view));
-            self.views.review_later(env.now);
+            self.parts.views.insert(doc, Box::new(view));
+            self.parts.views.review_later(env.now);
         }
-        let view = self.views.get_mut(doc).expect("built above");
+        let view = self.parts.views.get_mut(doc).expect("built above");
         view.used = env.now;
         if view.state == ViewState::Frozen { Err(Rejection::Damaged) } else { Ok(view) }
     }
 
     /// The view, for a client that may come back with patches to this revision.
-    pub fn view_to_read(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
-        let view = self.view(env, doc)?;
+    pub fn view_to_read(&mut self, env: &mut Env, doc: DocId) -> Result<&View, Rejection> {
+        let view = self.view_mut(env, doc)?;
         view.awaits_patches_until = env.now + TIME_TO_PATCH;
         Ok(view)
     }
 
+    /// The patches that the document's view was kept for have come.
+    pub fn note_patched(&mut self, now: Time, doc: DocId) {
+        self.parts.views.get_mut(doc).expect("it was just used").awaits_patches_until = now;
+    }
+
+    /// Starts one watch of a view that was just used.
+    pub fn watch(&mut self, doc: DocId) {
+        self.parts.views.get_mut(doc).expect("it was just used").watchers += 1;
+    }
+
     /// Ends one watch. Returns whether there was any.
     pub fn unwatch(&mut self, env: &mut Env, doc: DocId) -> bool {
-        let Some(view) = self.views.get_mut(doc).filter(|view| view.watchers > 0) else { return false };
+        let Some(view) = self.parts.views.get_mut(doc).filter(|view| view.watchers > 0) else { return false };
         view.watchers -= 1;
         self.shed_view(env, doc);
-        self.views.make_room_for(env.now, 0);
-        self.views.review_later(env.now);
+        self.parts.views.make_room_for(env.now, 0);
+        self.parts.views.review_later(env.now);
         true
     }
 
     /// Puts a change that was just journalled before the user.
     pub(super) fn show(&mut self, env: &mut Env, doc: DocId, change: &Change) {
-        self.stranded.disturb(doc);
+        self.parts.stranded.disturb(doc);
         if self.shows_old_copy(doc) {
             return;
         }
         let mut splices = Vec::new();
-        match (self.views.get_mut(doc), self.previews.get_mut(doc)) {
+        match (self.parts.views.get_mut(doc), self.parts.previews.get_mut(doc)) {
             (Some(view), _) if view.state == ViewState::Frozen => {}
             (Some(view), None) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
             (Some(view), None) => {
@@ -133,9 +154,10 @@ impl Documents {
             }
             (None, _) => {}
         }
-        let (from, deleted) = (self.catalog[doc].revision, splices.iter().map(|it| it.deleted as u64).sum::<u64>());
+        let (from, deleted) =
+            (self.parts.catalog[doc].revision, splices.iter().map(|it| it.deleted as u64).sum::<u64>());
         self.announce(env, doc, splices, Some(change.span()), None);
-        if let Some(view) = self.views.get_mut(doc).filter(|_| deleted > 0) {
+        if let Some(view) = self.parts.views.get_mut(doc).filter(|_| deleted > 0) {
             let mut removed = SmallVec::<[Span; 2]>::new();
             change.edits.iter().for_each(|edit| for_each_removed_by(&mut view.document, edit, |ids| removed.push(ids)));
             // They differ only if the view was built again on the way.
@@ -147,17 +169,17 @@ impl Documents {
     }
 
     fn show_on_shed_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
-        let (mut splices, view) = (Vec::new(), self.views.get_mut(doc).expect("it has shed"));
+        let (mut splices, view) = (Vec::new(), self.parts.views.get_mut(doc).expect("it has shed"));
         for edit in &change.edits {
             if view.document.has_names_of(edit) {
                 let _garbage = view.document.apply_reporting(edit, &mut splices);
                 continue;
             }
             if view.is_idle(env.now) {
-                self.views.evict(doc);
+                self.parts.views.evict(doc);
             } else if let Ok(rest) = self.make_view_whole(env, doc) {
                 splices.extend(rest);
-            } else if let Some(view) = self.views.get_mut(doc) {
+            } else if let Some(view) = self.parts.views.get_mut(doc) {
                 view.state = ViewState::Frozen;
             }
             break;
@@ -166,45 +188,42 @@ impl Documents {
     }
 
     /// Builds a view that has shed its markers again, from base and journal. Returns what that does to its text.
-    pub fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<Vec<Splice>, Rejection> {
+    pub(super) fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<Vec<Splice>, Rejection> {
         let whole = self.fleet_copy(env, doc).ok_or(Rejection::Damaged)?;
         env.counts.bump("view made whole");
-        Ok(self.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
+        Ok(self.parts.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
     }
 
-    /// For a change to the visible copy that cannot reorder it. Any other takes [`replace_visible`](super::replace_visible).
-    pub fn rebuild_view(&mut self, env: &mut Env, doc: DocId) {
-        self.replace_view(env, doc, None);
-    }
-
+    /// The last step of [`replace_visible`](super::replace_visible). Without a `newer_base` it loads the visible copy.
     pub(super) fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
         // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.
         // Any other replacement may have withdrawn, moved or hidden some.
-        let was_frozen = self.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);
-        let write_offs = self.progress.write_offs(self.progress.held().index, self.progress.newest().index);
+        let was_frozen = self.parts.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);
+        let write_offs =
+            self.parts.progress.write_offs(self.parts.progress.held().index, self.parts.progress.newest().index);
         let may_reorder = newer_base.is_none() || was_frozen || !write_offs.is_empty();
-        let is_preview = self.previews.get(doc).is_some();
-        let (mut splices, from) = (Vec::new(), self.catalog[doc].revision);
-        if self.views.get(doc).is_some_and(|view| view.has_shed() && view.is_idle(env.now)) {
-            self.views.evict(doc);
+        let is_preview = self.parts.previews.get(doc).is_some();
+        let (mut splices, from) = (Vec::new(), self.parts.catalog[doc].revision);
+        if self.parts.views.get(doc).is_some_and(|view| view.has_shed() && view.is_idle(env.now)) {
+            self.parts.views.evict(doc);
         }
         // The markers may differ though the text, and so the revision, does not.
-        self.catalog[doc].measured = None;
-        if let Some(mut view) = self.views.take(doc) {
+        self.parts.catalog[doc].measured = None;
+        if let Some(mut view) = self.parts.views.take(doc) {
             let document = match newer_base {
                 Some(base) => Some(self.with_journal(env, doc, base)),
                 None => self.visible_copy(env, doc),
             };
             let Some(document) = document else {
                 view.state = ViewState::Frozen;
-                return self.views.insert(doc, view);
+                return self.parts.views.insert(doc, view);
             };
             if may_reorder && !document.reordered(&view.document).is_empty() {
                 // Splices cannot say which of two passages has moved.
                 view.history.forget_through(from);
             }
             splices = view.replace(document);
-            self.views.insert(doc, view);
+            self.parts.views.insert(doc, view);
             self.shed_view(env, doc);
             if splices.is_empty() {
                 return;
@@ -214,7 +233,7 @@ impl Documents {
             self.with_journal(env, doc, preview);
         }
         self.announce(env, doc, splices, None, None);
-        if let Some(view) = self.views.get_mut(doc).filter(|_| may_reorder || is_preview) {
+        if let Some(view) = self.parts.views.get_mut(doc).filter(|_| may_reorder || is_preview) {
             view.history.mark_displacing(from);
         }
     }
@@ -228,16 +247,16 @@ impl Documents {
         ids: Option<Span>,
         edit_id: Option<&str>,
     ) {
-        let meta = &mut self.catalog[doc];
+        let meta = &mut self.parts.catalog[doc];
         let from = meta.revision;
         meta.revision.0 += 1;
-        let Some(view) = self.views.get_mut(doc) else { return };
+        let Some(view) = self.parts.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
         (view.changed, view.shed.is_weighed) = (env.now, false);
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
-            let runs = self.renames.original_runs(view.document.runs_added_by(&splices));
-            let ids = ids.map(|ids| self.renames.original(ids));
+            let runs = self.parts.renames.original_runs(view.document.runs_added_by(&splices));
+            let ids = ids.map(|ids| self.parts.renames.original(ids));
             env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
     }

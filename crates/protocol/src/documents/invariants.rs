@@ -1,8 +1,8 @@
 //! What must be true of the documents between any two polls.
 
-use super::state::Documents;
+use super::state::Parts;
 
-impl Documents {
+impl Parts {
     /// Panics if its parts contradict each other. It is slow, and reads no disk.
     pub fn check_invariants(&self) {
         self.catalog.check_invariants();

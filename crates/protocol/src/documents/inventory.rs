@@ -22,7 +22,7 @@ impl Inventory {
     }
 
     /// The ledger has this cut, so the changes in it can no longer die.
-    pub fn note_cut(&mut self, cut: &Version) {
+    pub(super) fn note_cut(&mut self, cut: &Version) {
         self.uncut.retain_mut(|(_, ids)| {
             *ids = ids.without(cut);
             !ids.is_empty()
@@ -30,7 +30,7 @@ impl Inventory {
     }
 
     /// These changes have been taken out of their journals.
-    pub fn remove(&mut self, ids: &Version) {
+    pub(super) fn remove(&mut self, ids: &Version) {
         self.have = self.have.without(ids);
         self.uncut.iter_mut().for_each(|(_, uncut)| *uncut = uncut.without(ids));
     }

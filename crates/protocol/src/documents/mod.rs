@@ -21,9 +21,17 @@
 //! | `reorderings` | Notices that text which was shown has changed its order |
 //! | `demand` | Which documents to fetch and send first |
 //!
-//! [`Documents`] is those together. What needs several of them is in `state` (questions), `copies` (loading),
-//! `display` (views), `replace` (another visible copy), `changes` (journalling), `base` (compacting) and `checkpoints`,
-//! each using only those before it.
+//! [`Documents`] owns them, and lends them to other modules for reading only. What needs several of them is in these files,
+//! each of which uses only those before it:
+//!
+//! | File | Has |
+//! |---|---|
+//! | `state`, `visible` | Questions, such as which copy a user sees |
+//! | `notes` | What others may write down, since it changes no text |
+//! | `copies`, `display`, `upkeep` | Loading a copy, keeping its view in step, and evicting or purging that |
+//! | `changes`, `base` | Journalling and compacting |
+//! | `transition`, `replace`, `replacements` | The ways in which one copy takes another's place, the one function that does it, and its uses |
+//! | `checkpoints`, `loading` | Following the ledger, and the steps of a start |
 
 mod base;
 mod catalog;
@@ -38,27 +46,39 @@ mod history;
 mod invariants;
 mod inventory;
 pub mod journal;
+mod loading;
+mod notes;
 pub mod preview;
 mod progress;
 mod renames;
 mod reorderings;
 mod replace;
+mod replacements;
 mod samples;
 mod stability;
 mod state;
 pub mod stranded;
 mod streams;
+mod transition;
+mod upkeep;
 mod view;
+mod visible;
 
-pub use catalog::{BaseInfo, Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
+pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
 pub use display::{look_at, renew_revisions, shows, with_visible};
 pub use history::Shift;
+pub use loading::Loading;
 pub use progress::Progress;
 pub use renames::Renames;
 pub use reorderings::Reorderings;
-pub use replace::{replace_ground, replace_visible};
+pub use replace::{Replacing, replace_visible};
+pub use replacements::{
+    do_without_base, drop_closed, drop_written_off, erase_if_unwritten, put_base, put_preview, release_old_copy,
+};
 pub use samples::Sample;
-pub use state::{Documents, Visible};
+pub use state::Documents;
+pub use transition::Transition;
+pub use upkeep::{purge_view, review_views};
 pub use view::VIEW_IDLE_AFTER;

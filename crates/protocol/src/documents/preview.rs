@@ -32,14 +32,14 @@ pub struct Previews(BTreeMap<DocId, Preview>);
 
 impl Previews {
     /// At a start. One that is damaged is dropped, and the journal may rest on it.
-    pub fn load(&mut self, store: &mut Store, doc: DocId) -> Result<(), Damaged> {
+    pub(super) fn load(&mut self, store: &mut Store, doc: DocId) -> Result<(), Damaged> {
         let stored = store.try_load(Kind::Preview.slot(doc.0)).inspect_err(|_| self.remove(store, doc))?;
         stored.into_iter().for_each(|(at, since)| self.insert(doc, at, since));
         Ok(())
     }
 
     /// In place of any earlier one.
-    pub fn save(&mut self, store: &mut Store, doc: DocId, text: &Document, at: &Checkpoint, since: Index) {
+    pub(super) fn save(&mut self, store: &mut Store, doc: DocId, text: &Document, at: &Checkpoint, since: Index) {
         let since = self.get(doc).map_or(since, |earlier| earlier.since.max(since));
         store.save(Kind::Preview.slot(doc.0), &(at, since, text.snapshot_fast()));
         self.insert(doc, at.clone(), since);
@@ -50,13 +50,13 @@ impl Previews {
     }
 
     /// From memory and from the store.
-    pub fn remove(&mut self, store: &mut Store, doc: DocId) {
+    pub(super) fn remove(&mut self, store: &mut Store, doc: DocId) {
         self.0.remove(&doc);
         store.delete(Kind::Preview.slot(doc.0));
     }
 
     /// For a document whose base has reached this checkpoint. Only a newer preview stays.
-    pub fn remove_up_to(&mut self, store: &mut Store, doc: DocId, checkpoint: Index) {
+    pub(super) fn remove_up_to(&mut self, store: &mut Store, doc: DocId, checkpoint: Index) {
         if self.at(doc).is_some_and(|at| at.index <= checkpoint) {
             self.remove(store, doc);
         }
@@ -97,7 +97,7 @@ impl Previews {
     }
 
     /// Has the parent send this preview's markers now. Does nothing if there is no preview.
-    pub fn hurry(&mut self, effects: &mut Effects, doc: DocId) {
+    pub(super) fn hurry(&mut self, effects: &mut Effects, doc: DocId) {
         if let Some(preview) = self.get_mut(doc).filter(|preview| !preview.is_urgent) {
             preview.is_urgent = true;
             effects.raise(DocEvent::NeedsMarkers(doc));
@@ -105,7 +105,7 @@ impl Previews {
     }
 
     /// One hidden change soon hides all that follow, so a newer preview is worth asking for.
-    pub fn tell_if_hiding(&mut self, effects: &mut Effects, doc: DocId) {
+    pub(super) fn tell_if_hiding(&mut self, effects: &mut Effects, doc: DocId) {
         if let Some(preview) = self.get_mut(doc).filter(|preview| !preview.has_told && !preview.hidden.is_empty()) {
             preview.has_told = true;
             effects.raise(DocEvent::Hiding(doc));

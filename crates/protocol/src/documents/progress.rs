@@ -108,7 +108,7 @@ impl Progress {
     }
 
     /// See [`Progress::has_caught_up`].
-    pub fn note_caught_up(&mut self, store: &mut Store) {
+    pub(super) fn note_caught_up(&mut self, store: &mut Store) {
         if !self.has_caught_up() {
             self.has_caught_up = true;
             store.save(CAUGHT_UP, &true);
@@ -131,7 +131,7 @@ impl Progress {
     }
 
     /// Every part of the peer has heeded the ledger up to `read`, where its newest admission is `admitted`.
-    pub fn finish_reading(&mut self, store: &mut Store, read: Index, admitted: Index) {
+    pub(super) fn finish_reading(&mut self, store: &mut Store, read: Index, admitted: Index) {
         let now = (read, admitted.max(self.admitted));
         if (self.read, self.admitted) != now {
             (self.read, self.admitted) = now;
@@ -156,14 +156,14 @@ impl Progress {
     }
 
     /// Keeps the checkpoint of a base that comes ahead of the other documents.
-    pub fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
+    pub(super) fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
         if checkpoint.index > self.purged.index {
             self.keep_cut_of_old_copy(store, checkpoint);
         }
     }
 
     /// The same, however old it is.
-    pub fn keep_cut_of_old_copy(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
+    pub(super) fn keep_cut_of_old_copy(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
         if self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
             store.save(Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
         }

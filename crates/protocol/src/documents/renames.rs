@@ -19,7 +19,7 @@ pub struct Renames {
 
 impl Renames {
     /// Takes in the ledger's newer renamings, and returns them. After a start they are all new.
-    pub fn read(&mut self, ledger: &Ledger) -> Vec<Renaming> {
+    pub(super) fn read(&mut self, ledger: &Ledger) -> Vec<Renaming> {
         let read = std::mem::replace(&mut self.read, ledger.index());
         let new = Vec::from_iter(ledger.claims_after(read).filter_map(|(_, claim)| claim.renaming()));
         self.all.extend(new.iter().map(|renaming| (renaming.clone(), renaming.inverse())));

@@ -55,7 +55,7 @@ impl Reorderings {
     }
 
     /// Damage has left nothing to compare the order of this document with, or of any.
-    pub fn note_guess(&mut self, env: &mut Env, doc: Option<&str>) {
+    pub(super) fn note_guess(&mut self, env: &mut Env, doc: Option<&str>) {
         self.note(env, doc, None);
     }
 

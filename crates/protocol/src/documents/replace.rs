@@ -6,27 +6,82 @@
 use super::display::with_visible;
 use super::reorderings::Reorderings;
 use super::state::Documents;
+use super::transition::{Copies, Effect, Transition};
 use crate::api::SwappedPassage;
-use crate::change::{DocId, Index};
+use crate::change::DocId;
 use crate::env::Env;
 use crate::naming::is_hidden;
 use driftline_text::{Document, Span, Swapped, Version, swapped};
+use std::ops::{Deref, DerefMut};
 
 /// How many characters of each end of a long passage its notice has.
 const EXCERPT_END: usize = 60;
 
-/// Lets `replace` change what the store has of the document, as for a withdrawal, a refresh, a merge, a re-issue, a repair
-/// or a write-off. Then it shows the result, and records what has changed sides.
+/// The [`Documents`], with leave to change which copies one of them has. Only [`replace_visible`] gives that.
+pub struct Replacing<'a> {
+    documents: &'a mut Documents,
+    doc: DocId,
+    /// A base or preview that was just stored and is the visible copy, so that it need not be loaded again.
+    pub(super) at_hand: Option<Document>,
+}
+
+impl Replacing<'_> {
+    /// The document whose copies may change.
+    pub fn doc(&self) -> DocId {
+        self.doc
+    }
+}
+
+impl Deref for Replacing<'_> {
+    type Target = Documents;
+
+    fn deref(&self) -> &Documents {
+        self.documents
+    }
+}
+
+impl DerefMut for Replacing<'_> {
+    fn deref_mut(&mut self) -> &mut Documents {
+        self.documents
+    }
+}
+
+/// Lets `replace` change the copies that the store has of a document. Then it shows the result, and records what has changed
+/// sides.
+///
+/// Panics if `replace` does what this `transition` may not.
 pub fn replace_visible(
     env: &mut Env,
     documents: &mut Documents,
     doc: DocId,
-    replace: impl FnOnce(&mut Env, &mut Documents),
+    transition: Transition,
+    replace: impl FnOnce(&mut Env, &mut Replacing),
 ) {
-    let earlier = with_visible(env, documents, doc, first_ids);
-    replace(env, documents);
-    documents.rebuild_view(env, doc);
-    documents.observe_growth(env, doc);
+    let (effect, from) = (transition.effect(documents, doc), Copies::of(documents, doc));
+    let earlier = (effect == Effect::MayReorder).then(|| with_visible(env, documents, doc, first_ids));
+
+    let mut replacing = Replacing { documents, doc, at_hand: None };
+    replace(env, &mut replacing);
+    let (at_hand, to) = (replacing.at_hand, Copies::of(documents, doc));
+    assert!(transition.allows(from, to), "{transition:?} has led from {from:?} to {to:?}");
+
+    match (effect, transition) {
+        (Effect::Unseen, _) => assert!(documents.views.get(doc).is_none(), "a view is older than the start"),
+        (Effect::Adds, _) if at_hand.is_some() => documents.replace_view(env, doc, at_hand),
+        // Another copy covers the new one.
+        (Effect::Adds, Transition::NewBase(_) | Transition::NewPreview(_)) => {}
+        _ => documents.replace_view(env, doc, None),
+    }
+    if matches!(effect, Effect::Adds | Effect::MayReorder) {
+        documents.observe_growth(env, doc);
+    }
+    if let Some(earlier) = earlier {
+        note_new_order(env, documents, doc, earlier);
+    }
+}
+
+/// Compares the visible text with the `earlier` one, which is None if that could not be read.
+fn note_new_order(env: &mut Env, documents: &mut Documents, doc: DocId, earlier: Option<Vec<Span>>) {
     if is_hidden(documents.name(doc)) {
         return;
     }
@@ -34,41 +89,15 @@ pub fn replace_visible(
     let (swaps, name) = (with_visible(env, documents, doc, compare).flatten(), documents.name(doc).clone());
     let Some((earlier, swaps)) = earlier.zip(swaps) else {
         env.counts.bump("order guessed");
-        return documents.reorderings.note_guess(env, Some(&name));
+        return documents.parts.reorderings.note_guess(env, Some(&name));
     };
     for passages in swaps.into_iter().filter(|passages| !passages.is_empty()) {
         env.counts.bump("new order shown");
         let own = passages.iter().flat_map(|passage| &passage.ids).copied().filter(|&ids| documents.is_ours(ids));
         Reorderings::note_own(&mut env.store, &Vec::from_iter(own).into());
-        documents.reorderings.note(env, Some(&name), Some(passages));
+        documents.parts.reorderings.note(env, Some(&name), Some(passages));
     }
-    documents.reorderings.at_start_of_poll.entry(doc).or_insert(earlier);
-}
-
-/// Shows `base`, a base or a preview of checkpoint `at`, once `save` has stored it.
-pub fn replace_ground(
-    env: &mut Env,
-    documents: &mut Documents,
-    doc: DocId,
-    base: Document,
-    at: Index,
-    save: impl FnOnce(&mut Env, &mut Documents, &Document),
-) {
-    let meta = &documents.catalog[doc];
-    let shown = if meta.is_damaged() { meta.base.left_at.unwrap_or(meta.base.at) } else { documents.shown(doc).index };
-    let may_reorder =
-        !documents.progress.write_offs(shown, at).is_empty() || meta.is_damaged() && documents.stranded.contains(doc);
-    if may_reorder && !documents.shows_old_copy(doc) {
-        replace_visible(env, documents, doc, |env, documents| save(env, documents, &base));
-    } else {
-        // It only adds edits, so there is no need to load the copy that it replaces.
-        save(env, documents, &base);
-        if !documents.shows_old_copy(doc) && documents.previews.at(doc).is_none_or(|preview| preview.index == at) {
-            documents.replace_view(env, doc, Some(base));
-        }
-        documents.observe_growth(env, doc);
-    }
-    documents.stranded.disturb(doc);
+    documents.parts.reorderings.at_start_of_poll.entry(doc).or_insert(earlier);
 }
 
 fn first_ids(documents: &Documents, copy: &Document) -> Vec<Span> {

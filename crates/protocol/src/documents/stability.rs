@@ -70,7 +70,7 @@ impl Stability {
 
     /// A crewmate may have discarded the markers of `stable`, so that is the oldest that a removed peer may go by
     /// (`crew-agrees`). Returns whether the ledger must be read again for that.
-    pub fn agree_with_crewmate(&mut self, env: &mut Env, stable: Index) -> bool {
+    pub(super) fn agree_with_crewmate(&mut self, env: &mut Env, stable: Index) -> bool {
         let Some(deferral) = self.deferral.filter(|deferral| deferral.stable < stable && Rule::CrewAgrees.holds())
         else {
             return false;

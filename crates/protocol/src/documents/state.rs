@@ -16,23 +16,38 @@ use crate::config::Thresholds;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
-use crate::store::Store;
 use driftline_text::{Span, Version};
+use std::ops::Deref;
 use std::sync::Arc;
 
-/// What a user sees of a document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Visible {
-    /// Its base, with the journal.
-    Base,
-    /// Its preview, with as much of the journal as that can place.
-    Preview,
-    /// The copy that its stranded changes were made on. The fleet's newer edits are not in it.
-    OldCopy,
+/// The owner of all that a peer keeps in memory about its documents. The texts are in the store.
+///
+/// Any module may read its [`Parts`]. Only this one can change them, so no caller has to keep two of them in step.
+pub struct Documents {
+    pub(super) parts: Parts,
+    /// Spares two allocations for each change journalled.
+    pub(super) buffers: [Vec<u8>; 2],
 }
 
-/// All that a peer keeps in memory about its documents. The texts are in the store.
-pub struct Documents {
+#[cfg(test)]
+impl Documents {
+    /// For a test that needs a state which would take long to reach.
+    pub fn tamper(&mut self) -> &mut Parts {
+        &mut self.parts
+    }
+}
+
+/// There is no `DerefMut`, on purpose.
+impl Deref for Documents {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+/// What can be asked of the [`Documents`] without the store. Other modules only ever get a shared reference.
+pub struct Parts {
     /// None until the roster has this peer.
     pub(super) me: Option<PeerId>,
     /// Each document's name and condition.
@@ -57,32 +72,9 @@ pub struct Documents {
     pub reorderings: Reorderings,
     /// The documents to fetch and send first.
     pub demand: Demand,
-    /// Spares two allocations for each change journalled.
-    pub(super) buffers: [Vec<u8>; 2],
 }
 
-impl Documents {
-    /// Knows its checkpoints, and no document yet: [`repair::load`](crate::repair::load) reads those.
-    pub fn open(store: &mut Store, me: Option<PeerId>, view_budget_bytes: usize) -> Documents {
-        let (progress, mut inventory) = (Progress::load(store), Inventory::default());
-        inventory.add_held(&progress.held().cut);
-        Documents {
-            me,
-            catalog: Catalog::default(),
-            inventory,
-            progress,
-            stability: Stability::load(store),
-            views: Views::new(view_budget_bytes),
-            previews: Previews::default(),
-            stranded: Stranded::default(),
-            streams: Streams::default(),
-            renames: Renames::default(),
-            reorderings: Reorderings::load(store),
-            demand: Demand::default(),
-            buffers: Default::default(),
-        }
-    }
-
+impl Parts {
     /// None until the roster has this peer.
     pub fn me(&self) -> Option<PeerId> {
         self.me
@@ -155,21 +147,6 @@ impl Documents {
     pub fn holds_all(&self, doc: DocId, ids: Span) -> bool {
         let ahead = self.previews.at(doc).or(self.ahead(doc));
         self.have().covers(ids) || ahead.is_some_and(|at| at.cut.covers_with(self.have(), ids))
-    }
-
-    /// Which copy a read gives.
-    pub fn visible(&self, doc: DocId) -> Visible {
-        match self.previews.get(doc) {
-            _ if self.shows_old_copy(doc) => Visible::OldCopy,
-            Some(_) => Visible::Preview,
-            None => Visible::Base,
-        }
-    }
-
-    /// Edits do not vanish from before a user's eyes while they wait to be issued again. Only a revoked peer's do.
-    pub fn shows_old_copy(&self, doc: DocId) -> bool {
-        self.stranded.get(doc).is_some_and(|it| it.provenance.must_show || it.provenance.will_be_back)
-            || self.has_stranded_own(doc)
     }
 
     /// Whether its old copy, if it has one, can be merged with a shipmate's. Damage leaves too little to go by.

@@ -199,7 +199,12 @@ pub struct Stranded {
 
 impl Stranded {
     /// At a start, given what could be read of the changes. Fails if anything is damaged, and then keeps what it can.
-    pub fn load(&mut self, env: &mut Env, doc: DocId, changes: &[Result<Change, Damaged>]) -> Result<(), Damaged> {
+    pub(super) fn load(
+        &mut self,
+        env: &mut Env,
+        doc: DocId,
+        changes: &[Result<Change, Damaged>],
+    ) -> Result<(), Damaged> {
         let Some(old) = OldCopy::try_load(&mut env.store, doc)? else {
             return if changes.is_empty() { Ok(()) } else { Err(Damaged) };
         };
@@ -209,7 +214,14 @@ impl Stranded {
     }
 
     /// Replaces the document's stranded changes and its old copy. `copy` holds all of `changes`.
-    pub fn save(&mut self, env: &mut Env, doc: DocId, copy: &Document, changes: &[Change], provenance: Provenance) {
+    pub(super) fn save(
+        &mut self,
+        env: &mut Env,
+        doc: DocId,
+        copy: &Document,
+        changes: &[Change],
+        provenance: Provenance,
+    ) {
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance, live: Vec::new() };
         let mut entries = Entries::default();
         changes.iter().for_each(|change| entries.push(&store::encode(change)));
@@ -225,7 +237,7 @@ impl Stranded {
     }
 
     /// Adds a change that was made on the document's old copy.
-    pub fn push(&mut self, store: &mut Store, doc: DocId, change: &Change) {
+    pub(super) fn push(&mut self, store: &mut Store, doc: DocId, change: &Change) {
         store.push(Kind::Stranded.slot(doc.0), change);
         let stranded = self.docs.get_mut(&doc).expect("it has an old copy");
         stranded.ids.insert(change.span());
@@ -239,12 +251,12 @@ impl Stranded {
     }
 
     /// For a caller that is about to [`save`](Stranded::save) the document anew.
-    pub fn take_provenance(&mut self, doc: DocId) -> Provenance {
+    pub(super) fn take_provenance(&mut self, doc: DocId) -> Provenance {
         self.docs.remove(&doc).map(|stranded| stranded.provenance).unwrap_or_default()
     }
 
     /// Lets go of the document's stranded changes and its old copy.
-    pub fn remove(&mut self, store: &mut Store, doc: DocId) {
+    pub(super) fn remove(&mut self, store: &mut Store, doc: DocId) {
         store.delete(Kind::Stranded.slot(doc.0));
         store.delete(Kind::OldCopy.slot(doc.0));
         self.docs.remove(&doc);
@@ -286,25 +298,25 @@ impl Stranded {
     }
 
     /// It is kept until the document is next disturbed.
-    pub fn set_outstanding(&mut self, doc: DocId, outstanding: Outstanding) {
+    pub(super) fn set_outstanding(&mut self, doc: DocId, outstanding: Outstanding) {
         self.docs.get_mut(&doc).expect("it has stranded changes").outstanding = outstanding;
     }
 
     /// The fleet's copy of this document has changed.
-    pub fn disturb(&mut self, doc: DocId) {
+    pub(super) fn disturb(&mut self, doc: DocId) {
         if let Some(stranded) = self.docs.get_mut(&doc) {
             (stranded.outstanding, self.is_disturbed) = (Outstanding::Unknown, true);
         }
     }
 
     /// The ledger, or the checkpoint that is held, has moved on.
-    pub fn disturb_all(&mut self) {
+    pub(super) fn disturb_all(&mut self) {
         self.is_disturbed = !self.is_empty();
         self.docs.values_mut().for_each(|stranded| stranded.outstanding = Outstanding::Unknown);
     }
 
     /// Whether any has been disturbed since this was last asked.
-    pub fn take_disturbed(&mut self) -> bool {
+    pub(super) fn take_disturbed(&mut self) -> bool {
         std::mem::take(&mut self.is_disturbed)
     }
 }

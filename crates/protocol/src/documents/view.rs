@@ -114,7 +114,7 @@ impl View {
     }
 
     /// Gives a heavy history back, once the text has stood still for as long as a view in disuse is kept.
-    pub fn lighten_history(&mut self, now: Time, current: Revision) {
+    pub(super) fn lighten_history(&mut self, now: Time, current: Revision) {
         if self.has_heavy_history() && now - self.changed >= VIEW_IDLE_AFTER {
             self.history = History::starting_at(current);
         }
@@ -158,7 +158,7 @@ impl Views {
     }
 
     /// Like [`Views::get`].
-    pub fn get_mut(&mut self, doc: DocId) -> Option<&mut View> {
+    pub(super) fn get_mut(&mut self, doc: DocId) -> Option<&mut View> {
         self.open.get_mut(&doc).map(|view| &mut **view)
     }
 
@@ -182,11 +182,6 @@ impl Views {
         self.get(doc).is_some_and(View::has_shed)
     }
 
-    /// Starts one watch of a view that was just used.
-    pub fn watch(&mut self, doc: DocId) {
-        self.get_mut(doc).expect("it was just used").watchers += 1;
-    }
-
     /// Drops a view that nobody watches.
     pub fn evict(&mut self, doc: DocId) {
         assert!(self.take(doc).is_none_or(|view| view.watchers == 0), "a watched view is never evicted");
@@ -198,7 +193,7 @@ impl Views {
     }
 
     /// Cleanup is looking now.
-    pub fn note_reviewed(&mut self) {
+    pub(super) fn note_reviewed(&mut self) {
         self.review_at = Time::NEVER;
     }
 

@@ -56,7 +56,7 @@ impl Names {
 
     /// Must come between any change to the documents and the next question. It costs next to nothing if no name has changed.
     pub fn refresh(&mut self, env: &mut Env, documents: &mut Documents) {
-        for doc in documents.catalog.take_come_or_gone() {
+        for doc in documents.take_come_or_gone() {
             self.not_live = None;
             let (catalog, identity) = (&documents.catalog, documents.name(doc));
             self.is_stale = self.is_stale

@@ -15,7 +15,6 @@ use crate::hidden::{self, Line};
 use crate::ledger::Ledger;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
-use crate::reports::Reports;
 use driftline_text::{Document, Splice};
 use rustc_hash::FxHashSet;
 use std::sync::LazyLock;
@@ -71,7 +70,6 @@ impl Sweeper {
         &mut self,
         env: &mut Env,
         documents: &mut Documents,
-        reports: &mut Reports,
         recovery: &mut Recovery,
         names: &mut Names,
         ledger: &Ledger,
@@ -104,7 +102,7 @@ impl Sweeper {
                 env.counts.bump("trashed document emptied");
                 emptied += 1;
                 for doc in [Some(doc), documents.catalog.find(&seals_of(documents.name(doc)))].into_iter().flatten() {
-                    let _damaged = delete_text(env, documents, reports, recovery, doc);
+                    let _damaged = delete_text(env, documents, recovery, doc);
                 }
             }
             if lines.len() + emptied >= STEP_DOCS {
@@ -115,23 +113,17 @@ impl Sweeper {
             let is_replaced = |line: &Line| {
                 Entry::parse(&line.text).is_some_and(|it| replaced.contains(names.closings().current(&it.identity)))
             };
-            let _tried_again = hidden::rewrite(env, documents, reports, recovery, source, is_replaced, &lines);
+            let _tried_again = hidden::rewrite(env, documents, recovery, source, is_replaced, &lines);
         }
     }
 }
 
 /// In changes that any peer will take.
-fn delete_text(
-    env: &mut Env,
-    documents: &mut Documents,
-    reports: &mut Reports,
-    recovery: &mut Recovery,
-    doc: DocId,
-) -> Result<(), Rejection> {
+fn delete_text(env: &mut Env, documents: &mut Documents, recovery: &mut Recovery, doc: DocId) -> Result<(), Rejection> {
     let most = (env.thresholds.limits.unpacked_batch_bytes / TARGET_BYTES) as usize;
     let len = look_at(env, documents, doc, Document::len)?;
     (0..len).step_by(most).try_for_each(|done| {
         let splice = Splice { position: 0, deleted: most.min(len - done), inserted: "".into() };
-        recovery.issue(env, documents, reports, doc, vec![splice].into(), None).map(drop)
+        recovery.issue(env, documents, doc, vec![splice].into(), None).map(drop)
     })
 }

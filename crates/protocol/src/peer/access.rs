@@ -51,7 +51,7 @@ pub(super) fn present(peer: &mut Peer, identity: &str) -> Result<DocId, Rejectio
 pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejection> {
     if peer.currency.holds_back(peer.env.now, peer.replica.documents.catalog.find(identity), &peer.situation()) {
         await_fresh(peer, identity)?;
-        if !peer.is_joining() || peer.replica.reports.lapse.may_be_old() {
+        if !peer.is_joining() || peer.env.disk_age.may_be_old() {
             return Err(Rejection::Joining);
         }
     }
@@ -66,13 +66,13 @@ pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejecti
 
 /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.
 fn await_fresh(peer: &mut Peer, identity: &str) -> Result<(), Rejection> {
-    let doc = peer.replica.documents.catalog.intern(&mut peer.env, identity);
+    let doc = peer.replica.documents.intern(&mut peer.env, identity);
     if peer.is_fresh(doc) || peer.replica.documents.views.is_watched(doc) && peer.is_joining() {
         return Ok(());
     }
     if !peer.awaited.contains(&doc) {
         peer.awaited.push_back(doc);
-        let (demand, effects) = (&mut peer.replica.documents.demand, &mut peer.env.effects);
+        let (demand, effects) = (peer.replica.documents.demand_mut(), &mut peer.env.effects);
         demand.want(effects, doc);
         let surplus = peer.awaited.len().saturating_sub(MAX_AWAITED);
         peer.awaited.drain(..surplus).for_each(|doc| demand.unwant(effects, doc));

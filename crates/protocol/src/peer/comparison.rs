@@ -140,7 +140,7 @@ impl Comparison {
         };
         if let Some((&winner, _)) = dispute.rivals.iter().find(wins) {
             if self.yielded.insert(doc) {
-                replica.documents.catalog[doc].fetch = Fetch::Replacement(winner);
+                replica.documents.ask_for(doc, Fetch::Replacement(winner));
                 env.effects.raise(DocEvent::Retracted);
             }
         } else if !dispute.ours.is_seconded {
@@ -158,7 +158,7 @@ impl Comparison {
         self.yielded.retain(|&doc| {
             match documents.catalog[doc].fetch {
                 Fetch::Replacement(winner) if neighbours.all.contains(&winner) => return true,
-                Fetch::Replacement(_) => documents.catalog[doc].fetch = Fetch::Difference,
+                Fetch::Replacement(_) => documents.ask_for(doc, Fetch::Difference),
                 Fetch::Difference | Fetch::WholeBase => {}
             }
             self.rested.remove(&doc);

@@ -27,7 +27,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
     let is_cut_off = 2 * voters.count() <= ledger.voters().len();
     let site_of = |peer| ledger.roster().get(peer).map(|member| &member.profile.site);
     let is_away = seals.is_away(env.now, is_cut_off);
-    let is_certain = ledger.voters() == [me] && !reports.lapse.may_be_old();
+    let is_certain = ledger.voters() == [me] && !env.disk_age.may_be_old();
     let contact = |doc| match links.freshness(network) {
         _ if is_certain => Contact::Certain,
         _ if is_away => Contact::Away,
@@ -35,7 +35,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         Some(freshness) if freshness.is_fresh(doc) => Contact::Fresh,
         _ => Contact::Behind,
     };
-    let mut editor = Editor { env, documents, reports, recovery };
+    let mut editor = Editor { env, documents, recovery };
     seals.author.advance(&mut editor, &mut seals.reviews, contact, |peer| site_of(peer) == site_of(me));
     if before == Before::Commit {
         let is_gateway = !links.iter().any(|link| link.upward && link.local && link.freshness(network).is_some());
@@ -44,6 +44,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
             matches!(contact(doc), Contact::Fresh | Contact::Certain)
         });
     }
+    reports.listen(env, documents);
 }
 
 /// The edit, if one is needed, and the removal of the seals are in one commit.
@@ -60,7 +61,7 @@ pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Res
         let issuer = Issuer { recovery, author: Some(&mut seals.author), intent: Intent::Settling };
         edit::save(env, documents, reports, issuer, doc, Attempt { id, run: None }, draft)?;
     }
-    seals::rewrite(&mut Editor { env, documents, reports, recovery }, doc, lines, &[]).map(|()| Reply::Done)
+    seals::rewrite(&mut Editor { env, documents, recovery }, doc, lines, &[]).map(|()| Reply::Done)
 }
 
 /// What an [`Inspector`] can say of conflicts.

@@ -6,6 +6,7 @@
 use super::replica::Replica;
 use crate::change::{DocId, Index};
 use crate::council::{Council, CouncilStatus};
+use crate::disk_age::DiskAge;
 use crate::identity::PeerSet;
 use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
@@ -53,6 +54,7 @@ pub(super) struct Situation<'a> {
     pub network: &'a Network,
     pub links: &'a Replication,
     pub replica: &'a Replica,
+    pub disk_age: DiskAge,
     /// Its disk takes no edits for now, so none is on its way.
     pub is_sated: bool,
 }
@@ -118,7 +120,7 @@ impl Currency {
     fn expects_more(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
         let (freshness, has_come) =
             (it.links.freshness(it.network), |freshness: &Freshness| it.has_come(freshness, doc));
-        if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
+        if !it.disk_age.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
             return false;
         }
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
@@ -167,7 +169,7 @@ impl Situation<'_> {
     }
 
     fn may_be_old(&self) -> bool {
-        self.replica.reports.lapse.may_be_old() || self.knows_it_is_behind()
+        self.disk_age.may_be_old() || self.knows_it_is_behind()
     }
 
     fn company(&self) -> Company {

@@ -36,12 +36,12 @@ pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
         Err(Rejection::NoSuchDocument) => {}
         found => return found.map(|doc| filed(peer, &[doc])),
     }
-    let Replica { documents, reports, recovery, names, .. } = &mut peer.replica;
+    let Replica { documents, recovery, names, .. } = &mut peer.replica;
     // A document that a client, a line or the ledger knows by its identity is not new. This disk only lacks it.
     if unpinned(name).is_none() && !names.is_expected(&identity) {
         names.check_new(&documents.catalog, parts_of(&identity).0, |_| true)?;
     }
-    let doc = edit::create(&mut peer.env, documents, reports, recovery, &identity)?;
+    let doc = edit::create(&mut peer.env, documents, recovery, &identity)?;
     Ok(filed(peer, &[doc]))
 }
 
@@ -55,7 +55,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
         None => format!("#{:016x}", peer.env.rng.random::<u64>()),
     };
     let Replica { documents, reports, names, .. } = &mut peer.replica;
-    let source = documents.catalog.intern(&mut peer.env, &names.identity());
+    let source = documents.intern(&mut peer.env, &names.identity());
     match retry::answer_retry(&mut peer.env, documents, reports, source, &id, || None) {
         Some(Ok(Reply::Saved { ids, .. })) => {
             let docs = filing::filed_by(names, documents.renames.current(ids));
@@ -85,39 +85,38 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
 /// The first half of giving a document up. The reply has the motion for the second.
 pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Reply, Rejection> {
     require_standing(peer, true)?;
-    let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
+    let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
     let identity = match names.resolve(&documents.catalog, name) {
         Ok(identity) if documents.catalog.has(&identity) => identity,
         _ if name == NAMES_LABEL => names.identity().into(),
         other => return other.and(Err(Rejection::NoSuchDocument)),
     };
-    let doc = documents.catalog.intern(env, &identity);
+    let doc = documents.intern(env, &identity);
     let remains = if keep { repair::remains_of(env, documents, doc) } else { Default::default() };
-    let successor = repair::make_successor(env, documents, reports, recovery, names, doc, &remains.text())?;
-    let _text_matters_more =
-        seals::carry_over(&mut Editor { env, documents, reports, recovery }, doc, &remains, successor);
+    let successor = repair::make_successor(env, documents, recovery, names, doc, &remains.text())?;
+    let _text_matters_more = seals::carry_over(&mut Editor { env, documents, recovery }, doc, &remains, successor);
     let [doc, successor] = [doc, successor].map(|doc| documents.name(doc).to_string());
     Ok(Reply::Begun(Box::new(Motion::Close { doc, successor })))
 }
 
 /// A build before identities left a document that it gave up empty, with no change. No neighbour can learn of it without one.
 pub(super) fn publish_empty_successors(peer: &mut Peer) {
-    let Replica { documents, reports, recovery, names, .. } = &mut peer.replica;
+    let Replica { documents, recovery, names, .. } = &mut peer.replica;
     for (closed, closing) in names.closings().iter() {
         let Some(doc) = documents.catalog.find(&closing.successor) else { continue };
         let meta = &documents.catalog[doc];
         let is_bare = meta.exists() && meta.base.at == Index(0) && meta.journal.is_empty();
         let is_sound = documents.is_whole(doc) && !documents.stranded.contains(doc);
         if is_bare && is_sound && *closing.successor == successor_at(parts_of(closed).0, closing.at) {
-            let _tried_again = edit::create(&mut peer.env, documents, reports, recovery, &closing.successor);
+            let _tried_again = edit::create(&mut peer.env, documents, recovery, &closing.successor);
         }
     }
 }
 
 /// Only the leader does it, so that a fleet makes each of these edits once.
 pub(super) fn sweep_the_trash(peer: &mut Peer) {
-    let Replica { documents, reports, recovery, names, sweeper, .. } = &mut peer.replica;
+    let Replica { documents, recovery, names, sweeper, .. } = &mut peer.replica;
     if let Some(ledger) = peer.council.ledger().filter(|it| it.leader().is_some() && it.leader() == documents.me()) {
-        sweeper.sweep(&mut peer.env, documents, reports, recovery, names, ledger);
+        sweeper.sweep(&mut peer.env, documents, recovery, names, ledger);
     }
 }

@@ -161,6 +161,7 @@ impl Peer {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        self.replica.reports.listen(&mut self.env, &self.replica.documents);
         self.replica.names.refresh(&mut self.env, &mut self.replica.documents);
         if let Some(sink) = &mut self.observation_sink {
             for output in self.env.effects.outputs() {
@@ -179,6 +180,7 @@ impl Peer {
 
     /// Tells every link what has happened to the documents.
     fn spread_events(&mut self) {
+        self.replica.reports.listen(&mut self.env, &self.replica.documents);
         if !self.env.effects.has_events() {
             return;
         }
@@ -198,6 +200,7 @@ impl Peer {
             network: &self.network,
             links: &self.links,
             replica: &self.replica,
+            disk_age: self.env.disk_age,
             is_sated,
         }
     }

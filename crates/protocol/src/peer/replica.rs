@@ -8,14 +8,14 @@ use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
-use crate::documents::Documents;
+use crate::documents::{Documents, Fetch, Loading};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
 use crate::names::trash::Sweeper;
 use crate::naming::seals_of;
-use crate::recovery::{ParentLocation, Recovery};
+use crate::recovery::{ParentLocation, Recovery, read_renames};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
@@ -41,10 +41,10 @@ pub(super) struct Replica {
 impl Replica {
     /// Who this peer is matters only if there is damage to mend.
     pub(super) fn open(env: &mut Env, config: &Config, me: Option<PeerId>) -> Replica {
-        let mut documents = Documents::open(&mut env.store, me, config.memory_budget_bytes);
+        let loading = Loading::begin(&mut env.store, me, config.memory_budget_bytes);
         let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
-        repair::load(env, &mut documents, &mut reports);
+        let mut documents = repair::load(env, loading, &mut reports);
         // A damaged base is noticed only when it is read, and its repair should go on at once.
         for doc in Vec::from_iter(net_changes.parts.mending().filter_map(|name| documents.catalog.find(name))) {
             if documents.catalog[doc].base.at > Index(0) {
@@ -78,7 +78,9 @@ impl Replica {
         self.net_changes.read_ledger(env, ledger);
 
         let Replica { documents, reports, recovery, cleanup, .. } = self;
-        let has_withdrawn = recovery.read_ledger(env, documents, reports, ledger, read_in_full);
+        let has_withdrawn = recovery.read_ledger(env, documents, ledger, read_in_full);
+        reports.listen(env, documents);
+        read_renames(env, documents, ledger);
         reports.audit_receipts(env, documents);
         ledger.newest().cut.spans().for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
         me.into_iter().for_each(|me| write_off::report_if_expelled(env, documents, reports, ledger, me));
@@ -88,9 +90,8 @@ impl Replica {
         if has_withdrawn || admitted > documents.progress.admitted() {
             cleanup.acknowledger.renew_row();
         }
-        documents.progress.finish_reading(&mut env.store, ledger.index(), admitted);
+        documents.finish_reading(&mut env.store, ledger.index(), admitted);
         cleanup.read_ledger(documents);
-        documents.stranded.disturb_all();
     }
 
     fn read_closings(&mut self, env: &mut Env, ledger: &Ledger) {
@@ -99,10 +100,11 @@ impl Replica {
         let read = documents.progress.read();
         for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at > read) {
             for identity in [closed, &*seals_of(closed)] {
-                let doc = documents.catalog.intern(env, identity);
+                let doc = documents.intern(env, identity);
                 net_changes.note_given_up(env, doc, identity);
                 seals.forget(&mut env.store, doc);
                 repair::close(env, documents, reports, ledger, doc);
+                reports.listen(env, documents);
             }
             cleanup.acknowledger.renew_row();
         }
@@ -122,7 +124,12 @@ impl Replica {
                 self.note_installed(env, installed);
             }
         }
-        let advance = self.recovery.advance(env, &mut self.documents, &mut self.reports, ledger, is_fresh, parent);
+        let Replica { documents, reports, recovery, .. } = self;
+        while recovery.compare_lives(env, documents, &reports.stubs, &is_fresh) {
+            reports.listen(env, documents);
+        }
+        let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
+        reports.listen(env, documents);
         if advance.has_reissued {
             self.cleanup.acknowledger.renew_row();
         }
@@ -146,6 +153,7 @@ impl Replica {
         let Replica { documents, reports, .. } = self;
         if documents.progress.held().index < checkpoint.index && checkpoint.index <= documents.progress.newest().index {
             write_off::drop_documents(env, documents, reports, checkpoint.index);
+            reports.listen(env, documents);
             self.note_held(env, checkpoint);
         }
     }
@@ -187,7 +195,17 @@ impl Replica {
 
     /// Puts a neighbour's base or preview in place.
     pub(super) fn install(&mut self, env: &mut Env, installing: Installing) -> Result<(), Unfit> {
-        let installed = installing.finish(env, &mut self.documents, &mut self.reports)?;
+        let Replica { documents, reports, .. } = self;
+        let Some(new) = installing.finish(documents)? else { return Ok(()) };
+        // Only now are both copies there, to show what the new one lacks.
+        reports.losses.compare_across_write_offs(env, documents, new.doc, &new.base, new.at.index);
+        if !new.form.is_preview() {
+            reports.report_own_written_off(env, documents, new.doc, &new.base, new.at.index, &new.purged.cut);
+            if let Fetch::Replacement(_) = documents.catalog[new.doc].fetch {
+                reports.losses.report_difference(env, documents, new.doc);
+            }
+        }
+        let installed = new.install(env, documents)?;
         self.note_installed(env, installed);
         Ok(())
     }
@@ -206,7 +224,9 @@ impl Replica {
         let Replica { documents, reports, recovery, cleanup, net_changes, .. } = self;
         let is_member = standing == Some(Standing::Member);
         if is_member {
-            recovery.finish_deletes(env, documents, reports);
+            let due = reports.rivalled.take_due(&mut env.store, documents);
+            recovery.finish_deletes(env, documents, due);
+            reports.listen(env, documents);
         }
         if cleanup.compactor.review(env, documents, standing) {
             reports.receipts.put_away();
@@ -221,10 +241,10 @@ impl Replica {
     /// Hands each slot in which the store's slow check has found damage to its owner.
     fn mend_scrubbed(&mut self, env: &mut Env) {
         for slot in env.store.take_damaged() {
-            let (doc, catalog) = (DocId(slot.number), &mut self.documents.catalog);
+            let (doc, catalog) = (DocId(slot.number), &self.documents.catalog);
             match slot.kind {
                 Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
-                Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
+                Kind::Dates => self.documents.mend_dates(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
                 Kind::CutLog | Kind::LedgerChunks | Kind::SubscriptionChunks => env.store.delete(slot),
                 Kind::Seals | Kind::Wordings => self.seals.author.mend(&mut env.store, slot),

@@ -9,10 +9,9 @@
 
 use super::strand::{Dead, strand};
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
+use crate::documents::{Documents, Replacing};
 use crate::env::Env;
-use crate::reports::Reports;
 use driftline_text::{Carrying, Version};
 
 /// Whether to take `theirs`, less what is of no use here.
@@ -46,17 +45,11 @@ pub(super) fn select(
     }
 }
 
-/// Makes what [`select`] has left of `theirs` this peer's own stranded changes. The caller shows them.
-pub(super) fn merge(
-    env: &mut Env,
-    documents: &mut Documents,
-    reports: &mut Reports,
-    doc: DocId,
-    theirs: SharedCopy,
-    precedence: Precedence,
-) {
+/// Makes what [`select`] has left of `theirs` this peer's own stranded changes.
+pub(super) fn merge(env: &mut Env, documents: &mut Replacing, theirs: SharedCopy, precedence: Precedence) {
+    let doc = documents.doc();
     let Some(mut copy) = documents.fleet_copy(env, doc) else { return };
-    documents.catalog.create(&mut env.store, doc);
+    documents.create(&mut env.store);
     let SharedCopy { copy: guide, changes: mut shared, mut seen } = theirs;
     let mut carried: Version = shared.iter().map(Change::span).collect();
     if let Some(stranded) = documents.stranded.get(doc) {
@@ -66,7 +59,7 @@ pub(super) fn merge(
     let mut ours = Vec::new();
     if precedence == Precedence::Ours && documents.stranded.contains(doc) {
         // A refresh, since theirs may name what has come into the fleet's copy.
-        strand(env, documents, reports, doc, copy, Dead::default());
+        strand(env, documents, copy, Dead::default());
         (copy, ours) = (stranded::old_copy(&mut env.store, doc), stranded::changes(&mut env.store, doc));
         shared.retain(|change| !documents.stranded[doc].ids.touches(change.span()));
     }
@@ -77,6 +70,6 @@ pub(super) fn merge(
         env.counts.bump("old copy merged with a shipmate's");
         let provenance = Provenance { seen: carrying.seen, must_show: true, ..Provenance::default() };
         ours.extend(shared);
-        strand(env, documents, reports, doc, copy, Dead { provenance, placed: ours, ..Dead::default() });
+        strand(env, documents, copy, Dead { provenance, placed: ours, ..Dead::default() });
     }
 }

@@ -16,12 +16,11 @@
 mod claim_timer;
 mod claims;
 mod driver;
-mod erase;
-mod ground;
 mod merge;
 mod order;
 mod reanchor;
 mod reconstruct;
+mod redo;
 mod refresh;
 mod reissue;
 mod rename;
@@ -32,6 +31,7 @@ mod withdraw;
 
 pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
-pub use erase::{erase, erase_if_unwritten};
 pub use order::in_causal_order;
 pub use reconstruct::{put_back, strand_loose};
+pub use redo::Redo;
+pub use rename::read_renames;

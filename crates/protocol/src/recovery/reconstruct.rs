@@ -4,37 +4,35 @@
 //! their old copy is *reconstructed* from whatever can be read. The user sees and edits it. But it does not decide where
 //! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
 
-use super::ground::note_ground;
 use super::order::in_causal_order;
 use crate::api::{Cause, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity};
-use crate::documents::{Condition, Documents, journal, replace_visible};
+use crate::documents::{Condition, Documents, Replacing, Transition, journal, replace_visible};
 use crate::env::Env;
 use crate::store::Kind;
 use driftline_text::{Carrying, Document, Edit, Id, Span, Version};
 use std::collections::BTreeSet;
 
 /// Makes `changes` the document's stranded ones, in place of any that were. `journalled` is as in
-/// [`Provenance`](stranded::Provenance). The caller sees to the view.
+/// [`Provenance`](stranded::Provenance).
 pub fn strand_loose(
     env: &mut Env,
-    documents: &mut Documents,
-    doc: DocId,
+    documents: &mut Replacing,
     changes: Vec<Change>,
     journalled: &Version,
     cause: Cause,
 ) {
-    let changes = in_causal_order(changes);
+    let (doc, changes) = (documents.doc(), in_causal_order(changes));
     let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
-    let mut provenance = documents.stranded.take_provenance(doc);
+    let mut provenance = documents.take_provenance();
     provenance.note_cause(cause);
     provenance.journalled.merge(journalled);
     let (mut copy, guide) = match ground {
         Some(ground) => {
-            note_ground(&mut env.store, documents, doc, &mut provenance);
+            documents.note_ground(&mut env.store, &mut provenance);
             (Some(ground), earlier)
         }
         None => (earlier, None),
@@ -56,15 +54,15 @@ pub fn strand_loose(
     provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
     // The fleet's copy cannot be shown, and this is better than nothing.
     provenance.must_show |= documents.catalog[doc].condition() == Condition::Incomplete;
-    documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
+    documents.keep_old_copy(env, &copy.unwrap_or_default(), &changes, provenance);
 }
 
 /// Gives stranded changes an old copy again, if they have none and there is now something to make one of.
 pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: DocId) {
     if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
         let changes = stranded::changes(&mut env.store, doc);
-        replace_visible(env, documents, doc, |env, documents| {
-            strand_loose(env, documents, doc, changes, &Version::default(), Cause::Damage);
+        replace_visible(env, documents, doc, Transition::RemakeOldCopy, |env, documents| {
+            strand_loose(env, documents, changes, &Version::default(), Cause::Damage);
         });
     }
 }

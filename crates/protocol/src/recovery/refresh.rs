@@ -6,9 +6,8 @@
 use super::reissue::STEP_CHANGES;
 use super::strand::{Dead, strand};
 use crate::change::{DocId, Index};
-use crate::documents::{Documents, replace_visible};
+use crate::documents::{Documents, Transition, replace_visible};
 use crate::env::Env;
-use crate::reports::Reports;
 use crate::time::Time;
 use std::time::Duration;
 
@@ -29,12 +28,12 @@ impl Refresher {
     pub(super) fn read_ledger(&mut self, now: Time, documents: &mut Documents, index: Index) {
         if std::mem::replace(&mut self.read, index) != index {
             self.not_before = now + SILENCE;
-            documents.stranded.council_silent_from = self.not_before;
+            documents.expect_council_until(self.not_before);
         }
     }
 
     /// Refreshes a poll's worth of old copies. If it is too soon for that, returns when to call again.
-    pub(super) fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) -> Option<Time> {
+    pub(super) fn step(&mut self, env: &mut Env, documents: &mut Documents) -> Option<Time> {
         if env.now < self.not_before {
             return (!documents.stranded.is_empty()).then_some(self.not_before);
         }
@@ -56,7 +55,7 @@ impl Refresher {
                 continue;
             }
             *work += cost;
-            refresh(env, documents, reports, doc);
+            refresh(env, documents, doc);
         }
         // On an overloaded voter, this work could be what keeps the council silent.
         self.not_before = env.now + EVERY.max(2 * env.lag);
@@ -65,11 +64,11 @@ impl Refresher {
 }
 
 /// Moves the document's stranded changes onto the fleet's copy, but for a revoked peer's.
-pub(super) fn refresh(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
+pub(super) fn refresh(env: &mut Env, documents: &mut Documents, doc: DocId) {
     let Some(copy) = documents.fleet_copy(env, doc) else { return };
     env.counts.bump("old copy refreshed");
-    replace_visible(env, documents, doc, |env, documents| {
-        strand(env, documents, reports, doc, copy, Dead::default());
+    replace_visible(env, documents, doc, Transition::RemakeOldCopy, |env, documents| {
+        strand(env, documents, copy, Dead::default());
     });
 }
 

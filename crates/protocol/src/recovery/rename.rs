@@ -4,15 +4,15 @@ use super::order::in_causal_order;
 use crate::api::Observation;
 use crate::change::DocId;
 use crate::documents::stranded::{self, Fidelity};
-use crate::documents::{Documents, replace_visible};
+use crate::documents::{Documents, Transition, replace_visible};
 use crate::env::Env;
 use crate::ledger::Ledger;
 use driftline_text::Renaming;
 
 /// Follows a reading of the ledger, once the dead are withdrawn. A start goes through all its renamings again, since it
 /// may have stranded a change from long ago.
-pub(super) fn read_renames(env: &mut Env, documents: &mut Documents, ledger: &Ledger) {
-    for renaming in documents.renames.read(ledger) {
+pub fn read_renames(env: &mut Env, documents: &mut Documents, ledger: &Ledger) {
+    for renaming in documents.read_renames(ledger) {
         for doc in Vec::from_iter(documents.stranded.docs()) {
             rename_stranded(env, documents, doc, &renaming);
         }
@@ -28,12 +28,12 @@ pub(super) fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: Doc
     env.counts.bump("stranded changes renamed");
     changes.iter_mut().flat_map(|change| &mut change.edits).for_each(|edit| renaming.edit(edit));
     let (changes, copy) = (in_causal_order(changes), renaming.document(&stranded::old_copy(&mut env.store, doc)));
-    replace_visible(env, documents, doc, |env, documents| {
-        let mut provenance = documents.stranded.take_provenance(doc);
+    replace_visible(env, documents, doc, Transition::RemakeOldCopy, |env, documents| {
+        let mut provenance = documents.take_provenance();
         provenance.rename(renaming);
         if copy.is_err() {
             provenance.fidelity = Fidelity::Missing;
         }
-        documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
+        documents.keep_old_copy(env, &copy.unwrap_or_default(), &changes, provenance);
     });
 }

@@ -10,10 +10,10 @@ use super::rename::rename_stranded;
 use super::withdraw::{Doomed, withdraw};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, stranded};
-use crate::env::Env;
+use crate::env::{EditEvent, Env};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
-use crate::reports::{Reports, Stub};
+use crate::stub::{FindStubs, Stub};
 use driftline_text::{Document, Edit, Id, Renaming, Span, Version};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -45,22 +45,22 @@ impl SetAside {
     pub(super) fn begin(
         env: &mut Env,
         documents: &mut Documents,
-        reports: &mut Reports,
+        find: &impl FindStubs,
         ledger: &Ledger,
     ) -> Option<SetAside> {
-        let (used, seed) = documents.streams.start_over();
+        let (used, seed) = documents.streams_mut().start_over();
         let uncut =
             Version::from_iter(documents.inventory.uncut().flat_map(|(_, ids)| ids.spans())).intersection(&used);
         if !uncut.is_empty() {
             let read_in_full = documents.read_in_full();
-            withdraw(env, documents, reports, ledger, Doomed::only(uncut), read_in_full);
+            withdraw(env, documents, ledger, Doomed::only(uncut), read_in_full);
         }
         let docs = Vec::from_iter(documents.stranded.docs().filter(|&doc| documents.stranded[doc].ids.overlaps(&used)));
         let ids = Version::from_iter(docs.iter().flat_map(|&doc| documents.stranded[doc].ids.spans()));
         let flipped = PeerId(0).stream(env.rng.random::<u64>() ^ seed).0;
         let renaming = Renaming::new(ids.intersection(&used), flipped);
-        let stubs = stubs_of(env, documents, reports, &docs, renaming.ids());
-        rename(env, documents, reports, &renaming);
+        let stubs = stubs_of(env, documents, find, &docs, renaming.ids());
+        rename(env, documents, &renaming);
         (!docs.is_empty()).then_some(SetAside { renaming, flipped, level: ledger.newest().index, docs, stubs })
     }
 
@@ -76,10 +76,10 @@ impl SetAside {
     }
 
     /// Gives the old ids back to the part of each stream that both lives share.
-    pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
+    pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, find: &impl FindStubs) {
         let (back, mut found) = (self.renaming.inverse(), Vec::new());
         // An edit of the other life may begin with all of one here. A stub that only one side has shows another request.
-        let fleets = stubs_of(env, documents, reports, &self.docs, self.renaming.ids());
+        let fleets = stubs_of(env, documents, find, &self.docs, self.renaming.ids());
         let (agreed, ours_alone) = split_by(&self.stubs, &fleets);
         let mut other_lifes = split_by(&fleets, &self.stubs).1;
         other_lifes.merge(&ours_alone);
@@ -101,12 +101,12 @@ impl SetAside {
         found.sort_unstable_by_key(|(ids, _)| ids.start);
         let streams = found.chunk_by(|(one, _), (other, _)| one.start.stream == other.start.stream);
         let same = Version::from_iter(streams.filter_map(shared_part));
-        rename(env, documents, reports, &Renaming::new(same.intersection(back.ids()), self.flipped));
+        rename(env, documents, &Renaming::new(same.intersection(back.ids()), self.flipped));
     }
 }
 
-fn stubs_of(env: &mut Env, documents: &Documents, reports: &Reports, docs: &[DocId], ids: &Version) -> Vec<Stub> {
-    let of_doc = |&doc| reports.stubs.of_base(&mut env.store, documents.name(doc), |it| ids.touches(it));
+fn stubs_of(env: &mut Env, documents: &Documents, find: &impl FindStubs, docs: &[DocId], ids: &Version) -> Vec<Stub> {
+    let of_doc = |&doc| find.among(&mut env.store, documents.name(doc), ids);
     docs.iter().flat_map(of_doc).collect()
 }
 
@@ -120,12 +120,12 @@ fn split_by(stubs: &[Stub], others: &[Stub]) -> (Version, Version) {
     (ids(true), ids(false))
 }
 
-fn rename(env: &mut Env, documents: &mut Documents, reports: &mut Reports, renaming: &Renaming) {
+fn rename(env: &mut Env, documents: &mut Documents, renaming: &Renaming) {
     for doc in Vec::from_iter(documents.stranded.docs()) {
         rename_stranded(env, documents, doc, renaming);
     }
-    reports.rename_receipts(env, documents, renaming);
-    documents.stranded.disturb_all();
+    env.effects.tell(EditEvent::Renamed(renaming.clone()));
+    documents.disturb_stranded();
 }
 
 /// Two lives part once, so this ends before the first change that differs. They may well go on with the same keystrokes,

@@ -1,15 +1,13 @@
 //! Putting dead changes on a document's stranded list, with an old copy that has them all.
 
 use super::claims::Claims;
-use super::ground::note_ground;
 use super::order::in_causal_order;
 use super::reanchor::{carrying, reanchor};
 use crate::api::{Cause, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity, Provenance};
-use crate::documents::{Documents, Patches};
-use crate::env::Env;
-use crate::reports::{Receipt, Reports};
+use crate::documents::{Documents, Patches, Replacing, Transition, replace_visible};
+use crate::env::{EditEvent, Env};
 use driftline_text::{Carrying, Document, Span, Version};
 
 /// Changes on their way to the stranded list.
@@ -22,15 +20,14 @@ pub(super) struct Dead {
     pub(super) placed: Vec<Change>,
 }
 
-/// Keeps `dead` with `copy`, which is the fleet's copy with them applied. The caller sees to the view.
+/// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
 pub(super) fn strand(
     env: &mut Env,
-    documents: &mut Documents,
-    reports: &mut Reports,
-    doc: DocId,
+    documents: &mut Replacing,
     mut copy: Document,
     Dead { mut changes, mut provenance, placed }: Dead,
 ) {
+    let doc = documents.doc();
     // A document has one old copy, so what was stranded before moves onto this one.
     if let Some(earlier) = documents.stranded.get(doc).map(|earlier| &earlier.provenance) {
         env.counts.bump("stranded twice");
@@ -52,29 +49,42 @@ pub(super) fn strand(
         // A revoked author's changes go now. A delete of their text may be among those that are back, and name it no more.
         let is_void = |span| documents.progress.is_void(span) && !documents.is_ours(span);
         let dropped = Vec::from_iter(waiting.extract_if(.., |change| is_void(change.span())));
-        reports.report_dropped(env, documents, doc, dropped);
+        tell_dropped(env, doc, dropped);
         let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
         reanchor(&mut env.store, documents, doc, &mut copy, &rest, &carrying);
         // The copy says where they stand now.
         changes.extend(waiting);
-        reports.note_restored(&mut env.store, documents, doc, back);
+        tell_restored(env, documents, doc, back);
     }
     changes.extend(placed);
     let changes = in_causal_order(changes);
-    note_ground(&mut env.store, documents, doc, &mut provenance);
-    documents.stranded.save(env, doc, &copy, &changes, provenance);
+    documents.note_ground(&mut env.store, &mut provenance);
+    documents.keep_old_copy(env, &copy, &changes, provenance);
+}
+
+/// For changes that are about to leave the stranded list, since the fleet's copy holds them again.
+pub(super) fn tell_restored(env: &mut Env, documents: &Documents, doc: DocId, changes: Vec<Change>) {
+    env.effects.tell(EditEvent::Restored { doc, changes, cause: documents.stranded[doc].provenance.cause });
+}
+
+/// For a revoked author's changes, while the old copy still has them.
+pub(super) fn tell_dropped(env: &mut Env, doc: DocId, mut changes: Vec<Change>) {
+    changes.retain(Change::inserts);
+    if !changes.is_empty() {
+        let old_copy = Box::new(stranded::old_copy(&mut env.store, doc));
+        env.effects.tell(EditEvent::Dropped { doc, changes, old_copy });
+    }
 }
 
 /// Why cleanup has passed an edit of this peer's with that `basis`. It was last `admitted` there.
-pub(super) fn cause_of_age(reports: &Reports, basis: Index, admitted: Index) -> Cause {
-    if basis < admitted && !reports.lapse.may_be_old() { Cause::Removal } else { Cause::OldCopy }
+pub(super) fn cause_of_age(env: &Env, basis: Index, admitted: Index) -> Cause {
+    if basis < admitted && !env.disk_age.may_be_old() { Cause::Removal } else { Cause::OldCopy }
 }
 
 /// Makes one change of `patches`, with a receipt if it has a client's `edit_id`, and strands it if it is dead at birth.
 pub(super) fn issue(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     claims: &mut Claims,
     doc: DocId,
     patches: Patches,
@@ -82,22 +92,26 @@ pub(super) fn issue(
 ) -> Result<(Revision, Span), Rejection> {
     let authored = documents.author(env, doc, patches, edit_id)?;
     if let Some(id) = edit_id {
-        let receipt = Receipt::new(id.into(), doc, authored.ids, authored.revision, authored.intent);
-        reports.receipts.file(&mut env.store, env.now, receipt);
+        let (id, ids, revision, intent) = (id.into(), authored.ids, authored.revision, authored.intent);
+        env.effects.tell(EditEvent::Saved { id, doc, ids, revision, intent });
     }
     if let Some(change) = authored.dead {
         env.counts.bump("stranded from birth");
         claims.allow(authored.ids);
         if documents.shows_old_copy(doc) {
-            reports.keep_quiet_if_bystander(&mut env.store, documents, doc, authored.ids);
-            documents.stranded.push(&mut env.store, doc, &change);
+            if documents.is_current(doc) && documents.can_merge_old_copy(doc) {
+                let earlier = documents.stranded[doc].ids.spans().filter(|&ids| documents.is_ours(ids)).collect();
+                env.effects.tell(EditEvent::StrandedBeside { ids: authored.ids, earlier });
+            }
+            documents.add_to_old_copy(&mut env.store, doc, &change);
         } else {
-            documents.catalog.create(&mut env.store, doc);
             let copy = documents.views.get(doc).expect("the change was made on it").document.clone();
-            let cause = cause_of_age(reports, change.basis, documents.progress.admitted());
+            let cause = cause_of_age(env, change.basis, documents.progress.admitted());
             let provenance = Provenance { cause, ..Provenance::default() };
-            strand(env, documents, reports, doc, copy, Dead { changes: vec![change], provenance, ..Dead::default() });
-            documents.rebuild_view(env, doc);
+            replace_visible(env, documents, doc, Transition::StrandAtBirth, |env, documents| {
+                documents.create(&mut env.store);
+                strand(env, documents, copy, Dead { changes: vec![change], provenance, ..Dead::default() });
+            });
         }
     }
     Ok((authored.revision, authored.ids))

@@ -6,12 +6,12 @@
 //! that, since another peer's delete of it may yet die. The same goes for the targets that a write-off may have brought back.
 
 use super::claims::Claims;
+use super::redo::Redo;
 use super::strand::issue;
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
-use crate::reports::{Redo, Reports};
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -75,14 +75,8 @@ impl UnfinishedDeletes {
     }
 
     /// Deletes the targets that have arrived.
-    pub(super) fn finish(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        claims: &mut Claims,
-    ) {
-        for redo in reports.rivalled.take_due(&mut env.store, documents) {
+    pub(super) fn finish(&mut self, env: &mut Env, documents: &mut Documents, due: Vec<Redo>, claims: &mut Claims) {
+        for redo in due {
             self.in_doubt.entry(redo.doc.clone()).or_default().push(redo);
         }
         self.settle_doubts(env, documents);
@@ -103,9 +97,7 @@ impl UnfinishedDeletes {
             let Ok(view) = documents.view(env, doc) else { continue };
             let live = Vec::from_iter(look.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
             env.counts.add("delete finished", u64::from(!live.is_empty()));
-            if delete_each(live, |splice| issue(env, documents, reports, claims, doc, vec![splice].into(), None))
-                .is_err()
-            {
+            if delete_each(live, |splice| issue(env, documents, claims, doc, vec![splice].into(), None)).is_err() {
                 continue;
             }
             let level = look.level;

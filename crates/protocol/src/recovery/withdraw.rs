@@ -8,10 +8,9 @@ use super::strand::{Dead, cause_of_age, strand};
 use crate::api::{Cause, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Provenance};
-use crate::documents::{Documents, journal, replace_visible};
-use crate::env::{DocEvent, Env};
+use crate::documents::{Documents, Transition, journal, replace_visible};
+use crate::env::Env;
 use crate::ledger::{Ledger, Standing};
-use crate::reports::Reports;
 use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
 
@@ -30,8 +29,7 @@ impl Doomed {
     }
 
     /// What has died since the ledger was last read, if anything.
-    pub(super) fn find(documents: &mut Documents, ledger: &Ledger, claimed: Version) -> Option<Doomed> {
-        documents.inventory.note_cut(&ledger.newest().cut);
+    pub(super) fn find(documents: &Documents, ledger: &Ledger, claimed: Version) -> Option<Doomed> {
         // A retired peer's changes live on with whoever else holds them, but it can no longer deliver its own.
         let is_shut_out = |span: &Span| match ledger.standing_of(span.start.stream) {
             Some(Standing::Revoked) => Rule::RevokedEditsDie.holds(),
@@ -52,14 +50,7 @@ impl Doomed {
 
 /// Strands all that is `doomed`, with its dependents. `read_in_full` is how far this peer had read when it
 /// last took the ledger's stable checkpoint for its own, which a removed peer puts off.
-pub(super) fn withdraw(
-    env: &mut Env,
-    documents: &mut Documents,
-    reports: &mut Reports,
-    ledger: &Ledger,
-    doomed: Doomed,
-    read_in_full: Index,
-) {
+pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger, doomed: Doomed, read_in_full: Index) {
     // A change that the fleet has shown is placed differently when it is issued again. One that dies of a long absence
     // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
@@ -81,40 +72,35 @@ pub(super) fn withdraw(
         let (must_show, will_be_back) = (ids != dead, has_joined && !doomed.shut_out.includes(&dead));
         let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
-        let cause = cause_of(documents, reports, ledger, &doomed, &changes);
+        let cause = cause_of(env, documents, ledger, &doomed, &changes);
         env.counts.add("changes withdrawn", changes.len() as u64);
 
-        replace_visible(env, documents, doc, |env, documents| {
+        replace_visible(env, documents, doc, Transition::Withdraw, |env, documents| {
             if let Some(mut copy) = copy {
                 place_hidden(documents, doc, &mut copy, &mut changes);
                 let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
                 let seen = changes.iter().map(Change::span).filter(was_seen).collect();
                 let provenance = Provenance { seen, cause, must_show, will_be_back, ..Provenance::default() };
-                strand(env, documents, reports, doc, copy, Dead { changes, provenance, ..Dead::default() });
+                strand(env, documents, copy, Dead { changes, provenance, ..Dead::default() });
             } else {
                 changes.extend(stranded::changes(&mut env.store, doc));
-                strand_loose(env, documents, doc, changes, &Version::default(), cause);
+                strand_loose(env, documents, changes, &Version::default(), cause);
             }
-            documents.strike(&mut env.store, doc, &ids);
-            documents.streams.abandon(&ids);
+            documents.withdraw(&mut env.store, &ids);
         });
         env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     }
-    // All at once, since one document at a time would riddle the inventory with holes.
-    documents.inventory.remove(&Version::from(withdrawn));
-    // The journals are rewritten from compactions that are not in the log, so both must reach the disk together.
-    env.store.want_flush();
-    env.effects.raise(DocEvent::Retracted);
+    documents.finish_withdrawing(env, &Version::from(withdrawn));
 }
 
 /// Why these changes of one document are withdrawn.
-fn cause_of(documents: &Documents, reports: &Reports, ledger: &Ledger, doomed: &Doomed, changes: &[Change]) -> Cause {
+fn cause_of(env: &Env, documents: &Documents, ledger: &Ledger, doomed: &Doomed, changes: &[Change]) -> Cause {
     let me = documents.me().and_then(|me| ledger.roster().get(me));
     let oldest_own = changes.iter().filter(|it| documents.is_ours(it.span())).map(|it| it.basis).min();
     let is_outlawed = |change: &Change| doomed.shut_out.touches(change.span()) && !documents.is_ours(change.span());
     let is_late = |&basis: &Index| basis < documents.stability.stable();
     let admitted = me.filter(|me| me.is_member()).map_or(ledger.index(), |me| me.admitted);
-    match oldest_own.filter(is_late).map(|basis| cause_of_age(reports, basis, admitted)) {
+    match oldest_own.filter(is_late).map(|basis| cause_of_age(env, basis, admitted)) {
         _ if doomed.is_a_revert => Cause::OldCopy,
         Some(Cause::Removal) => Cause::Removal,
         _ if ledger.write_offs_after(documents.progress.read()).next().is_some() => Cause::WriteOff,

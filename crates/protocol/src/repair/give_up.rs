@@ -8,14 +8,13 @@
 use super::salvage::readable_copy;
 use crate::api::{Lost, Observation, Output, Rejection};
 use crate::change::{Change, DocId, Index};
-use crate::documents::journal::{self, Journal};
-use crate::documents::{BaseInfo, Documents, Fetch, Patches, look_at};
+use crate::documents::{Documents, Patches, drop_closed, journal, look_at};
 use crate::env::{DocEvent, Env};
 use crate::hidden;
 use crate::ledger::Ledger;
 use crate::names::Names;
 use crate::naming::{has_the_names, identity_of, is_successor, parts_of};
-use crate::recovery::{Recovery, erase};
+use crate::recovery::Recovery;
 use crate::reports::{Losses, Reports};
 use driftline_text::{Document, Splice, Version};
 use rand::Rng;
@@ -32,7 +31,6 @@ pub fn remains_of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Docum
 pub fn make_successor(
     env: &mut Env,
     documents: &mut Documents,
-    reports: &mut Reports,
     recovery: &mut Recovery,
     names: &Names,
     doc: DocId,
@@ -41,10 +39,9 @@ pub fn make_successor(
     let old = documents.name(doc).clone();
     if has_the_names(&old) {
         // Every peer must be able to find it. Lines that two operators both put there agree, and so count once.
-        let (next, lines) = (documents.catalog.intern(env, &names.next_identity()), text.lines().map(String::from));
-        recovery.issue(env, documents, reports, next, Patches::default(), None)?;
-        return hidden::rewrite(env, documents, reports, recovery, next, |_| true, &Vec::from_iter(lines))
-            .map(|_| next);
+        let (next, lines) = (documents.intern(env, &names.next_identity()), text.lines().map(String::from));
+        recovery.issue(env, documents, next, Patches::default(), None)?;
+        return hidden::rewrite(env, documents, recovery, next, |_| true, &Vec::from_iter(lines)).map(|_| next);
     }
     let name = names.name_of(&old);
     let is_left_over = |identity: &str| {
@@ -57,13 +54,13 @@ pub fn make_successor(
         }
     }
     let identity = identity_of(name, env.rng.random_range(1 << 62..1 << 63));
-    let successor = documents.catalog.intern(env, &identity);
+    let successor = documents.intern(env, &identity);
     let piece_bytes = MAX_PIECE_BYTES.min(env.thresholds.limits.unpacked_batch_bytes as usize / 2);
     let (start, mut position) = (|piece: usize| text.floor_char_boundary(piece * piece_bytes), 0);
     // At least one, since it takes a change for a document to exist.
     for piece in (0..=text.len() / piece_bytes).map(|piece| &text[start(piece)..start(piece + 1)]) {
         let splice = Splice { position, deleted: 0, inserted: piece.into() };
-        recovery.issue(env, documents, reports, successor, vec![splice].into(), None)?;
+        recovery.issue(env, documents, successor, vec![splice].into(), None)?;
         position += piece.chars().count();
     }
     Ok(successor)
@@ -90,17 +87,7 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
     let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
     reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
-    documents.inventory.remove(&ids);
-    documents.stranded.remove(&mut env.store, doc);
-    documents.previews.remove(&mut env.store, doc);
-    erase(&mut env.store, reports, doc);
-    let meta = &mut documents.catalog[doc];
-    (meta.base, meta.journal) = (BaseInfo::default(), Journal::default());
-    meta.fetch = Fetch::Difference;
-    documents.catalog.save_as_sound(&mut env.store, doc);
-    // Compactions are not in the log, and a crash must not bring one back.
-    env.store.want_flush();
-    documents.rebuild_view(env, doc);
+    drop_closed(env, documents, doc, &ids);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     env.effects.raise(DocEvent::Retracted);
 }

@@ -9,10 +9,12 @@
 use super::salvage::{Orphans, read_journal, readable_text};
 use crate::api::{Cause, Lost};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
+use crate::documents::{
+    Condition, DOCUMENT_SLOTS, Documents, Loading, StoredMetadata, Transition, journal, replace_visible, stranded,
+};
 use crate::env::Env;
 use crate::naming::is_hidden;
-use crate::recovery::{erase, strand_loose};
+use crate::recovery::strand_loose;
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, ReportEntry, Reports};
 use crate::store::{Kind, StoreLoss};
 use driftline_text::Version;
@@ -26,14 +28,11 @@ enum Credence {
 }
 
 /// Reads every document's name, journal and stranded changes, and the receipts. A sound disk is not written to.
-pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
+pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Documents {
+    let documents = &mut loading;
     let orphans = Orphans::take(&mut env.store);
     reports.losses.report_own_holes(env);
-    documents.catalog.load(env);
-    for (number, stored) in orphans.values::<StoredMetadata>(Kind::Metadata) {
-        documents.catalog.list_orphan(env, DocId(number), stored);
-    }
-    documents.catalog.load_dates(&mut env.store);
+    documents.load_catalog(env, orphans.values::<StoredMetadata>(Kind::Metadata));
 
     let listed = BTreeSet::from_iter(documents.catalog.docs());
     let on_disk = BTreeSet::from_iter(DOCUMENT_SLOTS.into_iter().flat_map(|kind| env.store.numbers(kind)).map(DocId));
@@ -46,8 +45,9 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         env.counts.bump("damage: nameless document");
         let text = readable_text(&mut env.store, doc, orphans.changes(doc));
         reports.losses.report(env, None, Lost::Text(text));
-        documents.reorderings.note_guess(env, None);
-        erase(&mut env.store, reports, doc);
+        documents.note_guessed_order(env, None);
+        documents.erase_unlisted(env, doc);
+        reports.listen(env, documents);
     }
 
     let has_lost_its_place =
@@ -56,19 +56,21 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     if is_all_in_doubt || env.store.loss().is_some() {
         env.counts.bump(if is_all_in_doubt { "damage: all in doubt" } else { "damage: lost commit" });
         reports.losses.report(env, None, Lost::Unknown);
-        documents.reorderings.note_guess(env, None);
+        documents.note_guessed_order(env, None);
     }
     let mut to_strand = Vec::new();
     for doc in listed {
-        let is_in_doubt = documents.previews.load(&mut env.store, doc).is_err() || is_all_in_doubt;
+        let is_in_doubt = documents.load_preview(&mut env.store, doc).is_err() || is_all_in_doubt;
         let trust = if is_in_doubt { Credence::Nothing } else { Credence::UpToAHole };
         to_strand.extend(load_changes(env, documents, &mut reports.losses, doc, trust, &orphans).map(|it| (doc, it)));
     }
     // Only now, because an old copy notes all that the peer has.
     for (doc, (changes, journalled)) in to_strand {
-        strand_loose(env, documents, doc, changes, &journalled, Cause::Damage);
+        replace_visible(env, documents, doc, Transition::Salvage, |env, documents| {
+            strand_loose(env, documents, changes, &journalled, Cause::Damage);
+        });
         if env.store.loss().is_none() && !is_all_in_doubt && !is_hidden(documents.name(doc)) {
-            documents.reorderings.note_guess(env, Some(&documents.catalog[doc].name));
+            documents.note_guessed_order(env, Some(doc));
         }
     }
     // Applying its journal shows which changes a preview hides.
@@ -79,20 +81,21 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         documents.load_base(env, doc);
     }
     load_records(env, documents, reports, &orphans);
+    loading.finish()
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded, and
 /// which of that was in the journal.
 fn load_changes(
     env: &mut Env,
-    documents: &mut Documents,
+    documents: &mut Loading,
     losses: &mut Losses,
     doc: DocId,
     trust: Credence,
     orphans: &Orphans,
 ) -> Option<(Vec<Change>, Version)> {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
-    let is_broken = trust == Credence::Nothing || documents.index_journal(env, doc).is_err();
+    let is_broken = trust == Credence::Nothing || documents.load_journal(env, doc).is_err();
     if is_broken {
         let journal = read_journal(&mut env.store, doc);
         let up_to_a_hole = journal.iter().take_while(|change| change.is_ok()).count();
@@ -110,11 +113,11 @@ fn load_changes(
     let has_lost_its_cut = base.at > level && documents.catalog[doc].condition() != Condition::Incomplete;
     if is_broken || has_lost_its_cut {
         // Nothing says whether what is missing was in a cut.
-        documents.catalog.mark_incomplete(&mut env.store, doc, level.max(base.at));
+        documents.mark_incomplete(&mut env.store, doc, level.max(base.at));
     }
 
     let stranded = env.store.load_each::<Change>(Kind::Stranded.slot(doc.0));
-    let is_intact = documents.stranded.load(env, doc, &stranded).is_ok();
+    let is_intact = documents.load_stranded(env, doc, &stranded).is_ok();
     if stranded.iter().any(Result::is_err) {
         env.counts.bump("damage: hole among stranded changes");
         let text = stranded::saved_old_copy(&mut env.store, doc).map(|copy| copy.text());

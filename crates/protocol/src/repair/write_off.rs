@@ -8,13 +8,11 @@ use super::piece_together;
 use crate::api::Kept;
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
+use crate::documents::{Condition, Documents, Metadata, drop_written_off, erase_if_unwritten, journal};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, EpochKind, Ledger};
-use crate::recovery::erase_if_unwritten;
 use crate::reports::Reports;
-use crate::store::Kind;
 use driftline_text::{Document, Edit};
 
 /// For the peer that proposed the write-off which made `checkpoint`: takes whatever it has of a document to be all of that
@@ -66,18 +64,9 @@ pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Re
     let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
     for doc in Vec::from_iter(documents.catalog.docs_where(got_no_base)) {
         reports.losses.compare_across_write_offs(env, documents, doc, &Document::new(), checkpoint);
-        let older = journal::changes(&mut env.store, doc).into_iter().filter(|change| change.basis < index);
-        documents.strike(&mut env.store, doc, &older.map(|change| change.span()).collect());
-        documents.previews.remove(&mut env.store, doc);
-        let meta = &mut documents.catalog[doc];
-        (meta.base, meta.fetch) = (BaseInfo::default(), Fetch::Difference);
-        env.store.delete(Kind::Base.slot(doc.0));
-        documents.catalog.save_as_sound(&mut env.store, doc);
-        // Compactions are not in the log, and a crash must not bring one back.
-        env.store.want_flush();
-        documents.rebuild_view(env, doc);
+        drop_written_off(env, documents, doc, index);
         if !documents.stranded.contains(doc) {
-            erase_if_unwritten(&mut env.store, documents, reports, doc);
+            erase_if_unwritten(env, documents, doc);
         }
     }
 }

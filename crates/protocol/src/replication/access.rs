@@ -6,7 +6,7 @@
 
 use crate::catch_up::{
     Brings, Chunks, CutLog, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix,
-    Recipient, Remnant, Shipment, Unfit, What, raise_level,
+    Recipient, Remnant, Shipment, Unfit, What,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -17,8 +17,9 @@ use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
-use crate::reports::{Reports, Stub};
+use crate::reports::Reports;
 use crate::store::Kind;
+use crate::stub::Stub;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
@@ -76,31 +77,31 @@ impl<'a> DocAccess<'a> {
 /// What a neighbour says.
 impl DocAccess<'_> {
     pub(super) fn intern(&mut self, name: &str) -> DocId {
-        self.documents.catalog.intern(self.env, name)
+        self.documents.intern(self.env, name)
     }
 
     pub(super) fn want(&mut self, doc: DocId) {
-        self.documents.demand.want(&mut self.env.effects, doc);
+        self.documents.demand_mut().want(&mut self.env.effects, doc);
     }
 
     pub(super) fn unwant(&mut self, doc: DocId) {
-        self.documents.demand.unwant(&mut self.env.effects, doc);
+        self.documents.demand_mut().unwant(&mut self.env.effects, doc);
     }
 
     pub(super) fn hurry_markers(&mut self, doc: DocId) {
-        self.documents.previews.hurry(&mut self.env.effects, doc);
+        self.documents.hurry_markers(&mut self.env.effects, doc);
     }
 
     pub(super) fn raise_level(&mut self, doc: DocId, at: &Checkpoint) {
-        raise_level(self.env, self.documents, doc, at);
+        self.documents.raise_level(self.env, doc, at);
     }
 
     pub(super) fn warm(&mut self, doc: DocId) {
-        self.documents.demand.warm(doc);
+        self.documents.demand_mut().warm(doc);
     }
 
     pub(super) fn note_edited(&mut self, doc: DocId, at: Wall) {
-        self.documents.catalog.note_edited(self.env, doc, at);
+        self.documents.note_edited(self.env, doc, at);
     }
 
     /// A change that is new here is offered to the other links.
@@ -120,7 +121,7 @@ impl DocAccess<'_> {
     /// Call it only if the change came from its author.
     pub(super) fn sample(&mut self, doc: DocId, change: &Change) {
         let name = self.documents.name(doc).clone();
-        self.documents.streams.heard.note(&name, change);
+        self.documents.streams_mut().heard.note(&name, change);
     }
 
     pub(super) fn file_stub(&mut self, stub: Stub) {

@@ -10,7 +10,7 @@ use super::placement::Placement;
 use crate::catch_up::{Installing, NetChange, PartId, Unfit};
 use crate::change::DocId;
 use crate::network::Channel;
-use crate::reports::RequestHash;
+use crate::stub::RequestHash;
 use crate::time::Time;
 use std::collections::VecDeque;
 use std::time::Duration;

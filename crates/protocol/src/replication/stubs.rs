@@ -1,7 +1,7 @@
 //! [`Stub`]s on a link, in as few bytes as their hashes allow.
 
 use crate::codec::Malformed;
-use crate::reports::{RequestHash, Stub};
+use crate::stub::{RequestHash, Stub};
 use driftline_text::{Id, Span, StreamId};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;

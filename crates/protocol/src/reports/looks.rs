@@ -24,7 +24,7 @@ impl Reports {
         self.take_looks(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
-        let may_be_old = self.lapse.may_be_old() || documents.progress.held().index < ledger.row(me.id);
+        let may_be_old = env.disk_age.may_be_old() || documents.progress.held().index < ledger.row(me.id);
         if !me.is_member() || me.admitted > admitted || may_be_old {
             self.tell_all_beyond(&mut env.store, &documents.progress.held().cut);
         }
@@ -57,16 +57,23 @@ impl Reports {
         }
     }
 
-    /// For changes that are about to leave the stranded list, since the fleet's copy holds them again.
-    pub fn note_restored(&mut self, store: &mut Store, documents: &Documents, doc: DocId, mut changes: Vec<Change>) {
+    /// For changes that have left the stranded list, since the fleet's copy holds them again.
+    pub(super) fn note_restored(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        doc: DocId,
+        mut changes: Vec<Change>,
+        cause: Cause,
+    ) {
         changes.retain(|change| documents.is_ours(change.span()));
         self.rivalled.keep(store, documents, doc, &changes);
-        self.open_stranded(store, documents, doc, changes);
+        self.open_stranded(store, documents, doc, changes, cause);
     }
 
-    fn open_stranded(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ours: Vec<Change>) {
+    fn open_stranded(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ours: Vec<Change>, cause: Cause) {
         let case = |change| {
-            let cause = match documents.stranded[doc].provenance.cause {
+            let cause = match cause {
                 Cause::Waited | Cause::Unknown if self.absence.fleet_lacked(&change) => Cause::Removal,
                 // Its copy was from before its first admission.
                 Cause::Removal if !self.absence.was_ever_removed() => Cause::OldCopy,
@@ -89,7 +96,7 @@ impl Reports {
             if back.spans().any(|ids| documents.is_ours(ids)) {
                 let mut changes = stranded::changes(store, doc);
                 changes.retain(|change| documents.is_ours(change.span()) && back.covers(change.span()));
-                self.open_stranded(store, documents, doc, changes);
+                self.open_stranded(store, documents, doc, changes, documents.stranded[doc].provenance.cause);
             }
         }
     }

@@ -6,21 +6,19 @@
 
 use super::state::Reports;
 use crate::api::Report;
-use crate::change::DocId;
-use crate::documents::Documents;
+use crate::env::Env;
 use crate::store::Store;
 use driftline_text::{Span, Version};
 
 impl Reports {
-    /// For an edit that is about to be stranded from birth.
-    pub fn keep_quiet_if_bystander(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ids: Span) {
-        let is_in_good_standing =
-            !self.absence.was_ever_removed() && self.absence.for_good.is_none() && !self.lapse.may_be_old();
-        let Some(stranded) = documents.stranded.get(doc).filter(|_| is_in_good_standing) else { return };
-        let quiet = self.log.quiet(store);
-        let is_all_for_others = stranded.ids.spans().all(|span| !documents.is_ours(span) || quiet.covers(span));
-        if is_all_for_others && documents.is_current(doc) && documents.can_merge_old_copy(doc) {
-            self.log.keep_quiet(store, ids);
+    /// For an edit that is stranded only because it touches stranded text, as this peer's `earlier` ones are.
+    pub(super) fn keep_quiet_if_bystander(&mut self, env: &mut Env, ids: Span, earlier: &[Span]) {
+        if self.absence.was_ever_removed() || self.absence.for_good.is_some() || env.disk_age.may_be_old() {
+            return;
+        }
+        let quiet = self.log.quiet(&mut env.store);
+        if earlier.iter().all(|&span| quiet.covers(span)) {
+            self.log.keep_quiet(&mut env.store, ids);
         }
     }
 

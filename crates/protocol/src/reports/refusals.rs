@@ -6,24 +6,29 @@ use crate::api::{Cause, Outcome};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
-use driftline_text::{Edit, Version};
+use driftline_text::{Document, Version};
 
 impl Reports {
     /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
-    pub fn report_dropped(&mut self, env: &mut Env, documents: &Documents, doc: DocId, mut changes: Vec<Change>) {
-        changes.retain(|change| change.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. })));
-        if !changes.is_empty() {
-            env.counts.add("dropped with its revoked author", changes.len() as u64);
-            let copy = stranded::old_copy(&mut env.store, doc);
+    pub(super) fn report_dropped(
+        &mut self,
+        env: &mut Env,
+        documents: &Documents,
+        doc: DocId,
+        inserts: Vec<Change>,
+        old_copy: &Document,
+    ) {
+        if !inserts.is_empty() {
+            env.counts.add("dropped with its revoked author", inserts.len() as u64);
             let refuse = |change| (Case::new(documents, change, Cause::Revocation), (Outcome::Refused, None));
-            let refused = changes.into_iter().map(refuse).collect();
-            self.log.write(&mut env.store, documents, &self.receipts, doc, refused, &copy);
+            let refused = inserts.into_iter().map(refuse).collect();
+            self.log.write(&mut env.store, documents, &self.receipts, doc, refused, old_copy);
         }
     }
 
     /// For a peer that can never return. What `cut` holds was carried by others, to where this peer cannot see. The rest is
     /// its user's to take back. So is a revoked author's text. Any other author's stays in view.
-    pub fn report_refused(&mut self, env: &mut Env, documents: &Documents, doc: DocId, cut: &Version) {
+    pub(super) fn report_refused(&mut self, env: &mut Env, documents: &Documents, doc: DocId, cut: &Version) {
         let ids = &documents.stranded[doc].ids;
         let refused = ids.without(cut);
         if self.done.refused.get(&doc) == Some(&refused) {
@@ -40,8 +45,8 @@ impl Reports {
             (Case::new(documents, change, Cause::Expulsion), (outcome, None))
         };
         self.log.write(&mut env.store, documents, &self.receipts, doc, ours.into_iter().map(judge).collect(), &copy);
-        dropped.retain(|change| documents.progress.is_void(change.span()));
-        self.report_dropped(env, documents, doc, dropped);
+        dropped.retain(|change| documents.progress.is_void(change.span()) && change.inserts());
+        self.report_dropped(env, documents, doc, dropped, &copy);
         self.log.settle(&mut env.store, documents.renames.all_original(delivered), &Version::default());
         env.counts.bump("refused");
         self.done.refused.insert(doc, refused);

@@ -1,15 +1,16 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
 use super::losses::{is_anywhere, is_kept};
+use super::receipts::KEEP_SECONDS;
 use super::receipts::Receipt;
 use super::state::Reports;
-use super::stubs::{RequestHash, Stub};
 use crate::api::{Lost, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::store::Damaged;
+use crate::stub::{RequestHash, Stub};
 use driftline_text::{Intent, Renaming, Span, Version};
 use std::collections::BTreeSet;
 
@@ -101,7 +102,7 @@ impl Reports {
     }
 
     /// These edits of its own have other ids from now on, and their old ones may be another edit's.
-    pub fn rename_receipts(&mut self, env: &mut Env, documents: &Documents, renaming: &Renaming) {
+    pub(super) fn rename_receipts(&mut self, env: &mut Env, documents: &Documents, renaming: &Renaming) {
         let receipts = self.receipts.of(&mut env.store, renaming.ids());
         for doc in BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.doc)) {
             self.receipts.cancel(&mut env.store, doc, renaming.ids());
@@ -116,17 +117,17 @@ impl Reports {
 
     /// Whether this peer may have saved an edit in the last day of which it has no receipt.
     pub fn may_lack_receipts(&self, env: &Env) -> bool {
-        self.lapse.may_lack_receipts(self.receipts.running_seconds(env.now))
+        env.disk_age.may_lack_receipts(self.receipts.running_seconds(env.now))
     }
 
     /// Its disk no longer counts as old, but has not got its receipts back.
     pub fn note_confirmed(&mut self, env: &mut Env) {
-        self.lapse.note_confirmed(&mut env.store, self.receipts.running_seconds(env.now));
+        env.disk_age.note_confirmed(&mut env.store, self.receipts.running_seconds(env.now) + KEEP_SECONDS);
     }
 
     /// There is a sign that receipts are gone.
     pub fn note_lost_receipts(&mut self, env: &mut Env) {
-        self.lapse.note_lost_receipts(&mut env.store, self.receipts.running_seconds(env.now));
+        env.disk_age.note_lost_receipts(&mut env.store, self.receipts.running_seconds(env.now) + KEEP_SECONDS);
     }
 
     /// It is such a sign if others have ids of this peer's that it does not. It may then have been wrong to call an edit

@@ -4,7 +4,6 @@ use super::absence::Absence;
 use super::aliases::Aliases;
 use super::cases::Cases;
 use super::judge::{is_in_a_write_off, is_undone};
-use super::lapse::Lapse;
 use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
 use super::receipts::Receipts;
@@ -34,8 +33,6 @@ pub struct Reports {
     pub run: Run,
     /// What damage has cost.
     pub losses: Losses,
-    /// Whether its disk may be an old one.
-    pub lapse: Lapse,
     /// The deletes that were issued again.
     pub rivalled: Rivalled,
     pub(super) log: ReportLog,
@@ -63,7 +60,6 @@ impl Reports {
             stubs: Stubs::default(),
             run: Run::begin(&mut env.store, RunId(env.rng.clone().random())),
             losses: Losses::load(&mut env.store),
-            lapse: Lapse::load(&mut env.store),
             rivalled: Rivalled::load(&mut env.store),
             log: ReportLog::default(),
             absence: Absence::default(),
@@ -122,11 +118,6 @@ impl Reports {
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
         self.cases.await_a_first_look()
-    }
-
-    /// For a document whose slots are being deleted.
-    pub fn forget(&mut self, doc: DocId) {
-        self.cases.forget(doc);
     }
 
     /// After new damage, reports each saved edit that is gone.

@@ -14,7 +14,6 @@ use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::identity::{PeerId, PeerSet};
 use crate::recovery::Recovery;
-use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Span, Splice};
@@ -56,16 +55,15 @@ impl Issuer<'_> {
         self,
         env: &mut Env,
         documents: &mut Documents,
-        reports: &mut Reports,
         doc: DocId,
         patches: Patches,
         edit_id: &str,
     ) -> Result<(Revision, Span), Rejection> {
         let Issuer { recovery, author, intent } = self;
         let Some(author) = author.filter(|_| !patches.splices.is_empty() || matches!(intent, Intent::Late(_))) else {
-            return recovery.issue(env, documents, reports, doc, patches, Some(edit_id));
+            return recovery.issue(env, documents, doc, patches, Some(edit_id));
         };
-        author.issue(&mut Editor { env, documents, reports, recovery }, doc, patches, edit_id, intent)
+        author.issue(&mut Editor { env, documents, recovery }, doc, patches, edit_id, intent)
     }
 }
 
@@ -96,7 +94,7 @@ impl Author {
         edit_id: &str,
         intent: Intent,
     ) -> Result<(Revision, Span), Rejection> {
-        let Editor { env, documents, reports, recovery } = editor;
+        let Editor { env, documents, recovery } = editor;
         let key = (doc, companion(documents, doc).map(|it| documents.catalog[it].revision));
         self.last_read.take_if(|(read, _)| *read != key);
         let (_, read) = self.last_read.get_or_insert_with(|| (key, Published::read(env, documents, doc)));
@@ -110,7 +108,7 @@ impl Author {
             env.now
         };
 
-        let (revision, ids) = recovery.issue(env, documents, reports, doc, patches, Some(edit_id))?;
+        let (revision, ids) = recovery.issue(env, documents, doc, patches, Some(edit_id))?;
 
         let seen = documents.shown(doc).index;
         let sealed = look_at(env, documents, doc, |text| {

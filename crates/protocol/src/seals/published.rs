@@ -10,7 +10,6 @@ use crate::env::Env;
 use crate::hidden;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
-use crate::reports::Reports;
 use driftline_text::Id;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,7 +22,6 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 pub struct Editor<'a> {
     pub env: &'a mut Env,
     pub documents: &'a mut Documents,
-    pub reports: &'a mut Reports,
     pub recovery: &'a mut Recovery,
 }
 
@@ -61,10 +59,10 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
     if remove.is_empty() && add.is_empty() {
         return Ok(());
     }
-    let Editor { env, documents, reports, recovery } = editor;
-    let companion = documents.catalog.intern(env, &seals_of(documents.name(doc)));
+    let Editor { env, documents, recovery } = editor;
+    let companion = documents.intern(env, &seals_of(documents.name(doc)));
     let lines = Vec::from_iter(add.iter().map(line::write));
-    match hidden::rewrite(env, documents, reports, recovery, companion, |line| remove.contains(&line.id), &lines) {
+    match hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines) {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
             let (first, second) = add.split_at(add.len().div_ceil(2));
             let (some, rest) = (remove.iter().take(remove.len() / 2), remove.iter().skip(remove.len() / 2));

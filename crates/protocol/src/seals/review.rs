@@ -109,7 +109,7 @@ impl Review {
         is_busy: bool,
     ) -> Time {
         self.has_served = false;
-        let Editor { env, documents, reports, recovery } = editor;
+        let Editor { env, documents, recovery } = editor;
         let (now, me) = (env.now, documents.me());
         let (lines, seals) = published.counting(documents, doc);
         let is_own = |seal: &Seal| Some(seal.author()) == me;
@@ -141,7 +141,7 @@ impl Review {
         let Ok((in_conflict, answers, repeated)) = found else { return now + LATER };
         if let Some(splice) = repeated {
             env.counts.bump("settled alike");
-            let is_done = recovery.issue(env, documents, reports, doc, vec![splice].into(), None).is_ok();
+            let is_done = recovery.issue(env, documents, doc, vec![splice].into(), None).is_ok();
             return if is_done { now } else { now + LATER };
         }
         let mut served = BTreeSet::new();

@@ -10,8 +10,8 @@ fn one_that_was_left_empty_reaches_the_peers_that_read_of_it_after_their_upgrade
     site.run_for(Duration::from_secs(60));
     // As the conversion leaves it on a peer that had read of it before.
     let Peer { env, replica: Replica { documents, names, .. }, .. } = &mut site.peers[1];
-    let doc = documents.catalog.intern(env, names.closings().current("log"));
-    documents.catalog.create(&mut env.store, doc);
+    let doc = documents.intern(env, names.closings().current("log"));
+    documents.tamper().catalog.create(&mut env.store, doc);
     site.run_for(Duration::from_secs(120));
     for peer in &mut site.peers {
         assert_eq!(peer.inspect().unwrap().peek("log").as_deref(), Ok(""));

@@ -11,9 +11,9 @@ fn companion() -> String {
 }
 
 fn replace(peer: &mut Peer, old: &[&str], new: &[&str]) {
-    let (env, Replica { documents, reports, recovery, .. }) = (&mut peer.env, &mut peer.replica);
-    let (doc, new) = (documents.catalog.intern(env, &companion()), Vec::from_iter(new.iter().map(|&it| it.into())));
-    rewrite(env, documents, reports, recovery, doc, |line| old.contains(&&*line.text), &new).unwrap();
+    let (env, Replica { documents, recovery, .. }) = (&mut peer.env, &mut peer.replica);
+    let (doc, new) = (documents.intern(env, &companion()), Vec::from_iter(new.iter().map(|&it| it.into())));
+    rewrite(env, documents, recovery, doc, |line| old.contains(&&*line.text), &new).unwrap();
     peer.spread_events();
 }
 

@@ -235,7 +235,7 @@ fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() 
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");
     shelf.kill(ids);
-    shelf.replica.documents.views.evict(LOG);
+    shelf.replica.documents.tamper().views.evict(LOG);
     assert_eq!(shelf.transcript().and_then(Transcript::into_text).unwrap(), "ice floe");
 
     let mut shelf = Shelf::new();
@@ -452,7 +452,7 @@ fn a_busy_open_document_does_not_keep_another_old_copy_from_its_refresh() {
     shelf.strand_in(LOG, 5);
     shelf.strand_in(chart, 1_200_000);
     shelf.replica.documents.view(&mut shelf.env, chart).unwrap();
-    shelf.replica.documents.views.watch(chart);
+    shelf.replica.documents.watch(chart);
     shelf.receive(Id { stream: OTHER.stream(u64::MAX), counter: 0 }, Some(2), "!");
     for counter in 0..120 {
         let edit = Edit::Insert {
@@ -497,7 +497,7 @@ fn an_edit_that_was_given_up_and_lived_on_is_judged_like_any_other() {
 fn a_listing_counts_the_markers_of_a_new_base_whose_text_is_the_same() {
     let mut shelf = Shelf::new();
     shelf.append(" floe");
-    shelf.replica.documents.views.evict(LOG);
+    shelf.replica.documents.tamper().views.evict(LOG);
     assert_eq!(read::listing(&mut shelf.env, &mut shelf.replica.documents, LOG, "log".into()).markers, 0);
     shelf.view();
 
@@ -627,7 +627,7 @@ fn a_date_that_is_saved_after_a_compaction_does_not_hide_that_a_crash_undid_that
 fn a_start_leaves_no_damaged_note_of_progress_for_the_scrub_to_find_again() {
     let (disk, slot) = (MemoryDisk::new(), Kind::Progress.slot(4));
     let (mut env, mut replica) = open(disk.clone(), 0, Wall::default());
-    replica.documents.progress.note_caught_up(&mut env.store);
+    replica.documents.note_caught_up(&mut env.store);
     env.store.commit().unwrap();
     assert!(disk.damage(Harm::FlipBit, Region::BothCopies(slot), &mut SmallRng::seed_from_u64(0)));
     assert_eq!(open(disk, 0, Wall::default()).0.store.find_damaged(), []);
@@ -640,7 +640,7 @@ fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document(
     Progress::forget(&mut shelf.env.store);
     shelf.env.store.commit().unwrap();
     (shelf.env, shelf.replica) = open(shelf.disk.clone(), 0, Wall::default());
-    shelf.replica.documents.catalog[LOG].base.markers = shelf.env.thresholds.many_markers + 1;
+    shelf.replica.documents.tamper().catalog[LOG].base.markers = shelf.env.thresholds.many_markers + 1;
     assert!(shelf.replica.documents.catalog[LOG].is_damaged() && shelf.image().is_none());
 }
 
@@ -659,7 +659,7 @@ fn a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute() {
 fn refuse_bases_for_an_hour(mut intake: Intake) -> u32 {
     let ((mut env, mut replica), ledger) = (open(MemoryDisk::new(), 0, Wall::default()), found(3));
     replica.read_ledger(&mut env, &ledger, Some(ME));
-    let (doc, mut asked) = (replica.documents.catalog.intern(&mut env, "log"), 0);
+    let (doc, mut asked) = (replica.documents.intern(&mut env, "log"), 0);
     while env.now - Time::default() < Duration::from_secs(3600) {
         let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
@@ -687,7 +687,7 @@ fn old_copies_share_a_cut_that_is_full_of_holes() {
     let (uncut, mut dead) = (shelf.receive(line(5000), None, "y"), Version::from_iter([shelf.append(" floe")]));
     for number in 0..200 {
         let Replica { documents, reports, recovery, .. } = &mut shelf.replica;
-        let (doc, draft) = (documents.catalog.intern(&mut shelf.env, &number.to_string()), Draft::Append("Ok.".into()));
+        let (doc, draft) = (documents.intern(&mut shelf.env, &number.to_string()), Draft::Append("Ok.".into()));
         let saved = edit::save(&mut shelf.env, documents, reports, recovery, doc, "1".into(), draft);
         let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
         dead.insert(ids);
@@ -735,7 +735,7 @@ fn a_large_return_rests_between_looks_and_wakes_by_itself() {
     };
     assert_eq!(advance(&mut shelf), 10_000);
     shelf.replica.recovery.allow(ids);
-    shelf.replica.documents.stranded.disturb_all();
+    shelf.replica.documents.disturb_stranded();
     assert_eq!(advance(&mut shelf), 10_000, "it looks again at once");
     assert!(shelf.replica.recovery.deadline() <= shelf.env.now + Duration::from_millis(25));
     shelf.env.now = shelf.replica.recovery.deadline();

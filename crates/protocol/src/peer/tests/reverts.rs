@@ -144,7 +144,7 @@ fn reverted_without_proof(vm: usize) -> Site {
     };
     let mut site = Site::reverted(0, vm, before, first_life);
     site.forget_links(vm);
-    site.peers.iter_mut().for_each(|peer| peer.replica.documents.streams.heard = Default::default());
+    site.peers.iter_mut().for_each(|peer| peer.replica.documents.streams_mut().heard = Default::default());
     site.append(vm, "log", " SHUT");
     site
 }

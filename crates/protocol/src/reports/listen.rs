@@ -1,0 +1,34 @@
+//! Hearing what has become of edits. The modules that make, strand and issue them know nothing of reports.
+
+use super::receipts::Receipt;
+use super::state::Reports;
+use crate::documents::Documents;
+use crate::env::{EditEvent, Env};
+use crate::store::Kind;
+
+impl Reports {
+    /// Records each [`EditEvent`] since the last call. It must come before the commit, and before the reports are next asked.
+    pub fn listen(&mut self, env: &mut Env, documents: &Documents) {
+        while let Some(event) = env.effects.next_edit_event() {
+            match event {
+                EditEvent::Saved { id, doc, ids, revision, intent } => {
+                    self.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, ids, revision, intent));
+                }
+                EditEvent::StrandedBeside { ids, earlier } => self.keep_quiet_if_bystander(env, ids, &earlier),
+                EditEvent::Restored { doc, changes, cause } => {
+                    self.note_restored(&mut env.store, documents, doc, changes, cause);
+                }
+                EditEvent::Dropped { doc, changes, old_copy } => {
+                    self.report_dropped(env, documents, doc, changes, &old_copy);
+                }
+                EditEvent::Unplaced { doc, changes } => self.losses.hand_back(env, documents.name(doc), &changes),
+                EditEvent::ShutOut(doc) => self.report_refused(env, documents, doc, &documents.progress.newest().cut),
+                EditEvent::Renamed(renaming) => self.rename_receipts(env, documents, &renaming),
+                EditEvent::Erased(doc) => {
+                    self.cases.forget(doc);
+                    env.store.delete(Kind::Unreported.slot(doc.0));
+                }
+            }
+        }
+    }
+}

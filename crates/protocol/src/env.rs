@@ -10,12 +10,12 @@ use crate::counts::Counts;
 use crate::disk_age::DiskAge;
 use crate::job::{Job, Pending};
 use crate::ledger::Checkpoint;
+use crate::naming::Identity;
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Intent, Renaming, Span};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// How long after a start the neighbours may take to bring back what a damaged disk has lost.
@@ -142,9 +142,9 @@ impl Effects {
     }
 
     /// Tells the checker that this document may show more than it did.
-    pub fn observe_growth(&mut self, doc: DocId, name: &Arc<str>) {
+    pub fn observe_growth(&mut self, doc: DocId, identity: &Identity) {
         if self.is_observed && self.last_grown.replace(doc) != Some(doc) {
-            self.observe(|| Observation::Grew { doc: name.clone() });
+            self.observe(|| Observation::Grew { doc: identity.text() });
         }
     }
 

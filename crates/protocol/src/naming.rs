@@ -6,7 +6,9 @@
 //! which peers write for each other.
 
 use crate::change::{Index, MAX_NAME_BYTES, is_valid_name};
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
+use std::ops::Deref;
+use std::sync::Arc;
 
 /// The control character that an identity may have.
 const MARK: char = '\u{1f}';
@@ -21,6 +23,51 @@ const FIRST_SUCCESSOR: u64 = 1 << 32;
 
 /// Room for the longest name, with all that may be put around it.
 pub const MAX_IDENTITY_BYTES: usize = MAX_NAME_BYTES + 64;
+
+/// A document's identity. It reads as text, but no name can stand for it: the names must resolve that first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Identity(Arc<str>);
+
+impl Identity {
+    /// With this first name and generation.
+    pub fn new(name: &str, generation: u64) -> Identity {
+        Identity(identity_of(name, generation).into())
+    }
+
+    /// For what a neighbour has sent. None unless it [is valid](is_valid_identity).
+    pub fn parse(text: &str) -> Option<Identity> {
+        is_valid_identity(text).then(|| Identity(text.into()))
+    }
+
+    /// For what the disk, the ledger or a line of the names has recorded as an identity.
+    pub fn recorded(text: impl Into<Arc<str>>) -> Identity {
+        Identity(text.into())
+    }
+
+    /// That of the hidden document which has this one's seals.
+    pub fn of_seals(&self) -> Identity {
+        Identity(seals_of(self).into())
+    }
+
+    /// As `api` and the disk have it.
+    pub fn text(&self) -> Arc<str> {
+        self.0.clone()
+    }
+}
+
+impl Deref for Identity {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl Borrow<str> for Identity {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
 
 /// Whether peers may know a document by this.
 pub fn is_valid_identity(identity: &str) -> bool {

@@ -2,6 +2,7 @@
 
 use crate::change::DocId;
 use crate::documents::Documents;
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::naming::{is_successor, parts_of};
 use crate::store::{Kind, Slot, Store, encode};
@@ -76,23 +77,23 @@ pub struct Stub {
     /// What its client called it.
     pub request: RequestHash,
     /// The first ids of its change.
-    pub ids: Span,
+    pub ids: First<Span>,
 }
 
 impl Stub {
     /// For a change to the document of this name.
-    pub fn new(doc: &str, request: RequestHash, ids: Span) -> Stub {
+    pub fn new(doc: &str, request: RequestHash, ids: First<Span>) -> Stub {
         Stub { doc: DocHash::of(doc), request, ids }
     }
 
     /// The peer that saved it.
     pub fn author(&self) -> PeerId {
-        PeerId::author_of(self.ids.start.stream)
+        PeerId::author_of(self.ids.0.start.stream)
     }
 }
 
 /// Whoever keeps the stubs.
 pub trait FindStubs {
     /// Those of this document whose changes touch these `ids`.
-    fn among(&self, store: &mut Store, doc: &str, ids: &Version) -> Vec<Stub>;
+    fn among(&self, store: &mut Store, doc: &str, ids: &First<Version>) -> Vec<Stub>;
 }

@@ -10,6 +10,8 @@ use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
+use crate::first::First;
+use crate::naming::Identity;
 use crate::recovery::Recovery;
 use crate::reports::Reports;
 use crate::seals::Issuer;
@@ -41,7 +43,7 @@ pub fn create(
     env: &mut Env,
     documents: &mut Documents,
     recovery: &mut Recovery,
-    identity: &str,
+    identity: &Identity,
 ) -> Result<DocId, Rejection> {
     let doc = documents.intern(env, identity);
     recovery.issue(env, documents, doc, Patches::default(), None).map(|_| doc)
@@ -79,7 +81,7 @@ pub fn save<'a>(
     let is_resent = reports.run.note_saved(&mut env.store, doc, &name, &id, ids);
     let request = request.or_else(|| is_resent.then(|| RequestHash::of_resent(&name, &id)));
     if let Some(request) = request {
-        reports.file_stub(env, documents, Stub::new(&name, request, ids));
+        reports.file_stub(env, documents, Stub::new(&name, request, First(ids)));
     }
     Ok(Reply::Saved { revision, ids, maybe_saved_before })
 }

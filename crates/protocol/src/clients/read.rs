@@ -6,6 +6,7 @@ pub use crate::documents::look_at;
 pub use crate::documents::shows;
 use crate::documents::{Documents, Measurement};
 use crate::env::Env;
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::{Bookmark, Closings, Ledger, Position};
 use crate::naming::is_hidden;
@@ -42,7 +43,7 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId, name: Arc<s
     };
     Listing {
         name,
-        identity: documents.name(doc).clone(),
+        identity: documents.name(doc).text(),
         revision,
         live_bytes,
         markers,
@@ -67,14 +68,14 @@ pub fn compare(
     let (mut lacks, mut discarded) = (Vec::new(), false);
     if let Some(earlier) = earlier {
         let is_missing = |&ids: &Span| {
-            let first = documents.renames.current(ids).start;
+            let first = documents.renames.current(First(ids)).start;
             !last_ids.iter().any(|last| last.stream == first.stream && last.counter >= first.counter)
         };
         // After either of these, the ids stay held though their text has gone.
         let is_given_up = closings.forebears(documents.name(doc)).any(|(_, closing)| closing.at > earlier.read);
         let has_written_off = !documents.progress.write_offs(earlier.held, read).is_empty();
         discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
-        lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, ids)));
+        lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, First(ids))));
     }
     let trail = ledger.map(Ledger::trail).unwrap_or_default();
     let is_behind = |it: &&Edition| {
@@ -99,7 +100,7 @@ pub fn markers(documents: &Documents) -> u64 {
 /// Those that cleanup has yet to discard from users' documents. It loads none, so one that has no view counts in full until all
 /// its edits are stable.
 pub fn markers_in_documents(documents: &Documents) -> u64 {
-    let of_users = documents.catalog.iter().filter(|(_, meta)| !is_hidden(&meta.name));
+    let of_users = documents.catalog.iter().filter(|(_, meta)| !is_hidden(&meta.identity));
     let each = of_users.map(|(doc, meta)| {
         let on_disk = meta.base.markers + meta.journal.deleted;
         let is_stable = || {

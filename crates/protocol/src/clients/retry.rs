@@ -78,7 +78,11 @@ fn answer_for(env: &mut Env, documents: &mut Documents, doc: DocId, first_try: F
     env.counts.bump(if revision.is_some() { "retry of a saved edit" } else { "retry known by its stub" });
     // A stub has no revision, so its answer waits until the present one has the edit.
     let present = || shows(documents, doc, ids).then_some(documents.catalog[doc].revision);
-    Ok(Reply::Saved { revision: revision.or_else(present).ok_or(Rejection::Joining)?, ids, maybe_saved_before: false })
+    Ok(Reply::Saved {
+        revision: revision.or_else(present).ok_or(Rejection::Joining)?,
+        ids: ids.0,
+        maybe_saved_before: false,
+    })
 }
 
 /// For an unknown id that an earlier run may have been sent: `not_saved`, unless receipts may be gone.

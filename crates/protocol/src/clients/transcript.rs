@@ -83,7 +83,7 @@ impl Reading {
                 run.start.plus(rest)
             }
         };
-        Some(self.renames.original(id.into()).start)
+        Some(self.renames.original(id.into()).0.start)
     }
 }
 

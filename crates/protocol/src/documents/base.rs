@@ -7,6 +7,7 @@ use crate::api::Observation;
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
+use crate::naming::Identity;
 use crate::store::Kind;
 use driftline_text::Document;
 use std::borrow::Cow;
@@ -32,7 +33,7 @@ impl Documents {
             base.purge(&purge.cut);
         }
         if base.markers() < markers {
-            env.effects.observe(|| Observation::Discarded { doc: self.name(doc).clone(), checkpoint: purge.index });
+            env.effects.observe(|| Observation::Discarded { doc: self.name(doc).text(), checkpoint: purge.index });
         }
         let info = BaseInfo { at: at.index, changed, purged: purge.index, ..old };
         let snapshot = self.adopt(env, doc, Cow::Owned(base), info, journal);
@@ -56,7 +57,7 @@ impl Documents {
 
     /// Adds a document that the fleet is founded with.
     pub fn found(&mut self, env: &mut Env, name: &str, base: &Document, at: Index) {
-        let doc = self.parts.catalog.intern(env, name);
+        let doc = self.parts.catalog.intern(env, &Identity::new(name, 0));
         let info = BaseInfo { at, changed: at, purged: at, ..BaseInfo::default() };
         let snapshot = self.adopt(env, doc, Cow::Borrowed(base), info, Journal::default());
         env.store.rearrange(Kind::Base.slot(doc.0), snapshot);

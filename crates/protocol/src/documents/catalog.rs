@@ -5,7 +5,7 @@ use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
-use crate::naming::is_hidden;
+use crate::naming::{Identity, is_hidden};
 use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
 use rand::Rng;
@@ -77,8 +77,8 @@ pub struct Measurement {
 
 /// One document's line in the [`Catalog`].
 pub struct Metadata {
-    /// Its [identity](crate::naming). Empty for a number that is not in use.
-    pub name: Arc<str>,
+    /// Empty for a number that is not in use.
+    pub identity: Identity,
     condition: Condition,
     /// What the next subscription asks for.
     pub fetch: Fetch,
@@ -140,7 +140,7 @@ impl Metadata {
     pub(super) fn encode(&self) -> Vec<u8> {
         let is_incomplete = self.condition == Condition::Incomplete;
         store::encode(&StoredMetadata {
-            name: self.name.clone(),
+            name: self.identity.text(),
             base: self.base,
             is_incomplete,
             was_unreadable: self.condition == Condition::Damaged,
@@ -159,11 +159,11 @@ pub struct StoredMetadata {
     edited: Wall,
 }
 
-/// Every document's [`Metadata`], by number and by name.
+/// Every document's [`Metadata`], by number and by identity.
 #[derive(Default)]
 pub struct Catalog {
     pub(super) all: Vec<Metadata>,
-    by_name: FxHashMap<Arc<str>, DocId>,
+    by_identity: FxHashMap<Identity, DocId>,
     /// Those that have been damaged since the start. Every poll asks, and there are seldom any.
     once_damaged: BTreeSet<DocId>,
     /// Those that have come to exist or ceased to, since the names last asked.
@@ -191,30 +191,31 @@ impl Catalog {
     fn list(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
         // Names that never came to exist leave gaps in the numbers.
         while self.all.len() <= doc.0 as usize {
-            self.push(env, "".into());
+            self.push(env, Identity::default());
         }
-        self.by_name.insert(stored.name.clone(), doc);
+        let identity = Identity::recorded(stored.name);
+        self.by_identity.insert(identity.clone(), doc);
         self.come_or_gone.push(doc);
         self.once_damaged.extend((stored.is_incomplete || stored.was_unreadable).then_some(doc));
         let meta = &mut self[doc];
         meta.condition = if stored.is_incomplete { Condition::Incomplete } else { Condition::Sound };
-        (meta.name, meta.base) = (stored.name, stored.base);
+        (meta.identity, meta.base) = (identity, stored.base);
         (meta.edited, meta.edited_on_disk) = (stored.edited, stored.edited);
     }
 
-    /// The number of this name, whether or not such a document exists yet.
-    pub(super) fn intern(&mut self, env: &mut Env, name: &str) -> DocId {
-        self.find(name).unwrap_or_else(|| {
-            let (name, doc) = (Arc::<str>::from(name), DocId(self.all.len() as u32));
-            self.by_name.insert(name.clone(), doc);
-            self.push(env, name);
+    /// The number of this identity, whether or not such a document exists yet.
+    pub(super) fn intern(&mut self, env: &mut Env, identity: &Identity) -> DocId {
+        self.find(identity).unwrap_or_else(|| {
+            let doc = DocId(self.all.len() as u32);
+            self.by_identity.insert(identity.clone(), doc);
+            self.push(env, identity.clone());
             doc
         })
     }
 
-    fn push(&mut self, env: &mut Env, name: Arc<str>) {
+    fn push(&mut self, env: &mut Env, identity: Identity) {
         self.all.push(Metadata {
-            name,
+            identity,
             condition: Condition::Absent,
             fetch: Fetch::Difference,
             base: BaseInfo::default(),
@@ -228,9 +229,9 @@ impl Catalog {
         });
     }
 
-    /// The number of this name, if it has one. The document may still be [`Condition::Absent`].
-    pub fn find(&self, name: &str) -> Option<DocId> {
-        self.by_name.get(name).copied()
+    /// The number of this identity, if it has one. The document may still be [`Condition::Absent`].
+    pub fn find(&self, identity: &str) -> Option<DocId> {
+        self.by_identity.get(identity).copied()
     }
 
     /// Whether a document with this identity exists.
@@ -260,7 +261,7 @@ impl Catalog {
 
     /// Those of them that are not hidden.
     pub fn ordinary_docs(&self) -> impl Iterator<Item = DocId> + '_ {
-        self.docs_where(|meta| meta.exists() && !is_hidden(&meta.name))
+        self.docs_where(|meta| meta.exists() && !is_hidden(&meta.identity))
     }
 
     /// In order of their numbers.
@@ -331,7 +332,10 @@ impl Catalog {
     pub(super) fn check_invariants(&self) {
         for (doc, meta) in self.iter() {
             let base = meta.base;
-            assert!(meta.name.is_empty() || self.find(&meta.name) == Some(doc), "a name leads to another document");
+            assert!(
+                meta.identity.is_empty() || self.find(&meta.identity) == Some(doc),
+                "a name leads to another document"
+            );
             assert!(meta.exists() || (base.at == Index(0) && meta.journal.is_empty()), "an absent document has text");
             assert!(meta.is_damaged() || base.changed.max(base.purged) <= base.at, "a base is ahead of its checkpoint");
         }

@@ -103,7 +103,7 @@ impl Documents {
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));
         env.effects.observe(|| Observation::Issued {
-            doc: self.name(doc).clone(),
+            doc: self.name(doc).text(),
             change: change.clone(),
             stranded,
             read: self.parts.progress.read(),

@@ -9,6 +9,7 @@ use super::visible::Visible;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::env::Env;
+use crate::first::First;
 use crate::naming::is_hidden;
 use crate::time::Time;
 use driftline_text::{Document, Span, Splice, for_each_removed_by};
@@ -56,7 +57,7 @@ pub fn with_visible<T>(
 }
 
 /// Whether a read would include all that was saved under these ids.
-pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
+pub fn shows(documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
     let ids = documents.renames.current(ids);
     match documents.visible(doc) {
         Visible::Base => documents.holds_all(doc, ids),
@@ -254,9 +255,9 @@ impl Documents {
         splices.iter().for_each(|splice| view.history.push(from, splice));
         (view.changed, view.shed.is_weighed) = (env.now, false);
         if view.watchers > 0 {
-            let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
+            let (doc, revision, edit_id) = (meta.identity.text(), meta.revision, edit_id.map(String::from));
             let runs = self.parts.renames.original_runs(view.document.runs_added_by(&splices));
-            let ids = ids.map(|ids| self.parts.renames.original(ids));
+            let ids = ids.map(|ids| self.parts.renames.original(ids).0);
             env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
     }

@@ -7,13 +7,14 @@ use super::stranded::Outstanding;
 use super::streams::Streams;
 use crate::change::DocId;
 use crate::env::{Effects, Env};
+use crate::naming::Identity;
 use crate::store::Store;
 use crate::time::{Time, Wall};
 
 /// The catalog.
 impl Documents {
     /// The number of this identity, whether or not such a document exists yet.
-    pub fn intern(&mut self, env: &mut Env, identity: &str) -> DocId {
+    pub fn intern(&mut self, env: &mut Env, identity: &Identity) -> DocId {
         self.parts.catalog.intern(env, identity)
     }
 

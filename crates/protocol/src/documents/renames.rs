@@ -6,6 +6,7 @@
 //! stream keeps only what is in order, and the new one is carried like any other.
 
 use crate::change::{Change, Index};
+use crate::first::First;
 use crate::ledger::Ledger;
 use driftline_text::{Renaming, Span, Version};
 
@@ -27,18 +28,18 @@ impl Renames {
     }
 
     /// The ids that an edit has now, given those that it was saved under.
-    pub fn current(&self, ids: Span) -> Span {
+    pub fn current(&self, First(ids): First<Span>) -> Span {
         self.all.iter().fold(ids, |ids, (renaming, _)| renaming.span(ids))
     }
 
     /// The ids that an edit was saved under, given those that it has now.
-    pub fn original(&self, ids: Span) -> Span {
-        self.all.iter().rfold(ids, |ids, (_, inverse)| inverse.span(ids))
+    pub fn original(&self, ids: Span) -> First<Span> {
+        First(self.all.iter().rfold(ids, |ids, (_, inverse)| inverse.span(ids)))
     }
 
-    /// [`Renames::original`], for the runs of a text. A new stream has only renamed ids, so no run needs splitting.
+    /// [`Renames::original`], for the runs that a client is given. A new stream has only renamed ids, so no run needs splitting.
     pub fn original_runs(&self, runs: Vec<Span>) -> Vec<Span> {
-        runs.into_iter().map(|run| self.original(run)).collect()
+        runs.into_iter().map(|run| self.original(run).0).collect()
     }
 
     /// Gives a change, and all that it names, the ids that they have now.
@@ -49,12 +50,12 @@ impl Renames {
     }
 
     /// [`Renames::current`], for many edits.
-    pub fn all_current(&self, ids: Version) -> Version {
+    pub fn all_current(&self, First(ids): First<Version>) -> Version {
         self.all.iter().fold(ids, |ids, (renaming, _)| renaming.version(&ids))
     }
 
     /// [`Renames::original`], for many edits.
-    pub fn all_original(&self, ids: Version) -> Version {
-        self.all.iter().rfold(ids, |ids, (_, inverse)| inverse.version(&ids))
+    pub fn all_original(&self, ids: Version) -> First<Version> {
+        First(self.all.iter().rfold(ids, |ids, (_, inverse)| inverse.version(&ids)))
     }
 }

@@ -10,6 +10,7 @@ use super::transition::{Copies, Effect, Transition};
 use crate::api::SwappedPassage;
 use crate::change::DocId;
 use crate::env::Env;
+use crate::first::First;
 use crate::naming::is_hidden;
 use driftline_text::{Document, Span, Swapped, Version, swapped};
 use std::ops::{Deref, DerefMut};
@@ -109,7 +110,7 @@ fn first_ids(documents: &Documents, copy: &Document) -> Vec<Span> {
 fn swaps(documents: &Documents, doc: DocId, earlier: &[Span], copy: &Document) -> [Vec<SwappedPassage>; 2] {
     let now = first_ids(documents, copy);
     let with_text = |Swapped { ids, was_at }| {
-        let stretches = ids.iter().flat_map(|&ids| copy.stretches_of(documents.renames.current(ids)));
+        let stretches = ids.iter().flat_map(|&ids| copy.stretches_of(documents.renames.current(First(ids))));
         let text = String::from_iter(stretches.filter_map(|stretch| copy.slice(stretch).ok()));
         SwappedPassage { excerpt: excerpt(text), ids, was_at }
     };

@@ -16,9 +16,9 @@ use crate::config::Thresholds;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
+use crate::naming::Identity;
 use driftline_text::{Span, Version};
 use std::ops::Deref;
-use std::sync::Arc;
 
 /// The owner of all that a peer keeps in memory about its documents. The texts are in the store.
 ///
@@ -91,8 +91,8 @@ impl Parts {
     }
 
     /// What other peers know the document by.
-    pub fn name(&self, doc: DocId) -> &Arc<str> {
-        &self.catalog[doc].name
+    pub fn name(&self, doc: DocId) -> &Identity {
+        &self.catalog[doc].identity
     }
 
     /// The newest checkpoint that this document holds in full, markers and all.

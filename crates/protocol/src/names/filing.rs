@@ -9,7 +9,7 @@ use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden::{self, Line};
-use crate::naming::unpinned;
+use crate::naming::{Identity, unpinned};
 use driftline_text::{Id, Span, Splice};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -69,7 +69,7 @@ pub fn plan(
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.name(doc).clone()));
     for (doc, name) in moves {
         let text = if state == State::Live { TextHash::default() } else { names.hash_of(env, documents, doc)? };
-        let (identity, former) = (documents.name(doc).clone(), names.name_of(documents.name(doc)).into());
+        let (identity, former) = (documents.name(doc).text(), names.name_of(documents.name(doc)).into());
         lines.push(Entry { state, identity, name, former, by, at: env.wall, text, arrived: None }.to_string());
     }
     let is_replaced = |line: &Line| {
@@ -79,7 +79,7 @@ pub fn plan(
 }
 
 /// The identities that still have a line from the change with these ids.
-pub fn filed_by(names: &Names, ids: Span) -> impl Iterator<Item = &Arc<str>> {
+pub fn filed_by(names: &Names, ids: Span) -> impl Iterator<Item = &Identity> {
     let is_among = move |id: Id| id.stream == ids.start.stream && ids.counters().contains(&id.counter);
     let places = names.table.places.iter();
     places.filter(move |(_, place)| place.entries.iter().any(|&(id, _)| is_among(id))).map(|(identity, _)| identity)

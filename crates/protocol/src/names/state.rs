@@ -9,7 +9,9 @@ use crate::documents::{Catalog, Documents, look_at};
 use crate::env::Env;
 use crate::hidden;
 use crate::ledger::{Closings, Ledger};
-use crate::naming::{NAMES, NAMES_LABEL, has_the_names, identity_of, is_hidden, parts_of, pinned, sealed_by, unpinned};
+use crate::naming::{
+    Identity, NAMES, NAMES_LABEL, has_the_names, identity_of, is_hidden, parts_of, pinned, sealed_by, unpinned,
+};
 use driftline_text::Id;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::BTreeSet;
@@ -91,13 +93,13 @@ impl Names {
     }
 
     /// That of the hidden document which has the lines.
-    pub fn identity(&self) -> String {
-        identity_of(NAMES, self.generation)
+    pub fn identity(&self) -> Identity {
+        Identity::new(NAMES, self.generation)
     }
 
     /// That of its successor, if it is given up.
-    pub fn next_identity(&self) -> String {
-        identity_of(NAMES, self.generation + 1)
+    pub fn next_identity(&self) -> Identity {
+        Identity::new(NAMES, self.generation + 1)
     }
 
     /// While the lines cannot be read, any name may be another document's.
@@ -106,21 +108,21 @@ impl Names {
     }
 
     /// The identity that a client means by a name or a [pinned] identity. For a free name, the one that a new document gets.
-    pub fn resolve(&self, catalog: &Catalog, doc: &str) -> Result<Arc<str>, Rejection> {
+    pub fn resolve(&self, catalog: &Catalog, doc: &str) -> Result<Identity, Rejection> {
         if let Some(identity) = unpinned(doc) {
-            return Ok(self.closings.current(identity).into());
+            return Ok(Identity::recorded(self.closings.current(identity)));
         } else if !is_valid_name(doc) {
             return Err(Rejection::BadName);
         }
         self.require_readable()?;
         Ok(self.bearer(catalog, doc).cloned().unwrap_or_else(|| {
             let is_used = |it: &str| catalog.has(it) || self.place(it).is_some() || self.closings.is_closed(it);
-            let mut identities = (0..).map(|generation| identity_of(&composed(doc), generation));
-            identities.find(|identity| !is_used(identity)).expect("not all are used").into()
+            let mut identities = (0..).map(|generation| Identity::new(&composed(doc), generation));
+            identities.find(|identity| !is_used(identity)).expect("not all are used")
         }))
     }
 
-    fn bearer<'a>(&'a self, catalog: &'a Catalog, name: &str) -> Option<&'a Arc<str>> {
+    fn bearer<'a>(&'a self, catalog: &'a Catalog, name: &str) -> Option<&'a Identity> {
         let bearer = |name: &str| self.table.bearer(name, catalog, &self.closings);
         bearer(name).or_else(|| bearer(&composed(name)))
     }
@@ -133,7 +135,7 @@ impl Names {
         identities.extend(now.iter().flat_map(|now| self.closings.forebears(now)).map(|(closed, _)| closed));
         noted.extend(identities.into_iter().filter_map(|it| catalog.find(it)));
         noted.extend(catalog.find(doc).filter(|_| is_valid_name(doc)));
-        noted.retain(|&it| catalog.is_listed(it) && Some(&catalog[it].name) != now.as_ref());
+        noted.retain(|&it| catalog.is_listed(it) && Some(&catalog[it].identity) != now.as_ref());
         noted
     }
 
@@ -173,7 +175,7 @@ impl Names {
 
     /// The documents that lists show, in order of their numbers.
     pub fn listed<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DocId> + 'a {
-        catalog.ordinary_docs().filter(|&doc| self.is_live(&catalog[doc].name))
+        catalog.ordinary_docs().filter(|&doc| self.is_live(&catalog[doc].identity))
     }
 
     fn is_live(&self, identity: &str) -> bool {
@@ -190,14 +192,14 @@ impl Names {
     pub fn check_new(&mut self, catalog: &Catalog, name: &str, stays: impl Fn(DocId) -> bool) -> Result<(), Rejection> {
         check_form(name)?;
         let by_look = self.by_look.take().unwrap_or_else(|| {
-            let both = |doc: DocId| hashes_of(&looks(self.name_of(&catalog[doc].name))).map(|hash| (hash, doc));
+            let both = |doc: DocId| hashes_of(&looks(self.name_of(&catalog[doc].identity))).map(|hash| (hash, doc));
             self.listed(catalog).flat_map(both).collect()
         });
         let new = looks(name);
         let likely =
             hashes_of(&new).into_iter().flat_map(|hash| by_look.range((hash, DocId(0))..=(hash, DocId(u32::MAX))));
-        let likely = likely.filter(|&&(_, doc)| stays(doc) && self.is_live(&catalog[doc].name));
-        let mut others = likely.map(|&(_, doc)| self.name_of(&catalog[doc].name));
+        let likely = likely.filter(|&&(_, doc)| stays(doc) && self.is_live(&catalog[doc].identity));
+        let mut others = likely.map(|&(_, doc)| self.name_of(&catalog[doc].identity));
         let result = match others.find(|other| looks(other).iter().zip(&new).any(|(one, other)| one == other)) {
             Some(other) if composed(other) == name => Err(Rejection::NameTaken(other.into())),
             Some(other) => Err(Rejection::LooksLike(other.into())),
@@ -240,9 +242,9 @@ impl Names {
     /// Panics if the table is not what it would be if it were made again. It is slow.
     pub fn check_invariants(&self, catalog: &Catalog) {
         let anew = Table::of(&self.entries, catalog, &self.closings);
-        for identity in self.listed(catalog).map(|doc| &catalog[doc].name) {
-            let name = anew.places.get(identity).map_or(identity, |place| &place.name);
-            assert_eq!(self.name_of(identity), &**name, "a name depends on the order in which things arrived");
+        for identity in self.listed(catalog).map(|doc| &catalog[doc].identity) {
+            let name = anew.places.get(identity).map_or(&**identity, |place| &place.name);
+            assert_eq!(self.name_of(identity), name, "a name depends on the order in which things arrived");
             assert_eq!(self.bearer(catalog, name), Some(identity), "a listed name leads to another document");
         }
     }

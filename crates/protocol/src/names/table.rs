@@ -6,7 +6,7 @@ use super::entry::{Entry, State};
 use super::spelling::{composed, with_suffix};
 use crate::documents::Catalog;
 use crate::ledger::{Age, Closings};
-use crate::naming::{is_hidden, is_successor, parts_of};
+use crate::naming::{Identity, is_hidden, is_successor, parts_of};
 use driftline_text::Id;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -39,9 +39,9 @@ impl Place {
 #[derive(Default)]
 pub struct Table {
     /// By identity. A document may have one before it has arrived. A closed one has none.
-    pub places: BTreeMap<Arc<str>, Place>,
+    pub places: BTreeMap<Identity, Place>,
     /// The identities of those that are live. An older document whose name is decomposed is here in both spellings.
-    bearers: FxHashMap<Arc<str>, Arc<str>>,
+    bearers: FxHashMap<Arc<str>, Identity>,
     /// The identities that a name has led to before, the latest to lose it first.
     former_bearers: FxHashMap<Arc<str>, Vec<Arc<str>>>,
 }
@@ -54,7 +54,7 @@ fn is_plain(identity: &str) -> bool {
 impl Table {
     pub fn of(entries: &[(Id, Entry)], catalog: &Catalog, closings: &Closings) -> Table {
         let mut table = Table::default();
-        let unusual = catalog.ordinary_docs().map(|doc| &*catalog[doc].name).filter(|identity| !is_plain(identity));
+        let unusual = catalog.ordinary_docs().map(|doc| &*catalog[doc].identity).filter(|identity| !is_plain(identity));
         let closed = closings.iter().map(|(closed, _)| &**closed).filter(|identity| !is_hidden(identity));
         unusual.chain(closed).for_each(|identity| _ = table.place(closings.current(identity)));
         table.take_in(entries, closings);
@@ -69,7 +69,7 @@ impl Table {
     }
 
     fn place(&mut self, identity: &str) -> &mut Place {
-        self.places.entry(identity.into()).or_insert_with(|| Place::of(identity))
+        self.places.entry(Identity::recorded(identity)).or_insert_with(|| Place::of(identity))
     }
 
     fn take_in(&mut self, entries: &[(Id, Entry)], closings: &Closings) {
@@ -127,12 +127,12 @@ impl Table {
     }
 
     /// Takes in a document that has just come to exist. False if that is not simple, and the table must be made again.
-    pub fn admit(&mut self, identity: &Arc<str>, catalog: &Catalog, closings: &Closings) -> bool {
+    pub fn admit(&mut self, identity: &Identity, catalog: &Catalog, closings: &Closings) -> bool {
         let name = parts_of(identity).0;
         match self.places.get(identity) {
             _ if is_hidden(identity) || closings.is_closed(identity) => true,
             Some(place) => place.name == place.wanted,
-            None if is_plain(identity) => !self.bearers.contains_key(identity),
+            None if is_plain(identity) => !self.bearers.contains_key(&**identity),
             None if composed(name) != name || self.bearer(name, catalog, closings).is_some() => false,
             None => {
                 let name = self.place(identity).name.clone();
@@ -143,10 +143,10 @@ impl Table {
     }
 
     /// The identity of the live document that is called exactly this.
-    pub fn bearer<'a>(&'a self, name: &str, catalog: &'a Catalog, closings: &Closings) -> Option<&'a Arc<str>> {
+    pub fn bearer<'a>(&'a self, name: &str, catalog: &'a Catalog, closings: &Closings) -> Option<&'a Identity> {
         self.bearers.get(name).or_else(|| {
             let meta = &catalog[catalog.find(name)?];
-            (meta.exists() && !self.places.contains_key(name) && !closings.is_closed(name)).then_some(&meta.name)
+            (meta.exists() && !self.places.contains_key(name) && !closings.is_closed(name)).then_some(&meta.identity)
         })
     }
 

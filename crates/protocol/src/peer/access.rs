@@ -4,8 +4,7 @@ use super::Peer;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::clients::read;
-use crate::naming::unpinned;
-use std::sync::Arc;
+use crate::naming::{Identity, unpinned};
 
 const MAX_AWAITED: usize = 32;
 
@@ -18,7 +17,7 @@ pub(super) enum Use {
 
 /// The identity that a client means. A name means nothing yet if this peer is new, or its disk is old, and the names are on
 /// their way. It then has them sent first, with the document that the name seems to mean.
-pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Arc<str>, Rejection> {
+pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Identity, Rejection> {
     let identity = peer.replica.names.resolve(&peer.replica.documents.catalog, doc)?;
     if !peer.currency.is_settled(&peer.situation()) && unpinned(doc).is_none() {
         await_names(peer, purpose).inspect_err(|_| _ = await_fresh(peer, &identity))?;
@@ -37,7 +36,7 @@ pub(super) fn await_names(peer: &mut Peer, purpose: Use) -> Result<(), Rejection
 }
 
 /// While joining, a document can be used as soon as it has come in full. If contact is then lost, it still can.
-pub(super) fn present(peer: &mut Peer, identity: &str) -> Result<DocId, Rejection> {
+pub(super) fn present(peer: &mut Peer, identity: &Identity) -> Result<DocId, Rejection> {
     let documents = &peer.replica.documents;
     let has_come = || documents.catalog.find(identity).is_some_and(|doc| documents.shown(doc).index > Index(0));
     let is_cut_off_with_it = || peer.links.freshness(&peer.network).is_none() && has_come();
@@ -48,7 +47,7 @@ pub(super) fn present(peer: &mut Peer, identity: &str) -> Result<DocId, Rejectio
 }
 
 /// A peer that may have an old disk catches up before it answers, unless it has nobody to catch up with.
-pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejection> {
+pub(super) fn readable(peer: &mut Peer, identity: &Identity) -> Result<DocId, Rejection> {
     if peer.currency.holds_back(peer.env.now, peer.replica.documents.catalog.find(identity), &peer.situation()) {
         await_fresh(peer, identity)?;
         if !peer.is_joining() || peer.env.disk_age.may_be_old() {
@@ -65,7 +64,7 @@ pub(super) fn readable(peer: &mut Peer, identity: &str) -> Result<DocId, Rejecti
 }
 
 /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.
-fn await_fresh(peer: &mut Peer, identity: &str) -> Result<(), Rejection> {
+fn await_fresh(peer: &mut Peer, identity: &Identity) -> Result<(), Rejection> {
     let doc = peer.replica.documents.intern(&mut peer.env, identity);
     if peer.is_fresh(doc) || peer.replica.documents.views.is_watched(doc) && peer.is_joining() {
         return Ok(());

@@ -99,7 +99,7 @@ impl Examination {
     pub fn incomplete(&self) -> impl Iterator<Item = &str> {
         let names = self.replica.documents.catalog.iter().filter(|(_, meta)| meta.is_damaged() && self.loss.is_none());
         names
-            .map(|(_, meta)| self.replica.names.name_of(&meta.name))
+            .map(|(_, meta)| self.replica.names.name_of(&meta.identity))
             .filter(|&name| self.damaged.iter().all(|it| it.1.as_deref() != Some(name)))
     }
 

@@ -7,9 +7,10 @@ use crate::api::{Filing, Rejection, Reply};
 use crate::change::{DocId, Index, MAX_NAME_BYTES};
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::{self, Attempt};
+use crate::first::First;
 use crate::ledger::Motion;
 use crate::names::filing::{self, Plan};
-use crate::naming::{NAMES_LABEL, parts_of, successor_at, unpinned};
+use crate::naming::{Identity, NAMES_LABEL, parts_of, successor_at, unpinned};
 use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
@@ -58,7 +59,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     let source = documents.intern(&mut peer.env, &names.identity());
     match retry::answer_retry(&mut peer.env, documents, reports, source, &id, || None) {
         Some(Ok(Reply::Saved { ids, .. })) => {
-            let docs = filing::filed_by(names, documents.renames.current(ids));
+            let docs = filing::filed_by(names, documents.renames.current(First(ids)));
             return Ok(Reply::Filed(docs.map(|it| names.known(it)).collect()));
         }
         Some(answer) => return answer.map_err(|rejection| put_off_if_on_its_way(peer, source, rejection)),
@@ -88,7 +89,7 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
     let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
     let identity = match names.resolve(&documents.catalog, name) {
         Ok(identity) if documents.catalog.has(&identity) => identity,
-        _ if name == NAMES_LABEL => names.identity().into(),
+        _ if name == NAMES_LABEL => names.identity(),
         other => return other.and(Err(Rejection::NoSuchDocument)),
     };
     let doc = documents.intern(env, &identity);
@@ -108,7 +109,8 @@ pub(super) fn publish_empty_successors(peer: &mut Peer) {
         let is_bare = meta.exists() && meta.base.at == Index(0) && meta.journal.is_empty();
         let is_sound = documents.is_whole(doc) && !documents.stranded.contains(doc);
         if is_bare && is_sound && *closing.successor == successor_at(parts_of(closed).0, closing.at) {
-            let _tried_again = edit::create(&mut peer.env, documents, recovery, &closing.successor);
+            let _tried_again =
+                edit::create(&mut peer.env, documents, recovery, &Identity::recorded(closing.successor.clone()));
         }
     }
 }

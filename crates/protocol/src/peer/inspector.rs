@@ -10,6 +10,7 @@ use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
+use crate::first::First;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
 use crate::naming::{is_hidden, sealed_by};
@@ -212,12 +213,12 @@ impl Inspector<'_> {
     /// The id of the character that stands there now.
     pub fn id_at(&mut self, doc: &str, position: usize) -> Option<Span> {
         let id = self.viewed(doc)?.runs(position..position + 1).pop()?;
-        Some(self.0.replica.documents.renames.original(id))
+        Some(self.0.replica.documents.renames.original(id).0)
     }
 
     /// Where the text that an edit inserted stands now, as far as it is still there.
     pub fn stretches_of(&mut self, doc: &str, ids: Span) -> Vec<std::ops::Range<usize>> {
-        let ids = self.0.replica.documents.renames.current(ids);
+        let ids = self.0.replica.documents.renames.current(First(ids));
         self.viewed(doc).map(|document| document.stretches_of(ids)).unwrap_or_default()
     }
 
@@ -230,7 +231,7 @@ impl Inspector<'_> {
 
     /// Whether a read would now include this edit.
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
-        self.1.find(self.0, doc).is_some_and(|doc| read::shows(&self.0.replica.documents, doc, ids))
+        self.1.find(self.0, doc).is_some_and(|doc| read::shows(&self.0.replica.documents, doc, First(ids)))
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
@@ -245,7 +246,7 @@ impl Inspector<'_> {
 
     /// Never more than this peer knows for sure.
     pub fn reach(&self, ids: Span) -> Reach {
-        let ids = self.0.replica.documents.renames.current(ids);
+        let ids = self.0.replica.documents.renames.current(First(ids));
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
         let Some(ledger) = self.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
             return Reach::ThisPeer;

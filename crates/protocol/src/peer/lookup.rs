@@ -3,6 +3,7 @@
 use super::{Peer, access};
 use crate::api::Rejection;
 use crate::change::DocId;
+use crate::naming::Identity;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,7 +18,7 @@ impl Lookup {
     pub(super) fn readable(self, peer: &mut Peer, doc: &str) -> Result<DocId, Rejection> {
         match self {
             Lookup::ByName => peer.readable(doc),
-            Lookup::ByIdentity => access::readable(peer, doc),
+            Lookup::ByIdentity => access::readable(peer, &Identity::recorded(doc)),
         }
     }
 
@@ -31,7 +32,7 @@ impl Lookup {
     pub(super) fn label(self, peer: &Peer, doc: DocId) -> Arc<str> {
         let identity = peer.replica.documents.name(doc);
         let name = peer.replica.names.name_of(identity);
-        if self == Lookup::ByIdentity || *name == **identity { identity.clone() } else { name.into() }
+        if self == Lookup::ByIdentity || *name == **identity { identity.text() } else { name.into() }
     }
 
     pub(super) fn listed(self, peer: &Peer) -> Vec<DocId> {

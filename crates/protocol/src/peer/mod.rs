@@ -41,6 +41,7 @@ use crate::clients::read;
 use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
+use crate::first::First;
 use crate::identity::{Key, PeerSet};
 use crate::job::Job;
 use crate::ledger::{Denial, Member};
@@ -148,7 +149,7 @@ impl Peer {
 
     /// Whether the answer to a read that is asked for now will include this edit.
     pub fn shows(&self, doc: &str, ids: driftline_text::Span) -> bool {
-        self.replica.find(doc).is_some_and(|doc| read::shows(&self.replica.documents, doc, ids))
+        self.replica.find(doc).is_some_and(|doc| read::shows(&self.replica.documents, doc, First(ids)))
     }
 
     /// Panics if the peer's state contradicts itself. It is slow, reads no disk, and is meant for tests to call after a poll.

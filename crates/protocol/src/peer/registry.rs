@@ -6,7 +6,7 @@ use super::replica::Replica;
 use crate::api::{Collision, Known, Trashed};
 use crate::documents::look_at;
 use crate::names::{collisions, trash};
-use crate::naming::{NAMES_LABEL, seals_of};
+use crate::naming::NAMES_LABEL;
 
 impl Inspector<'_> {
     /// The document that a name or an identity leads to now.
@@ -47,7 +47,7 @@ impl<'a> Registry<'a> {
         let found = self.0.replica.find(doc);
         let Replica { documents, names, .. } = &mut self.0.replica;
         let hidden = match found {
-            Some(found) if documents.catalog[found].exists() => seals_of(documents.name(found)),
+            Some(found) if documents.catalog[found].exists() => documents.name(found).of_seals(),
             _ if doc != NAMES_LABEL => return false,
             _ if names.require_readable().is_err() => return true,
             _ => names.identity(),

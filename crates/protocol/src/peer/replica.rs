@@ -14,7 +14,7 @@ use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
 use crate::names::trash::Sweeper;
-use crate::naming::seals_of;
+use crate::naming::Identity;
 use crate::recovery::{ParentLocation, Recovery, read_renames};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
@@ -99,7 +99,8 @@ impl Replica {
         names.read_ledger(ledger);
         let read = documents.progress.read();
         for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at > read) {
-            for identity in [closed, &*seals_of(closed)] {
+            let closed = Identity::recorded(closed.clone());
+            for identity in [&closed, &closed.of_seals()] {
                 let doc = documents.intern(env, identity);
                 net_changes.note_given_up(env, doc, identity);
                 seals.forget(&mut env.store, doc);
@@ -177,7 +178,7 @@ impl Replica {
             let Replica { documents, reports, net_changes, .. } = self;
             let remnant = net_changes.remnants.take(doc);
             let (installed, kept) = write_off::keep_as_it_is(env, documents, reports, doc, remnant, &checkpoint);
-            docs.push((documents.name(doc).clone(), kept));
+            docs.push((documents.name(doc).text(), kept));
             self.note_installed(env, installed);
         }
         env.effects.observe(|| Observation::WrittenOff {

@@ -11,6 +11,7 @@ use super::withdraw::{Doomed, withdraw};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, stranded};
 use crate::env::{EditEvent, Env};
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::stub::{FindStubs, Stub};
@@ -106,16 +107,17 @@ impl SetAside {
 }
 
 fn stubs_of(env: &mut Env, documents: &Documents, find: &impl FindStubs, docs: &[DocId], ids: &Version) -> Vec<Stub> {
-    let of_doc = |&doc| find.among(&mut env.store, documents.name(doc), ids);
+    let ids = First(ids.clone());
+    let of_doc = |&doc| find.among(&mut env.store, documents.name(doc), &ids);
     docs.iter().flat_map(of_doc).collect()
 }
 
 /// The ids of those `stubs` that the `others` have too, and of the rest.
 fn split_by(stubs: &[Stub], others: &[Stub]) -> (Version, Version) {
-    let others = BTreeMap::from_iter(others.iter().map(|stub| (stub.ids.start, stub)));
+    let others = BTreeMap::from_iter(others.iter().map(|stub| (stub.ids.0.start, stub)));
     let ids = |is_shared| {
-        let part = stubs.iter().filter(|stub| (others.get(&stub.ids.start) == Some(stub)) == is_shared);
-        part.map(|stub| stub.ids).collect()
+        let part = stubs.iter().filter(|stub| (others.get(&stub.ids.0.start) == Some(stub)) == is_shared);
+        part.map(|stub| stub.ids.0).collect()
     };
     (ids(true), ids(false))
 }

@@ -12,6 +12,7 @@ use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::first::First;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -30,7 +31,7 @@ struct Look {
 pub(super) struct UnfinishedDeletes {
     /// Under their first ids, by the name of their document. More damage may erase that document here, and it then comes
     /// back under another number.
-    targets: BTreeMap<String, Version>,
+    targets: BTreeMap<String, First<Version>>,
     looks: BTreeMap<DocId, Look>,
     /// What a write-off may have brought back, until its document can show which of that is due. Each start finds it anew.
     in_doubt: BTreeMap<String, Vec<Redo>>,
@@ -52,7 +53,7 @@ impl UnfinishedDeletes {
             let Some(copy) = is_ready.then(|| documents.fleet_copy(env, doc)).flatten() else { return true };
             let is_there = |ids: Span| copy.position_of(ids.start).is_some() || !copy.stretches_of(ids).is_empty();
             for Redo { targets, new_text, .. } in all.drain(..) {
-                if new_text.is_empty() || documents.renames.all_current(new_text).spans().any(is_there) {
+                if new_text.is_empty() || documents.renames.all_current(First(new_text)).spans().any(is_there) {
                     self.targets.entry(name.clone()).or_default().merge(&documents.renames.all_original(targets));
                 }
             }
@@ -114,7 +115,7 @@ impl UnfinishedDeletes {
         let is_gone = |&ids: &Span| copy.stretches_of(ids).is_empty();
         let gone = Version::from_iter(targets.intersection(&level.cut).spans().filter(is_gone));
         match documents.renames.all_original(targets.without(&gone)) {
-            rest if rest.is_empty() => _ = (self.targets.remove(&name), self.looks.remove(&doc)),
+            rest if rest.0.is_empty() => _ = (self.targets.remove(&name), self.looks.remove(&doc)),
             rest => _ = self.targets.insert(name, rest),
         }
         env.store.save(SLOT, &self.targets);

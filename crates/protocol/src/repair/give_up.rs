@@ -13,7 +13,7 @@ use crate::env::{DocEvent, Env};
 use crate::hidden;
 use crate::ledger::Ledger;
 use crate::names::Names;
-use crate::naming::{has_the_names, identity_of, is_successor, parts_of};
+use crate::naming::{Identity, has_the_names, is_successor, parts_of};
 use crate::recovery::Recovery;
 use crate::reports::{Losses, Reports};
 use driftline_text::{Document, Splice, Version};
@@ -48,12 +48,12 @@ pub fn make_successor(
         parts_of(identity).0 == name && is_successor(identity) && *identity != *old && names.is_untouched(identity)
     };
     // An earlier try may have made one, and then never have reached the council.
-    for earlier in Vec::from_iter(documents.catalog.docs_where(|meta| meta.exists() && is_left_over(&meta.name))) {
+    for earlier in Vec::from_iter(documents.catalog.docs_where(|meta| meta.exists() && is_left_over(&meta.identity))) {
         if documents.is_whole(earlier) && look_at(env, documents, earlier, |it| it.text() == text) == Ok(true) {
             return Ok(earlier);
         }
     }
-    let identity = identity_of(name, env.rng.random_range(1 << 62..1 << 63));
+    let identity = Identity::new(name, env.rng.random_range(1 << 62..1 << 63));
     let successor = documents.intern(env, &identity);
     let piece_bytes = MAX_PIECE_BYTES.min(env.thresholds.limits.unpacked_batch_bytes as usize / 2);
     let (start, mut position) = (|piece: usize| text.floor_char_boundary(piece * piece_bytes), 0);
@@ -80,7 +80,7 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     report_texts(env, documents, &mut reports.losses, doc, &seen);
     reports.report_given_up(env, documents, ledger, doc, &seen);
     if documents.views.is_watched(doc) {
-        env.effects.emit(Output::Closed { doc: documents.name(doc).clone() });
+        env.effects.emit(Output::Closed { doc: documents.name(doc).text() });
     }
     let cut = &documents.progress.newest().cut;
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
@@ -88,7 +88,7 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
     reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
     drop_closed(env, documents, doc, &ids);
-    env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
+    env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).text(), ids });
     env.effects.raise(DocEvent::Retracted);
 }
 

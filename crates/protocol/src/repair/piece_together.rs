@@ -90,12 +90,12 @@ pub fn piece_together(
     let is_lost = |span| !is_in(span) && !may_be_purged(span);
     reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
 
-    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).clone() });
+    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).text() });
     let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
     let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index, &purged.cut);
     for change in &moved {
         let (doc, claim) = (documents.name(doc), checkpoint.index);
-        env.effects.observe(|| Observation::Reissued { doc: doc.clone(), change: change.clone(), claim });
+        env.effects.observe(|| Observation::Reissued { doc: doc.text(), change: change.clone(), claim });
     }
     reports.note_put_back(&mut env.store, documents, doc, moved);
     reports.losses.hand_back(env, documents.name(doc), &left_out);

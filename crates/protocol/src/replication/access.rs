@@ -17,6 +17,7 @@ use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
+use crate::naming::{Identity, is_valid_identity};
 use crate::reports::Reports;
 use crate::store::Kind;
 use crate::stub::Stub;
@@ -76,8 +77,11 @@ impl<'a> DocAccess<'a> {
 
 /// What a neighbour says.
 impl DocAccess<'_> {
-    pub(super) fn intern(&mut self, name: &str) -> DocId {
-        self.documents.intern(self.env, name)
+    /// None unless it is a valid identity.
+    pub(super) fn intern(&mut self, identity: &str) -> Option<DocId> {
+        // Spares an allocation for each change.
+        let known = self.documents.catalog.find(identity).filter(|_| is_valid_identity(identity));
+        known.or_else(|| Some(self.documents.intern(self.env, &Identity::parse(identity)?)))
     }
 
     pub(super) fn want(&mut self, doc: DocId) {
@@ -269,7 +273,8 @@ impl DocAccess<'_> {
                 && progress.newest().cut.includes(&at.cut)
                 && progress.write_offs(at.index, progress.read()).is_empty()
         };
-        let change = self.net_changes.kept.find(&mut self.env.store, to, &meta.name, |it| stands(&it.at) && suits(it));
+        let change =
+            self.net_changes.kept.find(&mut self.env.store, to, &meta.identity, |it| stands(&it.at) && suits(it));
         change.inspect(|_| self.env.counts.bump("kept base sent on"))
     }
 

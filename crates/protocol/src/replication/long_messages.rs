@@ -43,7 +43,7 @@ pub fn may_subscribe_at_length(batcher: &Batcher, docs: &DocAccess) -> bool {
     short_bytes(batcher, docs).is_some_and(|short_bytes| {
         let is_ahead = |doc| docs.ahead(doc).is_some() || docs.previews.at(doc).is_some();
         let named = docs.catalog.iter().filter(|&(doc, meta)| is_ahead(doc) || meta.is_damaged());
-        let name_bytes: usize = named.map(|(_, meta)| meta.name.len()).sum();
+        let name_bytes: usize = named.map(|(_, meta)| meta.identity.len()).sum();
         name_bytes + docs.have().holes() * BYTES_PER_HOLE > short_bytes / 2
     })
 }

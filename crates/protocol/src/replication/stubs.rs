@@ -1,6 +1,7 @@
 //! [`Stub`]s on a link, in as few bytes as their hashes allow.
 
 use crate::codec::Malformed;
+use crate::first::First;
 use crate::stub::{RequestHash, Stub};
 use driftline_text::{Id, Span, StreamId};
 use serde::{Deserialize, Serialize};
@@ -54,13 +55,14 @@ pub struct StubRun(StreamId, Vec<(u64, u64, RequestHash)>);
 impl StubRun {
     /// `stubs` are in the order of their ids.
     pub fn all_of(stubs: &[Stub]) -> Vec<StubRun> {
-        let follows = |a: &Stub, b: &Stub| a.ids.start.stream == b.ids.start.stream && a.ids.end() <= b.ids.start;
+        let follows =
+            |a: &Stub, b: &Stub| a.ids.0.start.stream == b.ids.0.start.stream && a.ids.0.end() <= b.ids.0.start;
         let run = |stubs: &[Stub]| {
             let mut end = 0;
             let entry = |Stub { ids, request, .. }: &Stub| {
-                (ids.start.counter - std::mem::replace(&mut end, ids.end().counter), ids.len, *request)
+                (ids.0.start.counter - std::mem::replace(&mut end, ids.0.end().counter), ids.0.len, *request)
             };
-            StubRun(stubs[0].ids.start.stream, stubs.iter().map(entry).collect())
+            StubRun(stubs[0].ids.0.start.stream, stubs.iter().map(entry).collect())
         };
         stubs.chunk_by(follows).map(run).collect()
     }
@@ -70,7 +72,7 @@ impl StubRun {
         let stub = |(gap, len, request): (u64, u64, RequestHash)| {
             let counter = end.checked_add(gap).filter(|_| len > 0)?;
             end = counter.checked_add(len)?;
-            Some(Stub::new(doc, request, Span { start: Id { stream, counter }, len }))
+            Some(Stub::new(doc, request, First(Span { start: Id { stream, counter }, len })))
         };
         entries.into_iter().map(stub).collect::<Option<_>>().ok_or(Malformed)
     }

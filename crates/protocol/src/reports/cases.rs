@@ -6,6 +6,7 @@
 use crate::api::Cause;
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
+use crate::first::First;
 use crate::store::{self, Entries, Kind, Store};
 use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Case {
     /// Those that it was saved with.
-    pub ids: Span,
+    pub ids: First<Span>,
     /// In any of its versions.
     pub change: Change,
     /// For the report.
@@ -45,7 +46,7 @@ pub(super) enum Due {
 struct Open {
     due: Due,
     /// Their first ids.
-    ids: Version,
+    ids: First<Version>,
     /// The document's level when its cut was last held against those.
     checked_at: Index,
 }
@@ -59,7 +60,7 @@ impl Cases {
         let numbers = store.numbers(Kind::Unreported).into_iter();
         let open = numbers.map(|number| {
             let ids = store.load_each::<Case>(Kind::Unreported.slot(number)).into_iter().flatten().map(|it| it.ids);
-            (DocId(number), Open { due: Due::OnCatchingUp, ids: Vec::from_iter(ids).into(), checked_at: Index(0) })
+            (DocId(number), Open { due: Due::OnCatchingUp, ids: ids.collect(), checked_at: Index(0) })
         });
         Cases(open.collect())
     }
@@ -68,7 +69,7 @@ impl Cases {
         self.0.keys().copied()
     }
 
-    pub(super) fn is_open(&self, doc: DocId, ids: Span) -> bool {
+    pub(super) fn is_open(&self, doc: DocId, ids: First<Span>) -> bool {
         self.0.get(&doc).is_some_and(|open| open.ids.touches(ids))
     }
 
@@ -91,7 +92,7 @@ impl Cases {
     /// Adds those that are not open already.
     pub(super) fn add(&mut self, store: &mut Store, doc: DocId, cases: impl Iterator<Item = Case>, due: Due) {
         for case in cases {
-            let open = self.0.entry(doc).or_insert(Open { due, ids: Version::default(), checked_at: Index(0) });
+            let open = self.0.entry(doc).or_insert(Open { due, ids: First::default(), checked_at: Index(0) });
             (open.due, open.checked_at) = (open.due.min(due), Index(0));
             if !open.ids.touches(case.ids) {
                 open.ids.insert(case.ids);
@@ -104,7 +105,8 @@ impl Cases {
     pub(super) fn read(&self, store: &mut Store, documents: &Documents, doc: DocId) -> Vec<Case> {
         let mut cases = store.load_all::<Case>(Kind::Unreported.slot(doc.0));
         for case in &mut cases {
-            case.ids = documents.renames.original(case.ids);
+            // It may have been opened at a start, before the renamings were read.
+            case.ids = documents.renames.original(case.ids.0);
             documents.renames.make_current(&mut case.change);
         }
         cases
@@ -119,7 +121,7 @@ impl Cases {
         let mut entries = Entries::default();
         cases.iter().for_each(|case| entries.push(&store::encode(case)));
         store.put_entries(Kind::Unreported.slot(doc.0), entries);
-        let ids = Vec::from_iter(cases.iter().map(|case| case.ids)).into();
+        let ids = cases.iter().map(|case| case.ids).collect();
         self.0.insert(doc, Open { due: Due::OnACut, ids, checked_at: level });
     }
 

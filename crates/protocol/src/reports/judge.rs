@@ -4,6 +4,7 @@ use super::receipts::Receipts;
 use crate::api::{MovedBy, Outcome};
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, Reorderings};
+use crate::first::First;
 use crate::store::Store;
 use driftline_text::{Document, Foothold, Id, Intent, Rivals, Span, Version};
 
@@ -18,7 +19,7 @@ pub(super) struct Evidence<'a> {
     /// What this peer's own deletes may have had purged. Nothing says whether another peer had deleted it too.
     purged_by_own: Version,
     /// The first ids of its characters that it has seen change sides.
-    swapped: Version,
+    swapped: First<Version>,
 }
 
 impl<'a> Evidence<'a> {
@@ -29,7 +30,7 @@ impl<'a> Evidence<'a> {
         receipts: &Receipts,
         doc: DocId,
         copy: &'a Document,
-        edits: &Version,
+        edits: &First<Version>,
     ) -> Evidence<'a> {
         let (purged, write_offs) =
             (&documents.purge_level(doc).cut, documents.progress.write_offs(Index(0), documents.level(doc).index));
@@ -45,15 +46,15 @@ impl<'a> Evidence<'a> {
             documents,
             copy,
             rivals: copy.rivals(|delete| documents.is_ours(delete.into())),
-            purged_by_own: documents.renames.all_current(purged_by_own.into()),
-            swapped: Reorderings::own_ids(store),
+            purged_by_own: documents.renames.all_current(First(purged_by_own.into())),
+            swapped: First(Reorderings::own_ids(store)),
         }
     }
 
     /// Judges the edit that was saved under `ids`. Without its receipt there is no `intent`.
-    pub(super) fn judge(&self, ids: Span, intent: Option<&Intent>) -> Verdict {
+    pub(super) fn judge(&self, ids: First<Span>, intent: Option<&Intent>) -> Verdict {
         let Some(Intent { inserts, targets }) = intent else { return (Outcome::Unchecked, None) };
-        let current = |ids: Vec<Span>| self.documents.renames.all_current(ids.into());
+        let current = |ids: Vec<Span>| self.documents.renames.all_current(First(ids.into()));
         if inserts.is_empty() {
             let targets = current(targets.to_vec());
             return match self.rivals.present.overlaps(&targets.without(&self.rivals.deleted)) {
@@ -68,7 +69,8 @@ impl<'a> Evidence<'a> {
             (Outcome::Moved, Some(MovedBy::NeighbourGone))
         } else if self.has_gone(&footings) {
             (Outcome::Moved, Some(MovedBy::FootingGone))
-        } else if self.swapped.touches(ids) || inserts.iter().any(|insert| self.is_before_its_anchor(ids.start, insert))
+        } else if self.swapped.touches(ids)
+            || inserts.iter().any(|insert| self.is_before_its_anchor(ids.0.start, insert))
         {
             (Outcome::Moved, Some(MovedBy::ChangedSides))
         } else if self.has_unknown(&anchors) || self.has_unknown(&footings) {
@@ -89,20 +91,21 @@ impl<'a> Evidence<'a> {
 
     /// No notice tells of that if the anchor was away meanwhile, under a delete that came to nothing.
     fn is_before_its_anchor(&self, first: Id, insert: &Foothold) -> bool {
-        let place = |id: Id| Some(self.copy.stretches_of(self.documents.renames.current(id.into())).first()?.start);
+        let place =
+            |id: Id| Some(self.copy.stretches_of(self.documents.renames.current(First(id.into()))).first()?.start);
         place(first.plus(insert.offset)).is_some_and(|own| insert.anchor.and_then(place) > Some(own))
     }
 }
 
 /// Whether a write-off that the document has passed covers the edit that was saved under `ids`.
-pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: Span) -> bool {
+pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
     let write_offs = documents.progress.write_offs(Index(0), documents.shown(doc).index);
     write_offs.iter().any(|it| it.ids.touches(documents.renames.current(ids)))
 }
 
 /// Whether `copy` has none of the text of an edit that `inserts`, or has any of its `targets`.
-pub fn is_undone(documents: &Documents, copy: &Document, ids: Span, inserts: bool, targets: &[Span]) -> bool {
+pub fn is_undone(documents: &Documents, copy: &Document, ids: First<Span>, inserts: bool, targets: &[Span]) -> bool {
     let stands = |ids| !copy.stretches_of(ids).is_empty();
     inserts && !stands(documents.renames.current(ids))
-        || documents.renames.all_current(targets.to_vec().into()).spans().any(stands)
+        || documents.renames.all_current(First(targets.to_vec().into())).spans().any(stands)
 }

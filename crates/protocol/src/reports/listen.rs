@@ -4,6 +4,7 @@ use super::receipts::Receipt;
 use super::state::Reports;
 use crate::documents::Documents;
 use crate::env::{EditEvent, Env};
+use crate::first::First;
 use crate::store::Kind;
 
 impl Reports {
@@ -12,7 +13,7 @@ impl Reports {
         while let Some(event) = env.effects.next_edit_event() {
             match event {
                 EditEvent::Saved { id, doc, ids, revision, intent } => {
-                    self.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, ids, revision, intent));
+                    self.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, First(ids), revision, intent));
                 }
                 EditEvent::StrandedBeside { ids, earlier } => self.keep_quiet_if_bystander(env, ids, &earlier),
                 EditEvent::Restored { doc, changes, cause } => {

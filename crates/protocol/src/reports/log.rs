@@ -7,6 +7,7 @@ use super::receipts::Receipts;
 use crate::api::{Cause, Outcome, Report};
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
+use crate::first::First;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -52,7 +53,7 @@ pub(super) struct ReportLog {
     /// None if more have come since they were counted. Every status asks, and their texts can be megabytes.
     count: Option<ReportCount>,
     /// All of [`Entry::Settled`], once they have been read.
-    settled: Version,
+    settled: First<Version>,
     /// The edits whose reports are quiet, once that has been read.
     quiet: Option<Version>,
 }
@@ -61,8 +62,8 @@ impl ReportLog {
     /// One for each edit, oldest first. An edit has its newest outcome, but `unchecked` takes back no conflict that was seen.
     pub(super) fn read(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
-        self.settled = Version::default();
-        let mut corrected = Version::default();
+        self.settled = First::default();
+        let mut corrected = First::<Version>::default();
         for entry in store.load_all(SLOT) {
             let mut report = match entry {
                 Entry::Report(report) => report,
@@ -74,9 +75,9 @@ impl ReportLog {
                 Entry::Quiet(_) | Entry::Told(_) => continue,
             };
             // It may have been written while damage had put the ledger back to before a renaming.
-            report.ids = documents.renames.original(report.ids);
+            report.ids = documents.renames.original(report.ids).0;
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
-            let ids = documents.renames.current(report.ids);
+            let ids = documents.renames.current(First(report.ids));
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
                 // A report that has no cause may lack its targets too.
                 let is_empty = report.text.is_empty() && report.targets.is_empty() && report.cause != Cause::Unknown;
@@ -88,7 +89,7 @@ impl ReportLog {
                 continue;
             };
             let was_a_conflict = matches!(earlier.outcome, Outcome::Moved | Outcome::AlreadyGone);
-            if self.settled.covers(report.ids) || was_a_conflict && report.outcome == Outcome::Unchecked {
+            if self.settled.covers(First(report.ids)) || was_a_conflict && report.outcome == Outcome::Unchecked {
                 (report.outcome, report.moved_by, report.cause) = (earlier.outcome, earlier.moved_by, earlier.cause);
             }
             if report.id.is_empty() {
@@ -96,7 +97,7 @@ impl ReportLog {
             }
             *earlier = report;
         }
-        for report in reports.iter_mut().filter(|it| it.outcome == Outcome::Exact && corrected.covers(it.ids)) {
+        for report in reports.iter_mut().filter(|it| it.outcome == Outcome::Exact && corrected.covers(First(it.ids))) {
             report.outcome = Outcome::Unchecked;
         }
         let ordinary = reports.iter().filter(|report| report.is_for_clients());
@@ -104,7 +105,7 @@ impl ReportLog {
         let quiet = self.quiet(store).clone();
         let told = ordinary.filter(|report| !quiet.covers(report.ids));
         let digest = told.clone().fold(0, |sum, it| {
-            FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8, self.settled.covers(it.ids)))
+            FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8, self.settled.covers(First(it.ids))))
         });
         self.count = Some(ReportCount { all: told.count(), dropped, digest, newest_reordering: 0 });
         reports
@@ -127,12 +128,12 @@ impl ReportLog {
     }
 
     /// Makes the reports final of the edits that were saved with these ids. Only those among `exact` may say so.
-    pub(super) fn settle(&mut self, store: &mut Store, ids: Version, exact: &Version) {
-        if !ids.is_empty() {
-            let inexact = ids.without(exact);
+    pub(super) fn settle(&mut self, store: &mut Store, ids: First<Version>, exact: &First<Version>) {
+        if !ids.0.is_empty() {
+            let inexact = ids.without(exact).0;
             self.count = None;
             self.settled.merge(&ids);
-            store.push(SLOT, &Entry::Settled { ids, inexact });
+            store.push(SLOT, &Entry::Settled { ids: ids.0, inexact });
         }
     }
 
@@ -182,7 +183,7 @@ impl ReportLog {
         self.count = None;
         let astray =
             judged.iter().filter(|(_, (outcome, _))| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
-        self.tell(store, &astray.map(|(case, _)| case.ids).collect());
+        self.tell(store, &astray.map(|(case, _)| case.ids.0).collect());
         let refused = judged.iter().filter(|(_, (outcome, _))| *outcome == Outcome::Refused);
         let landmarks = Landmarks::of(copy, &refused.map(|(case, _)| case.change.span()).collect());
         let mut beyond = copy.len() + 1;
@@ -204,7 +205,7 @@ impl ReportLog {
             let position = own_ids.iter().find_map(|&id| copy.position_of(id));
             let end = |start| copy.stretches_of(change.span()).first().map_or(start, |text| text.end.max(start));
             let neighbours = position.map(|start| landmarks.around(start..end(start)));
-            let doc = documents.name(doc).to_string();
+            let (ids, doc) = (ids.0, documents.name(doc).to_string());
             let report = Report { id, ids, doc, outcome, text, targets, cause, moved_by, neighbours, remains };
             store.push(SLOT, &Entry::Report(report));
         }

@@ -12,6 +12,7 @@ use crate::api::{Cause, Observation, Outcome};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, Metadata, journal, stranded};
 use crate::env::Env;
+use crate::first::First;
 use crate::ledger::{Ledger, Member};
 use crate::store::Store;
 use driftline_text::{Id, Span, Version};
@@ -124,7 +125,7 @@ impl Reports {
         let (store, level) = (&mut env.store, documents.level(doc));
         if has_markers {
             env.effects.observe(|| Observation::Looked {
-                doc: documents.name(doc).clone(),
+                doc: documents.name(doc).text(),
                 holds: documents.shown_ids(doc),
                 text: documents.renames.original_runs(copy.runs(0..copy.len())),
                 level: level.index,
@@ -135,13 +136,13 @@ impl Reports {
         }
         let mut cases = self.cases.read(store, documents, doc);
         // A lost commit can take a report, and leave the later word that it is settled.
-        cases.retain(|case| !(self.log.is_settled(documents, case.ids) && told.contains_key(&case.ids.start)));
-        let ids = Version::from(Vec::from_iter(cases.iter().map(|case| case.ids)));
+        cases.retain(|case| !(self.log.is_settled(documents, case.ids.0) && told.contains_key(&case.ids.0.start)));
+        let ids = cases.iter().map(|case| case.ids).collect();
         let evidence = Evidence::gather(store, documents, &self.receipts, doc, &copy, &ids);
 
         let (mut news, mut open, mut settled, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for mut case in cases {
-            let (span, told) = (case.change.span(), told.get(&case.ids.start).copied());
+            let (span, told) = (case.change.span(), told.get(&case.ids.0.start).copied());
             let is_stranded = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span)) && !is_last_chance;
             if !documents.holds(doc, span) {
                 open.extend(is_stranded.then_some(case));
@@ -167,7 +168,7 @@ impl Reports {
             }
         }
         self.log.write(store, documents, &self.receipts, doc, news, &copy);
-        self.log.settle(store, settled.into(), &exact.into());
+        self.log.settle(store, First::from_iter(settled), &First::from_iter(exact));
         self.cases.keep_only(store, doc, &open, level.index);
     }
 }

@@ -5,6 +5,7 @@ use crate::api::{Loss, Lost};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, journal, preview};
 use crate::env::Env;
+use crate::first::First;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Span, Version};
 use std::collections::BTreeMap;
@@ -17,11 +18,11 @@ pub struct Losses {
     list: Vec<Loss>,
     next_number: u64,
     /// This peer's own edits that it has called saved, and then could not find. They may have come back since.
-    edits: Version,
+    edits: First<Version>,
     /// Those of them that were written off. Cuts go on covering them, and they never come back.
-    void: Version,
+    void: First<Version>,
     /// Its edits that went with a document which was given up. That was their report, and their receipts still answer a retry.
-    given_up: Version,
+    given_up: First<Version>,
     /// In each document that a write-off has cost something here, the ids of the edits that may be among that.
     doubts: BTreeMap<DocId, Version>,
     /// There is new damage, and the receipts have yet to be held against what is left.
@@ -32,7 +33,7 @@ impl Losses {
     pub(super) fn load(store: &mut Store) -> Losses {
         let state = store.try_load(STATE).inspect_err(|_| store.delete(STATE));
         let (next_number, [edits, void, given_up], doubts, is_unaudited) =
-            state.unwrap_or(Some((0, <[Version; 3]>::default(), BTreeMap::new(), true))).unwrap_or_default();
+            state.unwrap_or(Some((0, <[First<Version>; 3]>::default(), BTreeMap::new(), true))).unwrap_or_default();
         let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
         let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
         Losses { list, next_number, edits, void, given_up, doubts, is_unaudited }
@@ -46,10 +47,10 @@ impl Losses {
     /// Oldest first, leaving out the edits that another peer has brought back, and a double of which one never came.
     pub fn iter<'a>(&'a self, documents: &'a Documents) -> impl Iterator<Item = &'a Loss> {
         self.list.iter().filter(|loss| match loss.what {
-            Lost::Edit { ids, .. } if !self.void.touches(ids) => {
-                !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), ids)
+            Lost::Edit { ids, .. } if !self.void.touches(First(ids)) => {
+                !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), First(ids))
             }
-            Lost::Doubled(both) => both.iter().all(|&ids| is_kept(documents, None, ids)),
+            Lost::Doubled(both) => both.iter().all(|&ids| is_kept(documents, None, First(ids))),
             _ => true,
         })
     }
@@ -57,7 +58,7 @@ impl Losses {
     /// Those up to this number, so that none goes before it has been seen.
     pub fn dismiss(&mut self, store: &mut Store, documents: &Documents, through: u64) {
         // A double is hidden until both its tries are here, and nobody has seen it.
-        let is_hidden = |loss: &Loss| matches!(loss.what, Lost::Doubled(both) if !both.iter().all(|&ids| is_kept(documents, None, ids)));
+        let is_hidden = |loss: &Loss| matches!(loss.what, Lost::Doubled(both) if !both.iter().all(|&ids| is_kept(documents, None, First(ids))));
         self.list.retain(|loss| loss.number > through || is_hidden(loss));
         store.delete(LIST);
         self.list.iter().for_each(|loss| store.push(LIST, loss));
@@ -171,7 +172,7 @@ impl Losses {
             env.counts.bump("saved edit of a cut lost");
             self.edits.insert(ids);
             self.void.insert(ids);
-            self.report(env, Some(doc), Lost::Edit { id, ids });
+            self.report(env, Some(doc), Lost::Edit { id, ids: ids.0 });
             self.save(&mut env.store);
         }
     }
@@ -189,7 +190,7 @@ impl Losses {
         if !self.is_unaudited {
             return;
         }
-        let unheld = receipts.ids().without(documents.have()).without(&self.edits).without(&self.given_up);
+        let unheld = First(receipts.ids().0.without(documents.have())).without(&self.edits).without(&self.given_up);
         let mut is_complete = true;
         for receipt in receipts.of(&mut env.store, &unheld) {
             let doc = Some(receipt.doc).filter(|&doc| documents.catalog.is_listed(doc));
@@ -200,7 +201,7 @@ impl Losses {
                 env.counts.bump("saved edit lost");
                 self.edits.insert(receipt.ids);
                 let name = doc.map(|doc| &**documents.name(doc));
-                self.report(env, name, Lost::Edit { id: receipt.id, ids: receipt.ids });
+                self.report(env, name, Lost::Edit { id: receipt.id, ids: receipt.ids.0 });
             }
         }
         self.is_unaudited = !is_complete;
@@ -208,28 +209,28 @@ impl Losses {
     }
 
     /// No disk is to blame for this document's edits among these first ids. It has been given up.
-    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &Version) {
+    pub fn note_given_up(&mut self, store: &mut Store, receipts: &Receipts, doc: DocId, ids: &First<Version>) {
         let is_void = |receipt: &Receipt| receipt.doc == doc;
-        self.given_up.extend(receipts.of(store, ids).into_iter().filter(is_void).map(|it| it.ids));
+        self.given_up.merge(&receipts.of(store, ids).into_iter().filter(is_void).map(|it| it.ids).collect());
         self.save(store);
     }
 
     /// Whether the edit that was saved under these ids has been named as written off.
-    pub(super) fn is_void(&self, ids: Span) -> bool {
+    pub(super) fn is_void(&self, ids: First<Span>) -> bool {
         self.void.touches(ids)
     }
 
-    pub(super) fn given_up(&self) -> &Version {
+    pub(super) fn given_up(&self) -> &First<Version> {
         &self.given_up
     }
 
     /// The first ids of the saved edits that an audit has ever missed.
-    pub(super) fn edits(&self) -> &Version {
+    pub(super) fn edits(&self) -> &First<Version> {
         &self.edits
     }
 
     /// Whether an edit that was saved under these ids is named as lost, and has not come back.
-    pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: Span) -> bool {
+    pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
         self.void.touches(ids) || self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
     }
 }
@@ -247,7 +248,7 @@ fn undeleted(env: &mut Env, documents: &mut Documents, doc: DocId, newer: &Docum
 }
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.
-pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: First<Span>) -> bool {
     let ids = documents.renames.current(ids);
     documents.stranded.touches(ids)
         || documents.progress.newest().cut.touches(ids)
@@ -255,7 +256,7 @@ pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) 
 }
 
 /// The same, unless a write-off has left only its ids.
-pub(super) fn is_kept(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+pub(super) fn is_kept(documents: &Documents, doc: Option<DocId>, ids: First<Span>) -> bool {
     let mut write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index).iter();
     is_anywhere(documents, doc, ids) && !write_offs.any(|it| it.ids.touches(documents.renames.current(ids)))
 }

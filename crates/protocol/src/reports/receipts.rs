@@ -5,6 +5,7 @@
 
 use crate::api::Revision;
 use crate::change::DocId;
+use crate::first::First;
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Intent, Span, Version};
@@ -28,7 +29,7 @@ pub struct Receipt {
     /// The document that it edited.
     pub doc: DocId,
     /// The first ids of its change.
-    pub ids: Span,
+    pub ids: First<Span>,
     /// Of the text that it led to.
     pub revision: Revision,
     /// Where it was typed, and what it deleted. None if the first release saved it, and it was compacted by the upgrade.
@@ -39,7 +40,7 @@ pub struct Receipt {
 
 impl Receipt {
     /// It is dated when it is filed.
-    pub fn new(id: String, doc: DocId, ids: Span, revision: Revision, intent: Intent) -> Receipt {
+    pub fn new(id: String, doc: DocId, ids: First<Span>, revision: Revision, intent: Intent) -> Receipt {
         Receipt { id, doc, ids, revision, intent: Some(intent), running_seconds: 0 }
     }
 }
@@ -47,15 +48,15 @@ impl Receipt {
 struct Bundle {
     number: u32,
     hints: FxHashSet<u32>,
-    ids: Version,
+    ids: First<Version>,
     first_seconds: u64,
     last_seconds: u64,
     /// All of them, while reports are being made. Each document's would read it again.
-    by_ids: OnceCell<FxHashMap<Span, Receipt>>,
+    by_ids: OnceCell<FxHashMap<First<Span>, Receipt>>,
 }
 
 impl Bundle {
-    fn by_ids(&self, store: &mut Store) -> &FxHashMap<Span, Receipt> {
+    fn by_ids(&self, store: &mut Store) -> &FxHashMap<First<Span>, Receipt> {
         self.by_ids.get_or_init(|| {
             let filed = store.load_all::<Receipt>(Kind::Receipts.slot(self.number));
             filed.into_iter().map(|receipt| (receipt.ids, receipt)).collect()
@@ -93,8 +94,8 @@ impl Receipts {
     }
 
     /// Those of every edit that has a receipt.
-    pub(super) fn ids(&self) -> Version {
-        self.bundles.iter().flat_map(|bundle| bundle.ids.spans()).collect()
+    pub(super) fn ids(&self) -> First<Version> {
+        First(self.bundles.iter().flat_map(|bundle| bundle.ids.0.spans()).collect())
     }
 
     /// The one for a client's id.
@@ -111,14 +112,14 @@ impl Receipts {
     }
 
     /// The receipts for these ids.
-    pub(super) fn of(&self, store: &mut Store, ids: &Version) -> Vec<Receipt> {
+    pub(super) fn of(&self, store: &mut Store, ids: &First<Version>) -> Vec<Receipt> {
         let likely = self.bundles.iter().filter(|bundle| ids.overlaps(&bundle.ids));
         let filed = likely.flat_map(|bundle| store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number)));
         filed.filter(|receipt| ids.touches(receipt.ids)).collect()
     }
 
     /// That of the edit that was saved with these ids.
-    pub(super) fn for_ids(&self, store: &mut Store, ids: Span) -> Option<&Receipt> {
+    pub(super) fn for_ids(&self, store: &mut Store, ids: First<Span>) -> Option<&Receipt> {
         self.bundles.iter().rev().filter(|it| it.ids.touches(ids)).find_map(|bundle| bundle.by_ids(store).get(&ids))
     }
 
@@ -126,7 +127,7 @@ impl Receipts {
     pub(super) fn since_first_of<'a>(
         &'a self,
         store: &'a mut Store,
-        ids: &'a Version,
+        ids: &'a First<Version>,
     ) -> impl Iterator<Item = &'a Receipt> {
         self.bundles.iter().skip_while(|it| !it.ids.overlaps(ids)).flat_map(|bundle| bundle.by_ids(store).values())
     }
@@ -149,7 +150,7 @@ impl Receipts {
     }
 
     /// Drops one document's receipts for these ids.
-    pub(super) fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+    pub(super) fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &First<Version>) {
         let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
         self.at_hand.clear();
         self.put_away();
@@ -163,11 +164,11 @@ impl Receipts {
     }
 
     /// Drops those that are a day old and whose edits lie in `cut`, where they can never need a report.
-    pub(super) fn expire(&mut self, store: &mut Store, now: Time, cut: &Version) {
+    pub(super) fn expire(&mut self, store: &mut Store, now: Time, cut: &First<Version>) {
         let now = self.running_seconds(now);
         self.at_hand = Vec::new();
         self.bundles.retain(|bundle| {
-            let expired = bundle.last_seconds + KEEP_SECONDS < now && cut.includes(&bundle.ids);
+            let expired = bundle.last_seconds + KEEP_SECONDS < now && cut.0.includes(&bundle.ids.0);
             if expired {
                 store.delete(Kind::Receipts.slot(bundle.number));
             }
@@ -186,7 +187,7 @@ impl Receipts {
 
     fn index(&mut self, number: u32, receipt: &Receipt) {
         if self.bundles.back().is_none_or(|last| last.number != number) {
-            let (hints, ids, first_seconds) = (FxHashSet::default(), Version::default(), receipt.running_seconds);
+            let (hints, ids, first_seconds) = (FxHashSet::default(), First::default(), receipt.running_seconds);
             self.bundles.push_back(Bundle {
                 number,
                 hints,
@@ -215,7 +216,7 @@ mod tests {
         let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
         let (mut receipts, doc) = (Receipts::new(now), DocId(0));
         for number in 0..5000 {
-            let ids = Span::new(PeerId(0).stream(0), number..number + 1);
+            let ids = First(Span::new(PeerId(0).stream(0), number..number + 1));
             receipts.file(store, now, Receipt::new(number.to_string(), doc, ids, Revision(number), Intent::default()));
         }
         assert_eq!(receipts.find(store, doc, "10").unwrap().revision, Revision(10));
@@ -230,7 +231,8 @@ mod tests {
     #[test]
     fn the_reports_of_many_documents_read_their_bundle_once() {
         let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
-        let (mut receipts, ids) = (Receipts::new(now), |number| Span::new(PeerId(0).stream(0), number..number + 1));
+        let (mut receipts, ids) =
+            (Receipts::new(now), |number| First(Span::new(PeerId(0).stream(0), number..number + 1)));
         for number in 0..100 {
             receipts.file(
                 store,

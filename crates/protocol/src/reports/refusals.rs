@@ -6,6 +6,7 @@ use crate::api::{Cause, Outcome};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, stranded};
 use crate::env::Env;
+use crate::first::First;
 use driftline_text::{Document, Version};
 
 impl Reports {
@@ -47,7 +48,7 @@ impl Reports {
         self.log.write(&mut env.store, documents, &self.receipts, doc, ours.into_iter().map(judge).collect(), &copy);
         dropped.retain(|change| documents.progress.is_void(change.span()) && change.inserts());
         self.report_dropped(env, documents, doc, dropped, &copy);
-        self.log.settle(&mut env.store, documents.renames.all_original(delivered), &Version::default());
+        self.log.settle(&mut env.store, documents.renames.all_original(delivered), &First::default());
         env.counts.bump("refused");
         self.done.refused.insert(doc, refused);
     }

@@ -8,6 +8,7 @@ use crate::api::{Lost, Revision};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::store::Damaged;
 use crate::stub::{RequestHash, Stub};
@@ -17,9 +18,9 @@ use std::collections::BTreeSet;
 /// What a receipt or a stub says of the first try of a request.
 pub enum FirstTry {
     /// It was saved under these ids. A receipt also has the revision that it led to.
-    Saved(Span, Option<Revision>),
+    Saved(First<Span>, Option<Revision>),
     /// The same, but a write-off may have taken it since. A receipt also says what it did.
-    MaybeWrittenOff(Span, Option<Revision>, Option<Intent>),
+    MaybeWrittenOff(First<Span>, Option<Revision>, Option<Intent>),
     /// It was saved, and is neither here nor in a cut.
     Lost,
 }
@@ -40,7 +41,7 @@ impl Reports {
         }
         if Some(stub.author()) == documents.me() {
             let mut others = self.stubs.namesakes(&mut env.store, &stub);
-            if !self.may_lack_receipts(env) && documents.have().covers(stub.ids) {
+            if !self.may_lack_receipts(env) && documents.have().covers(stub.ids.0) {
                 // A stub outlasts its receipt by a little. This is no retry, but the same edit made again a day later.
                 others.retain(|&other| !is_kept(documents, None, other));
             }
@@ -49,14 +50,14 @@ impl Reports {
             }
             for other in others {
                 let name = stub.doc.find(documents).map(|doc| &**documents.name(doc));
-                self.losses.report(env, name, Lost::Doubled([other, stub.ids]));
+                self.losses.report(env, name, Lost::Doubled([other.0, stub.ids.0]));
             }
         }
         self.stubs.file(&mut env.store, stub, self.receipts.running_seconds(env.now), documents.me());
     }
 
     /// The ids under which this disk saved an edit that another life of its peer called "not saved", and saved again.
-    fn first_try_by_receipt(&self, env: &mut Env, documents: &Documents, resent: &Stub) -> Option<Span> {
+    fn first_try_by_receipt(&self, env: &mut Env, documents: &Documents, resent: &Stub) -> Option<First<Span>> {
         let own = Some(self.receipts.ids()).filter(|own| !own.touches(resent.ids))?;
         let doc = resent.doc.find(documents)?;
         let mut receipts = self.receipts.of(&mut env.store, &own).into_iter().filter(|receipt| receipt.doc == doc);
@@ -103,13 +104,14 @@ impl Reports {
 
     /// These edits of its own have other ids from now on, and their old ones may be another edit's.
     pub(super) fn rename_receipts(&mut self, env: &mut Env, documents: &Documents, renaming: &Renaming) {
-        let receipts = self.receipts.of(&mut env.store, renaming.ids());
+        let old = First(renaming.ids().clone());
+        let receipts = self.receipts.of(&mut env.store, &old);
         for doc in BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.doc)) {
-            self.receipts.cancel(&mut env.store, doc, renaming.ids());
-            self.stubs.cancel(&mut env.store, documents.name(doc), renaming.ids());
+            self.receipts.cancel(&mut env.store, doc, &old);
+            self.stubs.cancel(&mut env.store, documents.name(doc), &old);
         }
         for mut receipt in receipts {
-            receipt.ids = renaming.span(receipt.ids);
+            receipt.ids = First(renaming.span(receipt.ids.0));
             receipt.intent.iter_mut().for_each(|intent| intent.rename(renaming));
             self.receipts.file(&mut env.store, env.now, receipt);
         }
@@ -143,7 +145,8 @@ impl Reports {
             // An edit that another peer has carried is let go once its document has a base with it, which is before
             // the peer holds that checkpoint. Whatever else is in that cut was judged when the ledger brought it.
             let newest_base = documents.catalog.docs().map(|doc| documents.shown(doc)).max_by_key(|it| it.index);
-            unknown = newest_base.iter().fold(unknown.without(&self.receipts.ids()), |rest, it| rest.without(&it.cut));
+            unknown =
+                newest_base.iter().fold(unknown.without(&self.receipts.ids().0), |rest, it| rest.without(&it.cut));
         }
         if !unknown.is_empty() {
             self.note_lost_receipts(env);

@@ -8,6 +8,7 @@
 
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
+use crate::first::First;
 use crate::recovery::Redo;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Edit, Span, Version};
@@ -22,7 +23,7 @@ struct Deletes {
     /// Their rivals came after this checkpoint.
     basis: Index,
     /// The first ids of the edits that do nothing else.
-    plain: Version,
+    plain: First<Version>,
 }
 
 /// The list stays on disk until a write-off calls for it.
@@ -54,12 +55,12 @@ impl Rivalled {
     }
 
     /// The first ids of the edits that only delete, and so are whole again after any write-off.
-    pub(super) fn deletes(&self, store: &mut Store) -> Version {
-        store.load_all::<Deletes>(SLOT).iter().flat_map(|deletes| deletes.plain.spans()).collect()
+    pub(super) fn deletes(&self, store: &mut Store) -> First<Version> {
+        store.load_all::<Deletes>(SLOT).iter().flat_map(|deletes| deletes.plain.0.spans().map(First)).collect()
     }
 
     /// Whether the edit that was saved with these ids is one of those.
-    pub fn is_made_anew(&self, store: &mut Store, ids: Span) -> bool {
+    pub fn is_made_anew(&self, store: &mut Store, ids: First<Span>) -> bool {
         self.deletes(store).covers(ids)
     }
 

@@ -14,6 +14,7 @@ use crate::api::{Outcome, Report, RunId};
 use crate::change::{DocId, Index};
 use crate::documents::{Documents, with_visible};
 use crate::env::Env;
+use crate::first::First;
 use crate::ledger::Standing;
 use crate::store::Store;
 use driftline_text::{Span, Version};
@@ -78,8 +79,9 @@ impl Reports {
             if report.outcome == Outcome::Exact && lacks_a_look {
                 report.outcome = Outcome::Unchecked;
             }
-            let doc = documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, report.ids));
-            if self.losses.is_void(report.ids) {
+            let doc =
+                documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, First(report.ids)));
+            if self.losses.is_void(First(report.ids)) {
                 (report.outcome, report.moved_by) = (Outcome::Absent, None);
             } else if let Some(doc) = doc {
                 in_doubt.entry(doc).or_default().push(report);
@@ -88,7 +90,7 @@ impl Reports {
         for (doc, reports) in in_doubt {
             with_visible(env, documents, doc, |documents, copy| {
                 for report in reports {
-                    if is_undone(documents, copy, report.ids, !report.text.is_empty(), &report.targets) {
+                    if is_undone(documents, copy, First(report.ids), !report.text.is_empty(), &report.targets) {
                         (report.outcome, report.moved_by) = (Outcome::Absent, None);
                     }
                 }
@@ -105,8 +107,8 @@ impl Reports {
         } else if self.absence.for_good.is_some() || self.log.is_settled(documents, report.ids) {
             return false;
         }
-        let ids = documents.renames.current(report.ids);
-        let is_open = documents.catalog.find(&report.doc).is_some_and(|doc| self.cases.is_open(doc, report.ids));
+        let ids = documents.renames.current(First(report.ids));
+        let is_open = documents.catalog.find(&report.doc).is_some_and(|doc| self.cases.is_open(doc, First(report.ids)));
         is_open || !documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids)
     }
 

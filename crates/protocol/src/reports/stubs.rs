@@ -6,6 +6,7 @@
 //! A busy fleet makes millions a day. So only the last few thousand are known in memory, and the rest are looked up on the disk.
 
 use super::receipts::KEEP_SECONDS;
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::store::{Damaged, Kind, Store};
 use crate::stub::{DocHash, FindStubs, IdHash, Stub, id_hash};
@@ -49,7 +50,7 @@ pub struct Stubs {
 }
 
 impl FindStubs for Stubs {
-    fn among(&self, store: &mut Store, doc: &str, ids: &Version) -> Vec<Stub> {
+    fn among(&self, store: &mut Store, doc: &str, ids: &First<Version>) -> Vec<Stub> {
         self.of_base(store, doc, |it| ids.touches(it))
     }
 }
@@ -80,7 +81,7 @@ impl Stubs {
             self.older.extend(aged.spans().map(|ids| Span::new(ids.start.stream, 0..ids.end().counter)));
             self.recent_count = 0;
         }
-        self.recent[0].insert(stub.ids);
+        self.recent[0].insert(stub.ids.0);
         self.recent_count += 1;
         self.own.extend(me.is_none_or(|me| me == stub.author()).then_some(stub.request.id));
         self.newest_seconds = self.newest_seconds.max(seconds);
@@ -91,15 +92,15 @@ impl Stubs {
         self.is_recent(stub.ids) || self.find_older(store, stub.doc, stub.ids).is_some()
     }
 
-    fn is_recent(&self, ids: Span) -> bool {
-        self.recent.iter().any(|recent| recent.contains(ids.start))
+    fn is_recent(&self, ids: First<Span>) -> bool {
+        self.recent.iter().any(|recent| recent.contains(ids.0.start))
     }
 
-    fn find_older(&mut self, store: &mut Store, doc: DocHash, ids: Span) -> Option<Stub> {
-        (self.older.contains(ids.start) && self.shelves.contains_key(&doc)).then_some(())?;
+    fn find_older(&mut self, store: &mut Store, doc: DocHash, ids: First<Span>) -> Option<Stub> {
+        (self.older.contains(ids.0.start) && self.shelves.contains_key(&doc)).then_some(())?;
         self.open.take_if(|(open, _)| *open != doc);
-        let read = || (doc, Stubs::read(store, doc).map(|stub| (stub.ids.start, stub)).collect());
-        self.open.get_or_insert_with(read).1.get(&ids.start).copied()
+        let read = || (doc, Stubs::read(store, doc).map(|stub| (stub.ids.0.start, stub)).collect());
+        self.open.get_or_insert_with(read).1.get(&ids.0.start).copied()
     }
 
     pub(super) fn file(&mut self, store: &mut Store, stub: Stub, seconds: u64, me: Option<PeerId>) {
@@ -107,7 +108,7 @@ impl Stubs {
         self.index((stub, seconds), me);
         self.keep_at_hand([stub]);
         if let Some((_, open)) = self.open.as_mut().filter(|(doc, _)| *doc == stub.doc) {
-            open.insert(stub.ids.start, stub);
+            open.insert(stub.ids.0.start, stub);
         }
         let count = self.shelves[&stub.doc].count;
         if count > MOST_PER_SLOT + MOST_PER_SLOT / 4 {
@@ -120,7 +121,7 @@ impl Stubs {
         if self.at_hand.len() >= AT_HAND {
             self.at_hand.clear();
         }
-        self.at_hand.extend(stubs.into_iter().map(|stub| (stub.ids.start, stub)));
+        self.at_hand.extend(stubs.into_iter().map(|stub| (stub.ids.0.start, stub)));
     }
 
     fn read(store: &mut Store, doc: DocHash) -> impl Iterator<Item = Stub> + use<> {
@@ -136,7 +137,7 @@ impl Stubs {
     }
 
     /// The ids of the others for the same request as one of its own stubs.
-    pub(super) fn namesakes(&self, store: &mut Store, stub: &Stub) -> Vec<Span> {
+    pub(super) fn namesakes(&self, store: &mut Store, stub: &Stub) -> Vec<First<Span>> {
         let found = self.find_id(store, stub.author(), stub.doc, stub.request.id);
         found.filter(|other| other.request == stub.request).map(|other| other.ids).collect()
     }
@@ -147,26 +148,26 @@ impl Stubs {
     }
 
     /// The one that must go ahead of the change with these first ids, if it has one.
-    pub fn of_change(&mut self, store: &mut Store, doc: &str, ids: Span) -> Option<Stub> {
+    pub fn of_change(&mut self, store: &mut Store, doc: &str, ids: First<Span>) -> Option<Stub> {
         if !self.is_recent(ids) {
-            return self.older.contains(ids.start).then(|| self.find_older(store, DocHash::of(doc), ids))?;
+            return self.older.contains(ids.0.start).then(|| self.find_older(store, DocHash::of(doc), ids))?;
         }
-        if !self.at_hand.contains_key(&ids.start) {
+        if !self.at_hand.contains_key(&ids.0.start) {
             // The changes that follow it are likely to be sent next.
             self.keep_at_hand(Stubs::read(store, DocHash::of(doc)).skip_while(|it| it.ids != ids).take(AT_HAND / 2));
         }
-        self.at_hand.get(&ids.start).copied()
+        self.at_hand.get(&ids.0.start).copied()
     }
 
     /// Those that must go ahead of a base, which brings the changes that are `new`.
-    pub fn of_base(&self, store: &mut Store, doc: &str, new: impl Fn(Span) -> bool) -> Vec<Stub> {
+    pub fn of_base(&self, store: &mut Store, doc: &str, new: impl Fn(First<Span>) -> bool) -> Vec<Stub> {
         let doc = DocHash::of(doc);
         let filed = self.shelves.contains_key(&doc).then(|| Stubs::read(store, doc));
         filed.into_iter().flatten().filter(|stub| new(stub.ids)).collect()
     }
 
     /// Drops one document's stubs for these ids, so that a retry takes effect.
-    pub fn cancel(&mut self, store: &mut Store, doc: &str, ids: &Version) {
+    pub fn cancel(&mut self, store: &mut Store, doc: &str, ids: &First<Version>) {
         self.drop_where(store, DocHash::of(doc), |(stub, _)| ids.touches(stub.ids));
     }
 
@@ -190,7 +191,8 @@ impl Stubs {
             .for_each(|(it, _)| _ = self.own.remove(&it.request.id));
         store.delete(doc.slot());
         kept.iter().for_each(|filed| store.push(doc.slot(), filed));
-        let gone: Version = void.iter().map(|(stub, _)| stub.ids).filter(|&ids| self.is_recent(ids)).collect();
+        let gone: Version =
+            void.iter().map(|(stub, _)| stub.ids).filter(|&ids| self.is_recent(ids)).map(|ids| ids.0).collect();
         if !gone.is_empty() {
             self.recent.iter_mut().for_each(|recent| *recent = recent.without(&gone));
         }
@@ -210,8 +212,8 @@ mod tests {
     const ME: PeerId = PeerId(1);
 
     /// With an edit that has no stub between each and the next.
-    fn ids(number: u64) -> Span {
-        Span::new(ME.stream(0), 3 * number..3 * number + 2)
+    fn ids(number: u64) -> First<Span> {
+        First(Span::new(ME.stream(0), 3 * number..3 * number + 2))
     }
 
     fn stub(doc: &str, number: u64) -> Stub {
@@ -251,7 +253,7 @@ mod tests {
             for number in (first..count).step_by(2) {
                 assert!(stubs.has(store, &stub(doc, number)));
                 assert_eq!(stubs.of_change(store, doc, ids(number)), Some(stub(doc, number)));
-                assert_eq!(stubs.of_change(store, doc, ids(number).end().into()), None);
+                assert_eq!(stubs.of_change(store, doc, First(ids(number).0.end().into())), None);
             }
         }
         stubs.expire(store, 0);

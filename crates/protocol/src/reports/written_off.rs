@@ -10,6 +10,7 @@ use crate::api::Cause;
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, journal, stranded};
 use crate::env::Env;
+use crate::first::First;
 use crate::store::Store;
 use driftline_text::{Document, Edit, Span, Version, last_ids};
 use rustc_hash::FxHashMap;
@@ -45,7 +46,9 @@ impl Reports {
         let may_have_moved = |receipt: &Receipt| {
             let inserts = receipt.intent.iter().flat_map(|intent| &intent.inserts);
             let mut ground = inserts.flat_map(|insert| [insert.anchor, insert.footing]).flatten();
-            sound.as_ref().is_none_or(|copy| ground.any(|id| is_gone(documents.renames.current(id.into()), copy)))
+            sound
+                .as_ref()
+                .is_none_or(|copy| ground.any(|id| is_gone(documents.renames.current(First(id.into())), copy)))
         };
         let store = &mut env.store;
         let readable = journal::changes(store, doc).into_iter().chain(stranded::changes(store, doc));

@@ -12,6 +12,7 @@ use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
+use crate::first::First;
 use crate::identity::{PeerId, PeerSet};
 use crate::recovery::Recovery;
 use crate::store::{Kind, Slot, Store};
@@ -201,7 +202,7 @@ impl Author {
             }
 
             let newest = documents.progress.newest();
-            let is_cut = |ids: Span| newest.cut.covers(documents.renames.current(ids));
+            let is_cut = |ids: Span| newest.cut.covers(documents.renames.current(First(ids)));
             let shown = &documents.shown(doc).cut;
             let is_prompt = |it: &Own| is_cut(it.seal.edit.into()) && (it.is_live() || shown.contains(it.seal.edit));
             let mut late = Vec::new();

@@ -8,6 +8,7 @@ use super::seal::{Demand, Seal};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::first::First;
 use crate::store::{Kind, Store};
 use crate::time::Wall;
 use driftline_text::Id;
@@ -92,8 +93,9 @@ impl Kept {
         }
         let now = env.wall;
         let age = |at: Wall| now.unix_seconds.saturating_sub(at.unix_seconds);
-        let is_cut =
-            |it: &Summary| it.uncut.is_some_and(|edit| newest.cut.covers(documents.renames.current(edit.into())));
+        let is_cut = |it: &Summary| {
+            it.uncut.is_some_and(|edit| newest.cut.covers(documents.renames.current(First(edit.into()))))
+        };
         let due = self.docs.iter().filter(|(_, it)| is_cut(it) || age(it.oldest) > KEPT_SECONDS + DAY_SECONDS);
         for (doc, is_cut) in Vec::from_iter(due.map(|(&doc, summary)| (doc, is_cut(summary)))) {
             self.rewrite(&mut env.store, doc, |entry| {

@@ -7,6 +7,7 @@ use crate::api::Rejection;
 use crate::change::DocId;
 use crate::documents::{self, Documents, shows};
 use crate::env::Env;
+use crate::first::First;
 use crate::hidden;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
@@ -44,7 +45,7 @@ impl Published {
     pub fn counting(&self, documents: &Documents, doc: DocId) -> (Vec<Id>, Vec<&Seal>) {
         self.0
             .iter()
-            .filter(|(_, seal)| shows(documents, doc, seal.edit.into()))
+            .filter(|(_, seal)| shows(documents, doc, First(seal.edit.into())))
             .map(|(line, seal)| (*line, seal))
             .unzip()
     }
@@ -60,7 +61,7 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
         return Ok(());
     }
     let Editor { env, documents, recovery } = editor;
-    let companion = documents.intern(env, &seals_of(documents.name(doc)));
+    let companion = documents.intern(env, &documents.name(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
     match hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines) {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {

@@ -11,6 +11,7 @@ use super::seal::Seal;
 use super::{answers, conflicts};
 use crate::change::DocId;
 use crate::documents::shows;
+use crate::first::First;
 use crate::time::Time;
 use driftline_text::Id;
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,9 +118,10 @@ impl Review {
 
         let cut = &documents.progress.newest().cut;
         let own = Vec::from_iter(published.0.iter().filter(|(_, seal)| is_own(seal)));
-        let in_cut = own.iter().filter(|(_, seal)| is_fresh && cut.covers(documents.renames.current(seal.edit.into())));
+        let in_cut =
+            own.iter().filter(|(_, seal)| is_fresh && cut.covers(documents.renames.current(First(seal.edit.into()))));
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
-        let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, seal.edit.into());
+        let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
         let mut next = match self.cut.len() < own.len() || published.0.iter().any(is_awaited) {
             true => now + (now - self.changed).clamp(SOON, LATER),
             false => Time::NEVER,

@@ -11,6 +11,7 @@ use super::sealing::{self, Part};
 use super::text::Text;
 use crate::change::{Change, DocId};
 use crate::documents::{journal, shows};
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::naming::is_hidden;
 use crate::time::Time;
@@ -67,7 +68,7 @@ fn seal_for_author(editor: &mut Editor, doc: DocId, last: Id) {
     let Editor { env, documents, .. } = editor;
     let sealed = Published::read(env, documents, doc).0.into_iter().map(|(_, seal)| seal.edit);
     let sealed = sealed.filter(|edit| edit.stream == last.stream).max();
-    if sealed >= Some(last) || !shows(documents, doc, last.into()) {
+    if sealed >= Some(last) || !shows(documents, doc, First(last.into())) {
         return;
     }
     let (mut changes, cut) = (Vec::new(), &documents.progress.newest().cut);

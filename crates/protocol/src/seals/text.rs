@@ -1,6 +1,7 @@
 //! All that a seal may know of a document: its live characters, by the ids that they were saved under.
 
 use crate::documents::Renames;
+use crate::first::First;
 use crate::identity::PeerId;
 use driftline_text::{Document, Id, Span};
 use std::cell::{Cell, OnceCell};
@@ -49,7 +50,7 @@ impl Text<'_> {
 
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches(self, ids: Span) -> Vec<Range<usize>> {
-        let ids = self.renames.current(ids);
+        let ids = self.renames.current(First(ids));
         let Some(runs) = self.index.and_then(|index| index.runs(self.document)) else {
             return self.document.stretches_of(ids);
         };

@@ -23,7 +23,7 @@ const LAYERS: &[&[&str]] = &[
     &["ledger", "disk_age"],
     &["store", "codec"],
     &["config", "naming"],
-    &["change", "counts", "identity", "job", "time"],
+    &["change", "counts", "first", "identity", "job", "time"],
 ];
 
 /// A type with more than this is sure to hold several ideas.

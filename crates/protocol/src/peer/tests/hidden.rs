@@ -4,7 +4,7 @@ use super::*;
 use crate::api::Rejection;
 use crate::change::MAX_NAME_BYTES;
 use crate::hidden::{Line, lines, rewrite};
-use crate::naming::seals_of;
+use crate::naming::{Identity, seals_of};
 
 fn companion() -> String {
     seals_of(&"n".repeat(MAX_NAME_BYTES))
@@ -12,7 +12,8 @@ fn companion() -> String {
 
 fn replace(peer: &mut Peer, old: &[&str], new: &[&str]) {
     let (env, Replica { documents, recovery, .. }) = (&mut peer.env, &mut peer.replica);
-    let (doc, new) = (documents.intern(env, &companion()), Vec::from_iter(new.iter().map(|&it| it.into())));
+    let (doc, new) =
+        (documents.intern(env, &Identity::new(&companion(), 0)), Vec::from_iter(new.iter().map(|&it| it.into())));
     rewrite(env, documents, recovery, doc, |line| old.contains(&&*line.text), &new).unwrap();
     peer.spread_events();
 }

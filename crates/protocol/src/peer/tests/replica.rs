@@ -9,9 +9,11 @@ use crate::clients::{Transcript, read};
 use crate::config::Config;
 use crate::documents::{Arrival, Fetch, Progress, journal, stranded};
 use crate::env::Env;
+use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Checkpoint, Claim, Ledger};
+use crate::naming::Identity;
 use crate::peer::replica::Replica;
 use crate::recovery::ParentLocation;
 use crate::replication::{Arriving, Intake};
@@ -659,7 +661,7 @@ fn a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute() {
 fn refuse_bases_for_an_hour(mut intake: Intake) -> u32 {
     let ((mut env, mut replica), ledger) = (open(MemoryDisk::new(), 0, Wall::default()), found(3));
     replica.read_ledger(&mut env, &ledger, Some(ME));
-    let (doc, mut asked) = (replica.documents.intern(&mut env, "log"), 0);
+    let (doc, mut asked) = (replica.documents.intern(&mut env, &Identity::new("log", 0)), 0);
     while env.now - Time::default() < Duration::from_secs(3600) {
         let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
@@ -687,7 +689,8 @@ fn old_copies_share_a_cut_that_is_full_of_holes() {
     let (uncut, mut dead) = (shelf.receive(line(5000), None, "y"), Version::from_iter([shelf.append(" floe")]));
     for number in 0..200 {
         let Replica { documents, reports, recovery, .. } = &mut shelf.replica;
-        let (doc, draft) = (documents.intern(&mut shelf.env, &number.to_string()), Draft::Append("Ok.".into()));
+        let (doc, draft) =
+            (documents.intern(&mut shelf.env, &Identity::new(&number.to_string(), 0)), Draft::Append("Ok.".into()));
         let saved = edit::save(&mut shelf.env, documents, reports, recovery, doc, "1".into(), draft);
         let Ok(Reply::Saved { ids, .. }) = saved else { panic!() };
         dead.insert(ids);
@@ -707,7 +710,7 @@ fn old_copies_share_a_cut_that_is_full_of_holes() {
     hold_a_checkpoint(&mut shelf);
     used_bytes(&mut shelf);
     let shelf = shelf.restarted();
-    let shown = [line(7).into(), uncut, later].map(|ids| read::shows(&shelf.replica.documents, LOG, ids));
+    let shown = [line(7).into(), uncut, later].map(|ids| read::shows(&shelf.replica.documents, LOG, First(ids)));
     assert_eq!(shown, [true, true, false]);
 }
 

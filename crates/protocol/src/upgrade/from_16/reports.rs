@@ -6,6 +6,7 @@
 use crate::api::{self, Cause, Outcome, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Reorderings, stranded};
+use crate::first::First;
 use crate::ledger::Checkpoint;
 use crate::repair::read_journal;
 use crate::reports::{self, Case, ReportEntry};
@@ -77,13 +78,25 @@ pub fn convert(old: &mut OldStore) {
     let wanted = Version::from(saved).without(&in_conflict);
     docs.into_iter().for_each(|doc| add_intents(&mut old.store, doc, &wanted, &mut intents));
     old.rewrite(Kind::Receipts, |_, Receipt { id, doc, ids, revision, running_seconds, .. }| {
-        [reports::Receipt { id, doc, ids, revision, intent: intents.get(&ids.start).cloned(), running_seconds }]
+        [reports::Receipt {
+            id,
+            doc,
+            ids: First(ids),
+            revision,
+            intent: intents.get(&ids.start).cloned(),
+            running_seconds,
+        }]
     });
 
     let mut met = BTreeSet::new();
     old.rewrite(Kind::Unreported, |_, Unreported { mut changes, .. }| {
         changes.retain(|change| met.insert(change.span().start));
-        changes.into_iter().map(|change| Case { ids: change.span(), change, cause: Cause::Unknown, was_cut: false })
+        changes.into_iter().map(|change| Case {
+            ids: First(change.span()),
+            change,
+            cause: Cause::Unknown,
+            was_cut: false,
+        })
     });
     old.store.numbers(Kind::OldCopy).into_iter().for_each(|number| convert_old_copy(&mut old.store, number));
 }

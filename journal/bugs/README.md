@@ -326,7 +326,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The checker forbade a true `unchecked`](checker-forbade-a-true-unchecked.md) | promise | mended | see its file |
 | [The checker said that a ship held an insert without its anchor](checker-misread-a-preview-at-the-end.md) | promise | mended | `a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right` |
 | [An edit was `unchecked` though cleanup had waited for its author to look](checker-refutes-a-true-unchecked.md) | promise | mended | `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` |
-| [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` |
+| [The simulator's checker saw text vanish that had stayed](checker-sees-renamed-text-vanish.md) | promise | mended | `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renumbered` |
 | [The checker wanted a report of given-up text from a disk that never had it](checker-took-a-later-backup-for-a-reading.md) | promise | mended | `a_backup_from_after_a_give_up_owes_no_report_for_the_disk_that_it_replaces` |
 | [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
 | [Without times of birth, `chown -R` made a lone voter take its data for a copy](chown-without-birth-times.md) | promise | mended | `a_handle_outlasts_a_rename_and_differs_for_a_file_that_is_made_in_its_place` |

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed` in `rigs/lab/tests/simulated/unsaid.rs`
+- Test: `no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renumbered` in `rigs/lab/tests/simulated/unsaid.rs`
 
 **How it showed.** Fuzz seed 400421828 at bbf6b4a: text "left a peer's text, and came back without being issued again". In the trace that peer's text does not change.
 

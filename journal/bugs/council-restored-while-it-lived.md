@@ -10,7 +10,7 @@
 
 **Cause.** Ninety seconds with no new entry here were taken for a dead council. But an update can be slow, as one with a claim was behind the paste, and the refusal with it. And time in a pause counted.
 
-**Fix.** The peer listens for nine rounds of 10 s (`council/vigil.rs`). In each it asks the voters and its parent, by routed messages, whether they have read further. It begins again if one has,
+**Fix.** The peer listens for nine rounds of 10 s (`council/quorum_probe.rs`). In each it asks the voters and its parent, by routed messages, whether they have read further. It begins again if one has,
 if a quorum comes into contact, or after a sleep.
 
 **Cost.** Two new messages. While the refusal cannot cross, the request times out.

@@ -12,7 +12,7 @@
 **Cause.** By reading: the request travels in one batch with the claim, or behind it, and that takes more than 90 s to cross. An idle council has no news meanwhile, and [only news](council-restored-while-it-lived.md) puts a restoration off.
 
 **Fix.** The council's life no longer has to be shown by the request. A leader that is asked by an operator who has read all that it has commits an empty entry, which is news.
-And while a quorum is in contact, a round counts only if a majority has answered, so questions that wait behind the claim count for nothing (`council/vigil.rs`).
+And while a quorum is in contact, a round counts only if a majority has answered, so questions that wait behind the claim count for nothing (`council/quorum_probe.rs`).
 
 **Cost.** An entry every 10 s until the refusal comes. Voters that stay in contact and answer nothing, as only a changed program would, put a restoration off until they are cut off.
 

@@ -11,7 +11,7 @@ three restored voters. With members in contact, a restored disk served its old t
 
 **Cause.** Any neighbour with nothing to send confirmed a peer. Reads waited only once the peer's own row had come back, and then only while a feed ran.
 
-**Fix.** Each neighbour says what it can vouch for (`replication/witness.rs`, `peer/currency.rs`). Confirmation begins with half of the voters on disks that
+**Fix.** Each neighbour says what it can vouch for (`replication/witness.rs`, `peer/readiness.rs`). Confirmation begins with half of the voters on disks that
 are no copies, or with every member, and spreads from there. A copy remembers that it is one until it is confirmed, and holds back reads while anyone is in contact,
 or was in the last half minute: without that, `old_disk` 579007050 and 579007052 got an old answer as the tree was formed anew.
 Its four minutes begin again with each member that it meets. Before, copies of the voters that had waited them out went on answering for half a minute after a ship had come with everything

@@ -9,7 +9,7 @@
 
 **Cause.** Only the old disk's patience ends the wait for a neighbour's stranded text, and each return of the voters renewed it.
 
-**Fix.** That wait ends four minutes after the last new peer was met (`met_another` in `peer/currency.rs`). The case broke in 6 runs of 6 without that, and held in 6 of 6 with it. It has no quick test yet.
+**Fix.** That wait ends four minutes after the last new peer was met (`met_another` in `peer/readiness.rs`). The case broke in 6 runs of 6 without that, and held in 6 of 6 with it. It has no quick test yet.
 
 **Cost.** Such a read may lack the ship's text, and says that it is not confirmed. While the voters are away, reads still wait for four minutes after each of their returns.
 

@@ -15,7 +15,7 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Motion};
 use crate::naming::{has_the_names, is_hidden};
 use crate::time::Wall;
-use driftline_text::{Id, Renaming, Span, Splice, Version};
+use driftline_text::{Id, Renumbering, Span, Splice, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -400,7 +400,7 @@ pub enum Observation {
         ids: Version,
     },
     /// It has read that these ids have moved to another stream.
-    Renamed(Renaming),
+    Renumbered(Renumbering),
     /// The document may now show edits that it did not show before.
     Grew {
         /// Its name.
@@ -420,7 +420,7 @@ pub enum Observation {
         /// The edits that it covers.
         cut: Arc<Version>,
         /// By name.
-        docs: Vec<(Arc<str>, Kept)>,
+        docs: Vec<(Arc<str>, Retained)>,
     },
     /// From now on it discards the markers whose deletes lie in `cut`. `epoch` is the newest that it has read.
     MayDiscard {
@@ -442,7 +442,7 @@ pub enum Observation {
 
 /// How much of a document a write-off kept.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Kept {
+pub struct Retained {
     /// The newest that its copy showed in full.
     pub checkpoint: Index,
     /// The edits in that copy besides that checkpoint's, among those of other documents.

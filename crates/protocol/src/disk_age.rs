@@ -3,7 +3,7 @@
 use crate::store::{Kind, Slot, Store};
 use serde::{Deserialize, Serialize};
 
-const SLOT: Slot = Kind::Lapse.slot(0);
+const SLOT: Slot = Kind::EarlierLives.slot(0);
 /// Signs come in floods, and are written down no more often than this.
 const SLACK_SECONDS: u64 = 600;
 

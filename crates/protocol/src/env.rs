@@ -13,7 +13,7 @@ use crate::ledger::Checkpoint;
 use crate::naming::Identity;
 use crate::store::Store;
 use crate::time::{Time, Wall};
-use driftline_text::{Document, Intent, Renaming, Span};
+use driftline_text::{Document, Intent, Renumbering, Span};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -111,7 +111,7 @@ pub enum EditEvent {
     /// This peer can never return, so the document's stranded changes stay as they are.
     ShutOut(DocId),
     /// After a revert, this peer has given its edits other ids.
-    Renamed(Renaming),
+    Renumbered(Renumbering),
     /// The document's slots were deleted.
     Erased(DocId),
 }

@@ -2,7 +2,7 @@
 //!
 //! After damage a claim can move a change to another stream. Texts, journals and cuts then have its *current* ids, which are
 //! plain [`Span`]s and [`Version`]s. Receipts, stubs and reports keep its *first* ids, since a client knows no others. The two are
-//! nearly always equal, so a missed conversion would pass most tests. `documents/renames.rs` converts.
+//! nearly always equal, so a missed conversion would pass most tests. `documents/renumberings.rs` converts.
 
 use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};

@@ -50,7 +50,7 @@ pub fn splices_for(
     mut remove: impl FnMut(&Line) -> bool,
     add: &[String],
 ) -> Result<Vec<Splice>, Rejection> {
-    assert!(is_hidden(documents.name(doc)), "only a hidden document is a set of lines");
+    assert!(is_hidden(documents.identity(doc)), "only a hidden document is a set of lines");
     assert!(add.iter().all(|line| !line.contains('\n')), "a line has no line end in it");
     let document = &documents.view(env, doc)?.document;
     let (mut splices, mut kept, mut unread) = (Vec::<Splice>::new(), 0, document.len());

@@ -21,7 +21,7 @@ impl DocHash {
 
     /// The first document that has it.
     pub fn find(self, documents: &Documents) -> Option<DocId> {
-        documents.catalog.docs().find(|&doc| DocHash::of(documents.name(doc)) == self)
+        documents.catalog.docs().find(|&doc| DocHash::of(documents.identity(doc)) == self)
     }
 
     /// Where its stubs are kept.

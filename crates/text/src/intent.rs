@@ -1,6 +1,6 @@
 //! What an edit was meant to do, written down while the text that it was made on is at hand.
 
-use crate::{Document, Edit, Id, Renaming, Span, Version};
+use crate::{Document, Edit, Id, Renumbering, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -46,11 +46,11 @@ impl Intent {
     }
 
     /// Gives every id in it its new name.
-    pub fn rename(&mut self, renaming: &Renaming) {
+    pub fn renumber(&mut self, renumbering: &Renumbering) {
         for id in self.inserts.iter_mut().flat_map(|it| [&mut it.anchor, &mut it.footing]).flatten() {
-            *id = renaming.id(*id);
+            *id = renumbering.id(*id);
         }
-        self.targets = renaming.version(&self.targets.to_vec().into()).spans().collect();
+        self.targets = renumbering.version(&self.targets.to_vec().into()).spans().collect();
     }
 }
 

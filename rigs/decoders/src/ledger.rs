@@ -22,7 +22,7 @@ fn exercise(ledger: &Ledger) {
     for member in ledger.roster().iter() {
         let _ = (ledger.row(member.id), ledger.epoch_of(member.id), ledger.roster().by_key(&member.profile.key));
     }
-    ledger.claims_after(Index(0)).for_each(|(_, claim)| drop(claim.renaming()));
+    ledger.claims_after(Index(0)).for_each(|(_, claim)| drop(claim.renumbering()));
     let _ = (ledger.all_acknowledged_stable(), ledger.leader(), ledger.wall(), ledger.update_since(Index(0)));
 }
 

@@ -37,7 +37,7 @@ pub enum What {
 
 /// Something that is kept for one receiver.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Kept {
+pub struct KeptBase {
     /// The receiver.
     pub to: PeerId,
     /// The document's name.
@@ -55,7 +55,7 @@ pub struct Kept {
 type Heading = ([Checkpoint; 3], Form, usize);
 
 /// Oldest first.
-pub struct KeptBases(Vec<Kept>);
+pub struct KeptBases(Vec<KeptBase>);
 
 impl KeptBases {
     pub(super) fn load(store: &mut Store) -> KeptBases {
@@ -101,7 +101,7 @@ impl KeptBases {
     }
 
     /// Newest first.
-    fn listed(&self, to: PeerId, doc: &str, what: What) -> impl Iterator<Item = &Kept> {
+    fn listed(&self, to: PeerId, doc: &str, what: What) -> impl Iterator<Item = &KeptBase> {
         self.0.iter().rev().filter(move |it| (it.to, &*it.doc, it.what) == (to, doc, what))
     }
 
@@ -127,7 +127,7 @@ impl KeptBases {
         {
             self.0.remove(oldest);
         }
-        self.0.push(Kept { to, doc: doc.into(), at, what, fingerprint, number });
+        self.0.push(KeptBase { to, doc: doc.into(), at, what, fingerprint, number });
         self.save(store);
         fingerprint
     }
@@ -154,7 +154,7 @@ impl KeptBases {
     }
 
     /// Lets go of those that nobody needs any longer.
-    pub fn delete_if(&mut self, store: &mut Store, is_useless: impl Fn(&Kept) -> bool) {
+    pub fn delete_if(&mut self, store: &mut Store, is_useless: impl Fn(&KeptBase) -> bool) {
         if self.0.extract_if(.., |kept| is_useless(kept)).count() > 0 {
             self.save(store);
         }
@@ -185,6 +185,6 @@ impl KeptBases {
 }
 
 /// None if it is damaged.
-fn read<'a>(store: &'a mut Store, kept: &Kept) -> Option<Cow<'a, [u8]>> {
+fn read<'a>(store: &'a mut Store, kept: &KeptBase) -> Option<Cow<'a, [u8]>> {
     store.try_read(Kind::Kept.slot(kept.number)).ok()?.filter(|it| Fingerprint::of(it) == kept.fingerprint)
 }

@@ -62,7 +62,7 @@ pub fn save<'a>(
     if !(1..=MAX_NAME_BYTES).contains(&id.len()) {
         return Err(Rejection::BadId);
     }
-    let name = documents.name(doc).clone();
+    let name = documents.identity(doc).clone();
     let hash = || RequestHash::of(&name, &id, &draft);
     if let Some(answer) = answer_retry(env, documents, reports, doc, &id, || Some(hash())) {
         return answer;

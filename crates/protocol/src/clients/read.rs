@@ -43,7 +43,7 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId, name: Arc<s
     };
     Listing {
         name,
-        identity: documents.name(doc).text(),
+        identity: documents.identity(doc).text(),
         revision,
         live_bytes,
         markers,
@@ -63,16 +63,16 @@ pub fn compare(
     let document = &documents.view_to_read(env, doc)?.document;
     let (text, last_ids) = (document.text(), Vec::from_iter(driftline_text::last_ids(document)));
     let (authors, runs) = (document.authors(), document.runs(0..document.len()));
-    let runs = documents.renames.original_runs(runs);
+    let runs = documents.renumberings.first_runs(runs);
     let (read, held) = (documents.progress.read(), documents.shown(doc).index);
     let (mut lacks, mut discarded) = (Vec::new(), false);
     if let Some(earlier) = earlier {
         let is_missing = |&ids: &Span| {
-            let first = documents.renames.current(First(ids)).start;
+            let first = documents.renumberings.current(First(ids)).start;
             !last_ids.iter().any(|last| last.stream == first.stream && last.counter >= first.counter)
         };
         // After either of these, the ids stay held though their text has gone.
-        let is_given_up = closings.forebears(documents.name(doc)).any(|(_, closing)| closing.at > earlier.read);
+        let is_given_up = closings.forebears(documents.identity(doc)).any(|(_, closing)| closing.at > earlier.read);
         let has_written_off = !documents.progress.write_offs(earlier.held, read).is_empty();
         discarded = is_given_up || has_written_off && earlier.ids.iter().any(is_missing);
         lacks.extend(earlier.ids.iter().filter(|&&ids| !is_given_up && !shows(documents, doc, First(ids))));

@@ -7,13 +7,13 @@ use super::read::look_at;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::codec::JournalReader;
-use crate::documents::{Documents, Renames};
+use crate::documents::{Documents, Renumberings};
 use crate::env::Env;
 use crate::store::{Kind, Store};
 use driftline_text::{Document, Id, Span};
 
 /// What a read would have given when this was taken. It can go to any thread.
-pub struct Transcript(Source, Renames);
+pub struct Transcript(Source, Renumberings);
 
 enum Source {
     Text(String, Vec<Span>),
@@ -26,7 +26,7 @@ impl Transcript {
             Some(stored) => stored,
             None => look_at(env, documents, doc, |it| Source::Text(it.text(), it.runs(0..it.len())))?,
         };
-        Ok(Transcript(source, documents.renames.clone()))
+        Ok(Transcript(source, documents.renumberings.clone()))
     }
 
     /// What it takes in memory.
@@ -45,7 +45,7 @@ impl Transcript {
     /// The same, for someone who wants ids too.
     pub fn read(self) -> Result<Reading, Rejection> {
         let (base, journal) = match self.0 {
-            Source::Text(text, runs) => return Ok(Reading { text, ids: Ids::Runs(runs), renames: self.1 }),
+            Source::Text(text, runs) => return Ok(Reading { text, ids: Ids::Runs(runs), renumberings: self.1 }),
             Source::Stored { base, journal } => (base, journal),
         };
         let base = base.map(Document::from_own_snapshot).transpose();
@@ -55,7 +55,7 @@ impl Transcript {
             let change = reader.take(&mut rest).ok().flatten().and_then(|record| record.read().ok());
             change.ok_or(Rejection::Damaged)?.apply_to(&mut document);
         }
-        Ok(Reading { text: document.text(), ids: Ids::Document(Box::new(document)), renames: self.1 })
+        Ok(Reading { text: document.text(), ids: Ids::Document(Box::new(document)), renumberings: self.1 })
     }
 }
 
@@ -64,7 +64,7 @@ pub struct Reading {
     /// All of it.
     pub text: String,
     ids: Ids,
-    renames: Renames,
+    renumberings: Renumberings,
 }
 
 enum Ids {
@@ -83,7 +83,7 @@ impl Reading {
                 run.start.plus(rest)
             }
         };
-        Some(self.renames.original(id.into()).0.start)
+        Some(self.renumberings.first(id.into()).0.start)
     }
 }
 

@@ -5,8 +5,8 @@
 //! no decision is overwritten before its peer has seen it.
 
 use super::message::Message;
+use super::quorum_probe::QuorumProbe;
 use super::turn::Turn;
-use super::vigil::Vigil;
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Denial, Ledger, Motion, MotionBatch, SignedMotion};
@@ -76,7 +76,7 @@ pub(super) struct Motions {
     sent: Option<SentBatch>,
     /// The ledger's index at the last turn.
     read: Index,
-    pub vigil: Vigil,
+    pub quorum_probe: QuorumProbe,
 }
 
 impl Motions {
@@ -91,7 +91,7 @@ impl Motions {
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
         if matches!(motion, Motion::Restore { .. }) {
-            self.vigil.begin_again();
+            self.quorum_probe.begin_again();
         }
         self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
     }
@@ -178,10 +178,10 @@ impl Motions {
     /// A motion to restore the council, once it has waited in vain for any sign of life.
     pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<SignedMotion> {
         if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
-            self.vigil.begin_again();
+            self.quorum_probe.begin_again();
         }
         let at = self.pending.iter().position(|pending| matches!(pending.motion, Motion::Restore { .. }))?;
-        if !self.vigil.is_over(turn) {
+        if !self.quorum_probe.is_over(turn) {
             return None;
         }
         let pending = self.pending.remove(at);

@@ -33,7 +33,7 @@ impl Documents {
             base.purge(&purge.cut);
         }
         if base.markers() < markers {
-            env.effects.observe(|| Observation::Discarded { doc: self.name(doc).text(), checkpoint: purge.index });
+            env.effects.observe(|| Observation::Discarded { doc: self.identity(doc).text(), checkpoint: purge.index });
         }
         let info = BaseInfo { at: at.index, changed, purged: purge.index, ..old };
         let snapshot = self.adopt(env, doc, Cow::Owned(base), info, journal);

@@ -103,7 +103,7 @@ impl Documents {
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));
         env.effects.observe(|| Observation::Issued {
-            doc: self.name(doc).text(),
+            doc: self.identity(doc).text(),
             change: change.clone(),
             stranded,
             read: self.parts.progress.read(),
@@ -112,7 +112,7 @@ impl Documents {
         });
         self.parts.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
-        let name = self.name(doc).clone();
+        let name = self.identity(doc).clone();
         self.parts.streams.advance(fate, &name, &change, env.now);
         let revision = self.parts.catalog[doc].revision;
         if stranded {

@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
 use crate::store::Store;
-use driftline_text::Renaming;
+use driftline_text::Renumbering;
 
 impl Documents {
     /// Takes the ledger's newest and stable checkpoints. Changes may be dead from here on, and must be withdrawn before
@@ -30,9 +30,9 @@ impl Documents {
         self.parts.inventory.note_cut(&ledger.newest().cut);
     }
 
-    /// Takes in the ledger's newer renamings, and returns them for the stranded changes to follow.
-    pub fn read_renames(&mut self, ledger: &Ledger) -> Vec<Renaming> {
-        self.parts.renames.read(ledger)
+    /// Takes in the ledger's newer renumberings, and returns them for the stranded changes to follow.
+    pub fn read_renumberings(&mut self, ledger: &Ledger) -> Vec<Renumbering> {
+        self.parts.renumberings.read(ledger)
     }
 
     /// All that the ledger had killed by `read` is withdrawn. This peer was last `admitted` there.

@@ -58,7 +58,7 @@ pub fn with_visible<T>(
 
 /// Whether a read would include all that was saved under these ids.
 pub fn shows(documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
-    let ids = documents.renames.current(ids);
+    let ids = documents.renumberings.current(ids);
     match documents.visible(doc) {
         Visible::Base => documents.holds_all(doc, ids),
         Visible::Damaged => false,
@@ -79,7 +79,7 @@ impl Documents {
         if self.parts.views.get(doc).is_none() {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
             let mut view = View::new(document, self.parts.catalog[doc].revision, self.purge_level(doc).index, env.now);
-            view.is_hidden = is_hidden(self.name(doc));
+            view.is_hidden = is_hidden(self.identity(doc));
             if view.is_hidden {
                 self.parts.views.make_room_for_hidden(view.weight);
             } else {
@@ -256,8 +256,8 @@ impl Documents {
         (view.changed, view.shed.is_weighed) = (env.now, false);
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.identity.text(), meta.revision, edit_id.map(String::from));
-            let runs = self.parts.renames.original_runs(view.document.runs_added_by(&splices));
-            let ids = ids.map(|ids| self.parts.renames.original(ids).0);
+            let runs = self.parts.renumberings.first_runs(view.document.runs_added_by(&splices));
+            let ids = ids.map(|ids| self.parts.renumberings.first(ids).0);
             env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
     }

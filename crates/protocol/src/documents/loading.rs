@@ -5,7 +5,7 @@ use super::demand::Demand;
 use super::inventory::Inventory;
 use super::preview::Previews;
 use super::progress::Progress;
-use super::renames::Renames;
+use super::renumberings::Renumberings;
 use super::reorderings::Reorderings;
 use super::replacements::delete_slots;
 use super::stability::Stability;
@@ -37,7 +37,7 @@ impl Loading {
             previews: Previews::default(),
             stranded: Stranded::default(),
             streams: Streams::default(),
-            renames: Renames::default(),
+            renumberings: Renumberings::default(),
             reorderings: Reorderings::load(store),
             demand: Demand::default(),
         };
@@ -93,7 +93,7 @@ impl Loading {
 
     /// Damage has left nothing to compare the order of this document with, or of any.
     pub fn note_guessed_order(&mut self, env: &mut Env, doc: Option<DocId>) {
-        let name = doc.map(|doc| self.name(doc).clone());
+        let name = doc.map(|doc| self.identity(doc).clone());
         self.0.parts.reorderings.note_guess(env, name.as_deref());
     }
 

@@ -17,7 +17,7 @@
 //! | `progress`, `stability` | How far the ledger is read, and the checkpoints that are held, purged and stable |
 //! | `view`, `history` | The cache of open documents, and how each one's text has moved lately |
 //! | `preview`, `stranded` | What is shown in place of base and journal |
-//! | `streams`, `renames` | The ids of this peer's next changes, and those that a claim has changed |
+//! | `streams`, `renumberings` | The ids of this peer's next changes, and those that a claim has changed |
 //! | `reorderings` | Notices that text which was shown has changed its order |
 //! | `demand` | Which documents to fetch and send first |
 //!
@@ -50,7 +50,7 @@ mod loading;
 mod notes;
 pub mod preview;
 mod progress;
-mod renames;
+mod renumberings;
 mod reorderings;
 mod replace;
 mod replacements;
@@ -71,7 +71,7 @@ pub use display::{look_at, renew_revisions, shows, with_visible};
 pub use history::Shift;
 pub use loading::Loading;
 pub use progress::Progress;
-pub use renames::Renames;
+pub use renumberings::Renumberings;
 pub use reorderings::Reorderings;
 pub use replace::{Replacing, replace_visible};
 pub use replacements::{

@@ -83,11 +83,11 @@ pub fn replace_visible(
 
 /// Compares the visible text with the `earlier` one, which is None if that could not be read.
 fn note_new_order(env: &mut Env, documents: &mut Documents, doc: DocId, earlier: Option<Vec<Span>>) {
-    if is_hidden(documents.name(doc)) {
+    if is_hidden(documents.identity(doc)) {
         return;
     }
     let compare = |documents: &Documents, copy: &Document| Some(swaps(documents, doc, earlier.as_ref()?, copy));
-    let (swaps, name) = (with_visible(env, documents, doc, compare).flatten(), documents.name(doc).clone());
+    let (swaps, name) = (with_visible(env, documents, doc, compare).flatten(), documents.identity(doc).clone());
     let Some((earlier, swaps)) = earlier.zip(swaps) else {
         env.counts.bump("order guessed");
         return documents.parts.reorderings.note_guess(env, Some(&name));
@@ -102,7 +102,7 @@ fn note_new_order(env: &mut Env, documents: &mut Documents, doc: DocId, earlier:
 }
 
 fn first_ids(documents: &Documents, copy: &Document) -> Vec<Span> {
-    documents.renames.original_runs(copy.runs(0..copy.len()))
+    documents.renumberings.first_runs(copy.runs(0..copy.len()))
 }
 
 /// What has changed sides since the `earlier` text, and since the start of the poll if that involves more. One replacement
@@ -110,7 +110,7 @@ fn first_ids(documents: &Documents, copy: &Document) -> Vec<Span> {
 fn swaps(documents: &Documents, doc: DocId, earlier: &[Span], copy: &Document) -> [Vec<SwappedPassage>; 2] {
     let now = first_ids(documents, copy);
     let with_text = |Swapped { ids, was_at }| {
-        let stretches = ids.iter().flat_map(|&ids| copy.stretches_of(documents.renames.current(First(ids))));
+        let stretches = ids.iter().flat_map(|&ids| copy.stretches_of(documents.renumberings.current(First(ids))));
         let text = String::from_iter(stretches.filter_map(|stretch| copy.slice(stretch).ok()));
         SwappedPassage { excerpt: excerpt(text), ids, was_at }
     };

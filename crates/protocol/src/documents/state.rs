@@ -5,7 +5,7 @@ use super::demand::Demand;
 use super::inventory::Inventory;
 use super::preview::Previews;
 use super::progress::Progress;
-use super::renames::Renames;
+use super::renumberings::Renumberings;
 use super::reorderings::Reorderings;
 use super::stability::Stability;
 use super::stranded::{Fidelity, Stranded};
@@ -67,7 +67,7 @@ pub struct Parts {
     /// The ids of this peer's next changes.
     pub streams: Streams,
     /// The ids that claims have changed.
-    pub renames: Renames,
+    pub renumberings: Renumberings,
     /// Notices of text that has changed its order.
     pub reorderings: Reorderings,
     /// The documents to fetch and send first.
@@ -91,7 +91,7 @@ impl Parts {
     }
 
     /// What other peers know the document by.
-    pub fn name(&self, doc: DocId) -> &Identity {
+    pub fn identity(&self, doc: DocId) -> &Identity {
         &self.catalog[doc].identity
     }
 
@@ -169,6 +169,6 @@ impl Parts {
 
     /// Tells the checker that this document may show more than it did.
     pub fn observe_growth(&self, env: &mut Env, doc: DocId) {
-        env.effects.observe_growth(doc, self.name(doc));
+        env.effects.observe_growth(doc, self.identity(doc));
     }
 }

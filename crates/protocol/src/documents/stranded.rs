@@ -11,7 +11,7 @@ use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::store::{self, Damaged, Entries, Kind, Store};
 use crate::time::Time;
-use driftline_text::{Document, Renaming, Span, Version};
+use driftline_text::{Document, Renumbering, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops;
@@ -57,9 +57,9 @@ pub struct Provenance {
 
 impl Provenance {
     /// Gives every id in it its new name.
-    pub fn rename(&mut self, renaming: &Renaming) {
+    pub fn renumber(&mut self, renumbering: &Renumbering) {
         for ids in [&mut self.seen, &mut self.others, &mut self.left_out] {
-            *ids = renaming.version(ids);
+            *ids = renumbering.version(ids);
         }
     }
 

@@ -12,7 +12,7 @@ use driftline_text::{Id, StreamId, Version};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-const PAST: Slot = Kind::Lapse.slot(1);
+const PAST: Slot = Kind::EarlierLives.slot(1);
 
 /// What becomes of a new change.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -61,7 +61,8 @@ pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: us
         view.purging = Some(cursor);
     }
     if documents.views.get(doc).is_some_and(|view| view.markers() < markers) {
-        env.effects.observe(|| Observation::Discarded { doc: documents.name(doc).text(), checkpoint: stable.index });
+        env.effects
+            .observe(|| Observation::Discarded { doc: documents.identity(doc).text(), checkpoint: stable.index });
     }
     bytes + markers
 }

@@ -7,7 +7,7 @@ use super::position::Age;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
-use driftline_text::{Renaming, Version};
+use driftline_text::{Renumbering, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub struct Claim {
     pub(crate) forecast: Forecast,
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
     #[serde(with = "super::packed")]
-    pub renamed: Version,
+    pub renumbered: Version,
     /// Empty in new claims. See [`Spared`].
     pub(crate) spared: Box<[Spared]>,
     /// See [`Claim::closes`]. Its two parts share a string, since claims are hashed, and so can gain no field.
@@ -45,8 +45,8 @@ pub(crate) struct Forecast(#[serde(with = "super::packed")] Version, #[serde(wit
 impl Claim {
     /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
-        let (ids, forecast, renamed, spared, given_up) = Default::default();
-        Claim { by, nonce, read, ids, forecast, renamed, spared, given_up }
+        let (ids, forecast, renumbered, spared, given_up) = Default::default();
+        Claim { by, nonce, read, ids, forecast, renumbered, spared, given_up }
     }
 
     /// The barrier by which the council closes a document.
@@ -60,16 +60,16 @@ impl Claim {
         Some((parts.next()?, parts.next()))
     }
 
-    /// How the `renamed` ids change. Their new streams belong to the same authors.
-    pub fn renaming(&self) -> Option<Renaming> {
-        (!self.renamed.is_empty()).then(|| Renaming::new(self.renamed.clone(), PeerId(0).stream(self.nonce).0))
+    /// How the `renumbered` ids change. Their new streams belong to the same authors.
+    pub fn renumbering(&self) -> Option<Renumbering> {
+        (!self.renumbered.is_empty()).then(|| Renumbering::new(self.renumbered.clone(), PeerId(0).stream(self.nonce).0))
     }
 
     /// Moves these of its ids to other streams.
-    pub(crate) fn rename(&mut self, ids: Version) {
-        self.renamed = ids;
-        let Some(renaming) = self.renaming() else { return };
-        self.ids.merge(&renaming.version(&self.renamed));
+    pub(crate) fn renumber(&mut self, ids: Version) {
+        self.renumbered = ids;
+        let Some(renumbering) = self.renumbering() else { return };
+        self.ids.merge(&renumbering.version(&self.renumbered));
     }
 }
 
@@ -124,7 +124,7 @@ mod tests {
         let spared = vec![("log", ids(5), ids(6))];
         let old = store::encode(&(PeerId(1), 7u64, Index(9), ids(9), ids(2), ids(3), ids(4), spared, None::<String>));
         let claim: Claim = postcard::from_bytes(&old).unwrap();
-        assert_eq!((&claim.ids, &claim.renamed), (&ids(9).0, &ids(4).0));
+        assert_eq!((&claim.ids, &claim.renumbered), (&ids(9).0, &ids(4).0));
         assert_eq!(store::encode(&PackedClaim::from(claim)), old);
     }
 

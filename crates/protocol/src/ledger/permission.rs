@@ -55,7 +55,7 @@ impl Ledger {
             }
             Motion::SetPolicy(policy) => operator.and(require(policy.is_valid(), Denial::Invalid)),
             Motion::Claim(claim) => require(
-                claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renamed),
+                claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renumbered),
                 Denial::Invalid,
             ),
             Motion::GiveUp { doc, .. } => operator.and(require(is_valid_name(doc), Denial::Invalid)),

@@ -10,7 +10,7 @@ use crate::env::Env;
 /// The same on every peer that has the same edits.
 pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<Collision> {
     let edited = trash::edited(env, documents, names).into_iter();
-    let mut all = Vec::from_iter(edited.map(|doc| (documents.name(doc), Collided::EditedInTrash)));
+    let mut all = Vec::from_iter(edited.map(|doc| (documents.identity(doc), Collided::EditedInTrash)));
     let live = names.table.places.iter().filter(|(_, place)| place.state() == State::Live);
     for (identity, place) in live.filter(|(identity, _)| documents.catalog.has(identity)) {
         if place.entries.iter().any(|(_, entry)| entry.state != State::Live) {

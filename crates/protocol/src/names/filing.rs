@@ -63,13 +63,13 @@ pub fn plan(
     };
     let docs = moves.iter().map(|&(doc, _)| doc).collect();
     // To trash it a second time would pass over what has been written in it since.
-    moves.retain(|&(doc, _)| state != State::Trashed || names.state(documents.name(doc)) == State::Live);
+    moves.retain(|&(doc, _)| state != State::Trashed || names.state(documents.identity(doc)) == State::Live);
 
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
-    let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.name(doc).clone()));
+    let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
     for (doc, name) in moves {
         let text = if state == State::Live { TextHash::default() } else { names.hash_of(env, documents, doc)? };
-        let (identity, former) = (documents.name(doc).text(), names.name_of(documents.name(doc)).into());
+        let (identity, former) = (documents.identity(doc).text(), names.name_of(documents.identity(doc)).into());
         lines.push(Entry { state, identity, name, former, by, at: env.wall, text, arrived: None }.to_string());
     }
     let is_replaced = |line: &Line| {
@@ -93,7 +93,7 @@ fn existing(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, A
 
 fn live(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, Arc<str>), Rejection> {
     let found = existing(documents, names, doc)?;
-    (names.state(documents.name(found.0)) == State::Live).then_some(found).ok_or(Rejection::NoSuchDocument)
+    (names.state(documents.identity(found.0)) == State::Live).then_some(found).ok_or(Rejection::NoSuchDocument)
 }
 
 /// What the names in a folder begin with. The top has no name.
@@ -104,7 +104,7 @@ fn prefix_of(folder: &str) -> String {
 
 fn in_folder(documents: &Documents, names: &Names, folder: &str) -> Result<Moves, Rejection> {
     let prefix = prefix_of(folder);
-    let all = names.listed(&documents.catalog).map(|doc| (doc, names.name_of(documents.name(doc))));
+    let all = names.listed(&documents.catalog).map(|doc| (doc, names.name_of(documents.identity(doc))));
     let inside = all.filter(|(_, name)| !prefix.is_empty() && composed(name).starts_with(&prefix));
     let moves = Moves::from_iter(inside.map(|(doc, name)| (doc, name.into())));
     (!moves.is_empty()).then_some(moves).ok_or(Rejection::NoSuchFolder)
@@ -116,7 +116,7 @@ fn checked(documents: &Documents, names: &mut Names, moves: Moves) -> Result<Mov
     for (doc, name) in &moves {
         if !given.insert(name) {
             return Err(Rejection::NameTaken(name.to_string()));
-        } else if names.name_of(documents.name(*doc)) != &**name {
+        } else if names.name_of(documents.identity(*doc)) != &**name {
             names.check_new(&documents.catalog, name, |other| !moving.contains(&other))?;
         }
     }

@@ -60,7 +60,7 @@ impl Names {
     pub fn refresh(&mut self, env: &mut Env, documents: &mut Documents) {
         for doc in documents.take_come_or_gone() {
             self.not_live = None;
-            let (catalog, identity) = (&documents.catalog, documents.name(doc));
+            let (catalog, identity) = (&documents.catalog, documents.identity(doc));
             self.is_stale = self.is_stale
                 || has_the_names(identity)
                 || !(catalog[doc].exists() && self.table.admit(identity, catalog, &self.closings));

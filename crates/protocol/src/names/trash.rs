@@ -34,7 +34,7 @@ pub fn list(
 ) -> Vec<(DocId, Trashed)> {
     let mut all = Vec::new();
     for (doc, entry) in names.not_live(&documents.catalog).iter() {
-        let known = names.known(documents.name(*doc));
+        let known = names.known(documents.identity(*doc));
         let is_edited = wanted(&known) && is_edited(env, documents, names, *doc, entry);
         if is_edited || wanted(&known) && entry.state == State::Trashed {
             all.push((*doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
@@ -54,7 +54,7 @@ fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: D
     let Ok(text) = names.hash_of(env, documents, doc) else { return false };
     let is_as_expected = text == entry.text || entry.state == State::Emptying && text == *EMPTY;
     !is_as_expected
-        && names.place(documents.name(doc)).is_some_and(|it| it.entries.iter().all(|(_, it)| it.text != text))
+        && names.place(documents.identity(doc)).is_some_and(|it| it.entries.iter().all(|(_, it)| it.text != text))
 }
 
 /// The leader's part. Two peers that both take themselves for the leader only do it twice.
@@ -85,7 +85,7 @@ impl Sweeper {
         };
         let (mut lines, mut replaced, mut emptied) = (Vec::new(), FxHashSet::default(), 0);
         for (doc, entry) in names.not_live(&documents.catalog).iter().cloned() {
-            let place = names.place(documents.name(doc)).expect("it has a line");
+            let place = names.place(documents.identity(doc)).expect("it has a line");
             let (id, arrived) = (place.entries[0].0, place.arrived);
             let is_due = match entry.state {
                 State::Emptying => documents.progress.purged().cut.contains(id) && entry.text != TextHash::of(""),
@@ -96,12 +96,13 @@ impl Sweeper {
             } else if !is_due || !is_sound(documents, doc) || names.hash_of(env, documents, doc) != Ok(entry.text) {
                 continue;
             } else if entry.state == State::Trashed {
-                replaced.insert(documents.name(doc).clone());
+                replaced.insert(documents.identity(doc).clone());
                 lines.push(Entry { state: State::Emptying, ..entry }.to_string());
             } else {
                 env.counts.bump("trashed document emptied");
                 emptied += 1;
-                for doc in [Some(doc), documents.catalog.find(&seals_of(documents.name(doc)))].into_iter().flatten() {
+                for doc in [Some(doc), documents.catalog.find(&seals_of(documents.identity(doc)))].into_iter().flatten()
+                {
                     let _damaged = delete_text(env, documents, recovery, doc);
                 }
             }

@@ -19,7 +19,7 @@ pub(super) enum Use {
 /// their way. It then has them sent first, with the document that the name seems to mean.
 pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Identity, Rejection> {
     let identity = peer.replica.names.resolve(&peer.replica.documents.catalog, doc)?;
-    if !peer.currency.is_settled(&peer.situation()) && unpinned(doc).is_none() {
+    if !peer.readiness.is_settled(&peer.situation()) && unpinned(doc).is_none() {
         await_names(peer, purpose).inspect_err(|_| _ = await_fresh(peer, &identity))?;
     }
     Ok(identity)
@@ -48,7 +48,7 @@ pub(super) fn present(peer: &mut Peer, identity: &Identity) -> Result<DocId, Rej
 
 /// A peer that may have an old disk catches up before it answers, unless it has nobody to catch up with.
 pub(super) fn readable(peer: &mut Peer, identity: &Identity) -> Result<DocId, Rejection> {
-    if peer.currency.holds_back(peer.env.now, peer.replica.documents.catalog.find(identity), &peer.situation()) {
+    if peer.readiness.holds_back(peer.env.now, peer.replica.documents.catalog.find(identity), &peer.situation()) {
         await_fresh(peer, identity)?;
         if !peer.is_joining() || peer.env.disk_age.may_be_old() {
             return Err(Rejection::Joining);

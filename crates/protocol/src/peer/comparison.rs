@@ -145,7 +145,7 @@ impl Comparison {
             }
         } else if !dispute.ours.is_seconded {
             let is_new = self.undecided.insert(doc, dispute.ours.hash) != Some(dispute.ours.hash);
-            if is_new && !replica.reports.losses.has_differed(replica.documents.name(doc)) {
+            if is_new && !replica.reports.losses.has_differed(replica.documents.identity(doc)) {
                 replica.reports.losses.report_difference(env, &mut replica.documents, doc);
             }
             // It is compared again, since a second may yet come.
@@ -181,7 +181,13 @@ impl Comparison {
         let known = self.hashes.get(&doc).filter(|known| known.0 == state).map(|known| known.1);
         let hash = known.or_else(|| hash_of_base(env, documents, doc))?;
         self.hashes.insert(doc, (state, hash));
-        Some(Digest { doc: documents.name(doc).to_string(), checkpoints, hash, is_disputed: false, is_seconded: false })
+        Some(Digest {
+            doc: documents.identity(doc).to_string(),
+            checkpoints,
+            hash,
+            is_disputed: false,
+            is_seconded: false,
+        })
     }
 
     fn tell(&mut self, peer: PeerId, digest: Digest) {

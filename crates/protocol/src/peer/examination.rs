@@ -112,8 +112,8 @@ impl Examination {
 
     fn texts_of(&mut self, doc: DocId) -> Vec<Salvaged> {
         let (env, documents) = (&mut self.env, &mut self.replica.documents);
-        let name = match self.replica.names.known(documents.name(doc)) {
-            _ if self.replica.names.closings().is_closed(documents.name(doc)) => return Vec::new(),
+        let name = match self.replica.names.known(documents.identity(doc)) {
+            _ if self.replica.names.closings().is_closed(documents.identity(doc)) => return Vec::new(),
             Known { name, is_trashed: true, .. } => {
                 let text = readable_text(&mut env.store, doc, Vec::new());
                 let name = format!("{name}.trashed-{}", doc.0);

@@ -26,7 +26,7 @@ fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> 
 fn filed(peer: &mut Peer, docs: &[DocId]) -> Reply {
     let Replica { documents, names, .. } = &mut peer.replica;
     names.refresh(&mut peer.env, documents);
-    Reply::Filed(docs.iter().map(|&doc| names.known(documents.name(doc))).collect())
+    Reply::Filed(docs.iter().map(|&doc| names.known(documents.identity(doc))).collect())
 }
 
 /// Unless the name, or the identity, is a document's already.
@@ -59,7 +59,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     let source = documents.intern(&mut peer.env, &names.identity());
     match retry::answer_retry(&mut peer.env, documents, reports, source, &id, || None) {
         Some(Ok(Reply::Saved { ids, .. })) => {
-            let docs = filing::filed_by(names, documents.renames.current(First(ids)));
+            let docs = filing::filed_by(names, documents.renumberings.current(First(ids)));
             return Ok(Reply::Filed(docs.map(|it| names.known(it)).collect()));
         }
         Some(answer) => return answer.map_err(|rejection| put_off_if_on_its_way(peer, source, rejection)),
@@ -70,7 +70,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);
     }
-    if !peer.currency.is_settled(&peer.situation()) {
+    if !peer.readiness.is_settled(&peer.situation()) {
         access::await_names(peer, Use::Read)?;
     }
     let (env, Replica { documents, reports, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
@@ -96,7 +96,7 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
     let remains = if keep { repair::remains_of(env, documents, doc) } else { Default::default() };
     let successor = repair::make_successor(env, documents, recovery, names, doc, &remains.text())?;
     let _text_matters_more = seals::carry_over(&mut Editor { env, documents, recovery }, doc, &remains, successor);
-    let [doc, successor] = [doc, successor].map(|doc| documents.name(doc).to_string());
+    let [doc, successor] = [doc, successor].map(|doc| documents.identity(doc).to_string());
     Ok(Reply::Begun(Box::new(Motion::Close { doc, successor })))
 }
 

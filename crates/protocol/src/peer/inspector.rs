@@ -91,7 +91,7 @@ impl Inspector<'_> {
 
     /// Whether it has caught up, since it started, with members that can vouch for the fleet's text.
     pub fn is_confirmed(&self) -> bool {
-        self.0.currency.is_confirmed(&self.0.situation())
+        self.0.readiness.is_confirmed(&self.0.situation())
     }
 
     /// For a request to name.
@@ -120,7 +120,7 @@ impl Inspector<'_> {
         let damaged = BTreeSet::from_iter(
             documents.catalog.docs_where(Metadata::is_damaged).map(|doc| self.1.label(self.0, doc)),
         );
-        let told = documents.stranded.docs().filter(|&doc| !is_hidden(documents.name(doc)));
+        let told = documents.stranded.docs().filter(|&doc| !is_hidden(documents.identity(doc)));
         Health {
             state: self.state(),
             confirmed: self.is_confirmed(),
@@ -170,7 +170,7 @@ impl Inspector<'_> {
 
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
-        let is_early = self.0.is_joining() || self.0.currency.holds_back_the_list(self.0.env.now, &self.0.situation());
+        let is_early = self.0.is_joining() || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
         if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
@@ -213,12 +213,12 @@ impl Inspector<'_> {
     /// The id of the character that stands there now.
     pub fn id_at(&mut self, doc: &str, position: usize) -> Option<Span> {
         let id = self.viewed(doc)?.runs(position..position + 1).pop()?;
-        Some(self.0.replica.documents.renames.original(id).0)
+        Some(self.0.replica.documents.renumberings.first(id).0)
     }
 
     /// Where the text that an edit inserted stands now, as far as it is still there.
     pub fn stretches_of(&mut self, doc: &str, ids: Span) -> Vec<std::ops::Range<usize>> {
-        let ids = self.0.replica.documents.renames.current(First(ids));
+        let ids = self.0.replica.documents.renumberings.current(First(ids));
         self.viewed(doc).map(|document| document.stretches_of(ids)).unwrap_or_default()
     }
 
@@ -246,7 +246,7 @@ impl Inspector<'_> {
 
     /// Never more than this peer knows for sure.
     pub fn reach(&self, ids: Span) -> Reach {
-        let ids = self.0.replica.documents.renames.current(First(ids));
+        let ids = self.0.replica.documents.renumberings.current(First(ids));
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
         let Some(ledger) = self.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
             return Reach::ThisPeer;
@@ -324,7 +324,7 @@ impl Inspector<'_> {
     pub fn peek_ids(&mut self, identity: &str) -> Result<Vec<Span>, Rejection> {
         let doc = read::existing(&self.0.replica.documents, identity)?;
         let runs = read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, |it| it.runs(0..it.len()))?;
-        Ok(self.0.replica.documents.renames.original_runs(runs))
+        Ok(self.0.replica.documents.renumberings.first_runs(runs))
     }
 
     /// Its notices of text that it has shown in two orders, oldest first.
@@ -365,7 +365,7 @@ impl Inspector<'_> {
     /// Each view's document, heap and live bytes.
     pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
         let documents = &self.0.replica.documents;
-        let views = documents.views.iter().filter(|&(doc, _)| !is_hidden(documents.name(doc)));
+        let views = documents.views.iter().filter(|&(doc, _)| !is_hidden(documents.identity(doc)));
         views.map(|(doc, view)| (self.1.label(self.0, doc), view.heap_bytes(), view.document.live_bytes())).collect()
     }
 }

@@ -30,7 +30,7 @@ impl Lookup {
     }
 
     pub(super) fn label(self, peer: &Peer, doc: DocId) -> Arc<str> {
-        let identity = peer.replica.documents.name(doc);
+        let identity = peer.replica.documents.identity(doc);
         let name = peer.replica.names.name_of(identity);
         if self == Lookup::ByIdentity || *name == **identity { identity.text() } else { name.into() }
     }

@@ -6,7 +6,6 @@
 mod access;
 mod comparison;
 mod conflicts;
-mod currency;
 mod events;
 mod examination;
 mod filing;
@@ -17,6 +16,7 @@ mod inspector;
 mod lookup;
 mod poll;
 mod profile;
+mod readiness;
 mod registry;
 mod replica;
 mod requests;
@@ -50,9 +50,9 @@ use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
 use comparison::Comparison;
-use currency::{Currency, Situation};
 use forks::Forks;
 use profile::OwnProfile;
+use readiness::{Readiness, Situation};
 use replica::Replica;
 use sleep::LastPoll;
 use std::collections::VecDeque;
@@ -74,7 +74,7 @@ pub struct Peer {
     /// The roster and the claim that the links last heard of.
     roster_index: Index,
     newest_claim: Index,
-    currency: Currency,
+    readiness: Readiness,
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
     forks: Forks,

@@ -12,7 +12,7 @@ impl Inspector<'_> {
     /// The document that a name or an identity leads to now.
     pub fn known(&self, doc: &str) -> Option<Known> {
         let replica = &self.0.replica;
-        Some(replica.names.known(replica.documents.name(replica.find(doc)?)))
+        Some(replica.names.known(replica.documents.identity(replica.find(doc)?)))
     }
 
     /// What to call the document of a report or a loss before a person.
@@ -47,7 +47,7 @@ impl<'a> Registry<'a> {
         let found = self.0.replica.find(doc);
         let Replica { documents, names, .. } = &mut self.0.replica;
         let hidden = match found {
-            Some(found) if documents.catalog[found].exists() => documents.name(found).of_seals(),
+            Some(found) if documents.catalog[found].exists() => documents.identity(found).of_seals(),
             _ if doc != NAMES_LABEL => return false,
             _ if names.require_readable().is_err() => return true,
             _ => names.identity(),

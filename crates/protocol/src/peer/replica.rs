@@ -15,7 +15,7 @@ use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
 use crate::names::trash::Sweeper;
 use crate::naming::Identity;
-use crate::recovery::{ParentLocation, Recovery, read_renames};
+use crate::recovery::{ParentLocation, Recovery, read_renumberings};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
@@ -80,7 +80,7 @@ impl Replica {
         let Replica { documents, reports, recovery, cleanup, .. } = self;
         let has_withdrawn = recovery.read_ledger(env, documents, ledger, read_in_full);
         reports.listen(env, documents);
-        read_renames(env, documents, ledger);
+        read_renumberings(env, documents, ledger);
         reports.audit_receipts(env, documents);
         ledger.newest().cut.spans().for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
         me.into_iter().for_each(|me| write_off::report_if_expelled(env, documents, reports, ledger, me));
@@ -178,7 +178,7 @@ impl Replica {
             let Replica { documents, reports, net_changes, .. } = self;
             let remnant = net_changes.remnants.take(doc);
             let (installed, kept) = write_off::keep_as_it_is(env, documents, reports, doc, remnant, &checkpoint);
-            docs.push((documents.name(doc).text(), kept));
+            docs.push((documents.identity(doc).text(), kept));
             self.note_installed(env, installed);
         }
         env.effects.observe(|| Observation::WrittenOff {

@@ -68,7 +68,7 @@ impl Claims {
         unclaimed: Vec<(DocId, Arc<Version>)>,
     ) -> Option<Claim> {
         let mut claim = Claim::of_nothing(by, env.rng.random(), documents.progress.read());
-        let mut to_rename = Version::default();
+        let mut to_renumber = Version::default();
         self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, outstanding) in unclaimed {
             // A damaged base shows only when it is read, and its claim would shut out those who could issue the changes.
@@ -76,10 +76,10 @@ impl Claims {
                 continue;
             }
             let ids = outstanding.without(&self.may_issue);
-            to_rename.merge(&after_gaps(documents, doc, &ids));
+            to_renumber.merge(&after_gaps(documents, doc, &ids));
             claim.ids.merge(&ids);
         }
-        claim.rename(to_rename);
+        claim.renumber(to_renumber);
         self.nonces.push(claim.nonce);
         (!claim.ids.is_empty()).then_some(claim)
     }

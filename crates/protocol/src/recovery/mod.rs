@@ -11,7 +11,7 @@
 //! crash between two of them costs only another claim. [`Recovery::advance`] takes steps 3 and 4.
 //!
 //! The other files are for when that is not enough: `refresh` and `merge` while the council is silent, and `reconstruct`,
-//! `order`, `rename` and `unfinished` after damage to a disk. `revert` is for a machine that has gone back, memory and all.
+//! `order`, `renumber` and `unfinished` after damage to a disk. `revert` is for a machine that has gone back, memory and all.
 
 mod claim_timer;
 mod claims;
@@ -23,7 +23,7 @@ mod reconstruct;
 mod redo;
 mod refresh;
 mod reissue;
-mod rename;
+mod renumber;
 mod revert;
 mod strand;
 mod unfinished;
@@ -34,4 +34,4 @@ pub use driver::Recovery;
 pub use order::in_causal_order;
 pub use reconstruct::{put_back, strand_loose};
 pub use redo::Redo;
-pub use rename::read_renames;
+pub use renumber::read_renumberings;

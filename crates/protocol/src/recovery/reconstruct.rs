@@ -50,7 +50,7 @@ pub fn strand_loose(
         copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
     }
     env.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
-    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).text() });
+    env.effects.observe(|| Observation::Loosened { doc: documents.identity(doc).text() });
     provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
     // The fleet's copy cannot be shown, and this is better than nothing.
     provenance.must_show |= documents.catalog[doc].condition() == Condition::Incomplete;

@@ -6,7 +6,7 @@
 //!
 //! Any doubt, and whatever cuts the comparison short, as a crash does, may leave a text twice, and never loses one.
 
-use super::rename::rename_stranded;
+use super::renumber::renumber_stranded;
 use super::withdraw::{Doomed, withdraw};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, stranded};
@@ -15,14 +15,14 @@ use crate::first::First;
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::stub::{FindStubs, Stub};
-use driftline_text::{Document, Edit, Id, Renaming, Span, Version};
+use driftline_text::{Document, Edit, Id, Renumbering, Span, Version};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Changes that wait under new ids, to be compared with what the fleet has under their old ones.
 pub(super) struct SetAside {
-    renaming: Renaming,
+    renumbering: Renumbering,
     flipped: u64,
     /// The newest checkpoint at the time.
     level: Index,
@@ -59,10 +59,10 @@ impl SetAside {
         let docs = Vec::from_iter(documents.stranded.docs().filter(|&doc| documents.stranded[doc].ids.overlaps(&used)));
         let ids = Version::from_iter(docs.iter().flat_map(|&doc| documents.stranded[doc].ids.spans()));
         let flipped = PeerId(0).stream(env.rng.random::<u64>() ^ seed).0;
-        let renaming = Renaming::new(ids.intersection(&used), flipped);
-        let stubs = stubs_of(env, documents, find, &docs, renaming.ids());
-        rename(env, documents, &renaming);
-        (!docs.is_empty()).then_some(SetAside { renaming, flipped, level: ledger.newest().index, docs, stubs })
+        let renumbering = Renumbering::new(ids.intersection(&used), flipped);
+        let stubs = stubs_of(env, documents, find, &docs, renumbering.ids());
+        renumber(env, documents, &renumbering);
+        (!docs.is_empty()).then_some(SetAside { renumbering, flipped, level: ledger.newest().index, docs, stubs })
     }
 
     /// Whether the fleet's copies have come.
@@ -78,9 +78,9 @@ impl SetAside {
 
     /// Gives the old ids back to the part of each stream that both lives share.
     pub(super) fn compare(self, env: &mut Env, documents: &mut Documents, find: &impl FindStubs) {
-        let (back, mut found) = (self.renaming.inverse(), Vec::new());
+        let (back, mut found) = (self.renumbering.inverse(), Vec::new());
         // An edit of the other life may begin with all of one here. A stub that only one side has shows another request.
-        let fleets = stubs_of(env, documents, find, &self.docs, self.renaming.ids());
+        let fleets = stubs_of(env, documents, find, &self.docs, self.renumbering.ids());
         let (agreed, ours_alone) = split_by(&self.stubs, &fleets);
         let mut other_lifes = split_by(&fleets, &self.stubs).1;
         other_lifes.merge(&ours_alone);
@@ -102,13 +102,13 @@ impl SetAside {
         found.sort_unstable_by_key(|(ids, _)| ids.start);
         let streams = found.chunk_by(|(one, _), (other, _)| one.start.stream == other.start.stream);
         let same = Version::from_iter(streams.filter_map(shared_part));
-        rename(env, documents, &Renaming::new(same.intersection(back.ids()), self.flipped));
+        renumber(env, documents, &Renumbering::new(same.intersection(back.ids()), self.flipped));
     }
 }
 
 fn stubs_of(env: &mut Env, documents: &Documents, find: &impl FindStubs, docs: &[DocId], ids: &Version) -> Vec<Stub> {
     let ids = First(ids.clone());
-    let of_doc = |&doc| find.among(&mut env.store, documents.name(doc), &ids);
+    let of_doc = |&doc| find.among(&mut env.store, documents.identity(doc), &ids);
     docs.iter().flat_map(of_doc).collect()
 }
 
@@ -122,11 +122,11 @@ fn split_by(stubs: &[Stub], others: &[Stub]) -> (Version, Version) {
     (ids(true), ids(false))
 }
 
-fn rename(env: &mut Env, documents: &mut Documents, renaming: &Renaming) {
+fn renumber(env: &mut Env, documents: &mut Documents, renumbering: &Renumbering) {
     for doc in Vec::from_iter(documents.stranded.docs()) {
-        rename_stranded(env, documents, doc, renaming);
+        renumber_stranded(env, documents, doc, renumbering);
     }
-    env.effects.tell(EditEvent::Renamed(renaming.clone()));
+    env.effects.tell(EditEvent::Renumbered(renumbering.clone()));
     documents.disturb_stranded();
 }
 
@@ -146,7 +146,7 @@ fn shared_part(stream: &[(Span, Likeness)]) -> Option<Span> {
 }
 
 /// `ours` is the old copy, and `back` gives its ids as they were.
-fn likeness(change: &Change, ours: &Document, back: &Renaming, theirs: &Document) -> Likeness {
+fn likeness(change: &Change, ours: &Document, back: &Renumbering, theirs: &Document) -> Likeness {
     let stretches_there = |ids| theirs.stretches_of(back.span(ids));
     let is_there = |stretch: Range<usize>| {
         let there = ours.runs(stretch.clone()).into_iter().flat_map(stretches_there);

@@ -22,7 +22,7 @@ const SLOT: Slot = Kind::Losses.slot(2);
 
 /// How a document stood when its targets were last looked for.
 #[derive(PartialEq)]
-struct Look {
+struct Search {
     revision: Revision,
     level: Index,
     arrived: Version,
@@ -32,7 +32,7 @@ pub(super) struct UnfinishedDeletes {
     /// Under their first ids, by the name of their document. More damage may erase that document here, and it then comes
     /// back under another number.
     targets: BTreeMap<String, First<Version>>,
-    looks: BTreeMap<DocId, Look>,
+    searches: BTreeMap<DocId, Search>,
     /// What a write-off may have brought back, until its document can show which of that is due. Each start finds it anew.
     in_doubt: BTreeMap<String, Vec<Redo>>,
 }
@@ -40,7 +40,7 @@ pub(super) struct UnfinishedDeletes {
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
-        UnfinishedDeletes { targets, looks: BTreeMap::new(), in_doubt: BTreeMap::new() }
+        UnfinishedDeletes { targets, searches: BTreeMap::new(), in_doubt: BTreeMap::new() }
     }
 
     /// Takes on the targets of plain deletes, and of replacements whose new text has outlasted the write-off.
@@ -53,8 +53,8 @@ impl UnfinishedDeletes {
             let Some(copy) = is_ready.then(|| documents.fleet_copy(env, doc)).flatten() else { return true };
             let is_there = |ids: Span| copy.position_of(ids.start).is_some() || !copy.stretches_of(ids).is_empty();
             for Redo { targets, new_text, .. } in all.drain(..) {
-                if new_text.is_empty() || documents.renames.all_current(First(new_text)).spans().any(is_there) {
-                    self.targets.entry(name.clone()).or_default().merge(&documents.renames.all_original(targets));
+                if new_text.is_empty() || documents.renumberings.all_current(First(new_text)).spans().any(is_there) {
+                    self.targets.entry(name.clone()).or_default().merge(&documents.renumberings.all_first(targets));
                 }
             }
             false
@@ -68,9 +68,9 @@ impl UnfinishedDeletes {
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
             self.targets
-                .entry(documents.name(doc).to_string())
+                .entry(documents.identity(doc).to_string())
                 .or_default()
-                .merge(&documents.renames.all_original(missing));
+                .merge(&documents.renumberings.all_first(missing));
             env.store.save(SLOT, &self.targets);
         }
     }
@@ -85,24 +85,25 @@ impl UnfinishedDeletes {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
                 continue;
             };
-            let targets = documents.renames.all_current(self.targets[&name].clone());
+            let targets = documents.renumberings.all_current(self.targets[&name].clone());
             let missing = targets.without(documents.have()).without(&documents.level(doc).cut);
             let arrived = targets.without(&missing);
             if arrived.is_empty() || !documents.is_current(doc) || documents.stranded.contains(doc) {
                 continue;
             }
-            let look = Look { revision: documents.catalog[doc].revision, level: documents.level(doc).index, arrived };
-            if self.looks.get(&doc) == Some(&look) {
+            let search =
+                Search { revision: documents.catalog[doc].revision, level: documents.level(doc).index, arrived };
+            if self.searches.get(&doc) == Some(&search) {
                 continue;
             }
             let Ok(view) = documents.view(env, doc) else { continue };
-            let live = Vec::from_iter(look.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            let live = Vec::from_iter(search.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
             env.counts.add("delete finished", u64::from(!live.is_empty()));
             if delete_each(live, |splice| issue(env, documents, claims, doc, vec![splice].into(), None)).is_err() {
                 continue;
             }
-            let level = look.level;
-            if self.looks.insert(doc, look).is_none_or(|earlier| earlier.level != level) {
+            let level = search.level;
+            if self.searches.insert(doc, search).is_none_or(|earlier| earlier.level != level) {
                 self.forget_deleted(env, documents, doc, &targets);
             }
         }
@@ -110,12 +111,12 @@ impl UnfinishedDeletes {
 
     /// Forgets those of the document's `targets` that the cut which it holds has deleted.
     fn forget_deleted(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, targets: &Version) {
-        let (level, name) = (documents.level(doc).clone(), documents.name(doc).to_string());
+        let (level, name) = (documents.level(doc).clone(), documents.identity(doc).to_string());
         let Some(copy) = documents.copy_at(env, doc, &level) else { return };
         let is_gone = |&ids: &Span| copy.stretches_of(ids).is_empty();
         let gone = Version::from_iter(targets.intersection(&level.cut).spans().filter(is_gone));
-        match documents.renames.all_original(targets.without(&gone)) {
-            rest if rest.0.is_empty() => _ = (self.targets.remove(&name), self.looks.remove(&doc)),
+        match documents.renumberings.all_first(targets.without(&gone)) {
+            rest if rest.0.is_empty() => _ = (self.targets.remove(&name), self.searches.remove(&doc)),
             rest => _ = self.targets.insert(name, rest),
         }
         env.store.save(SLOT, &self.targets);

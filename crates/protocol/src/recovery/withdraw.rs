@@ -88,7 +88,7 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
             }
             documents.withdraw(&mut env.store, &ids);
         });
-        env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).text(), ids });
+        env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });
     }
     documents.finish_withdrawing(env, &Version::from(withdrawn));
 }

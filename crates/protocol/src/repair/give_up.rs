@@ -36,7 +36,7 @@ pub fn make_successor(
     doc: DocId,
     text: &str,
 ) -> Result<DocId, Rejection> {
-    let old = documents.name(doc).clone();
+    let old = documents.identity(doc).clone();
     if has_the_names(&old) {
         // Every peer must be able to find it. Lines that two operators both put there agree, and so count once.
         let (next, lines) = (documents.intern(env, &names.next_identity()), text.lines().map(String::from));
@@ -80,21 +80,21 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     report_texts(env, documents, &mut reports.losses, doc, &seen);
     reports.report_given_up(env, documents, ledger, doc, &seen);
     if documents.views.is_watched(doc) {
-        env.effects.emit(Output::Closed { doc: documents.name(doc).text() });
+        env.effects.emit(Output::Closed { doc: documents.identity(doc).text() });
     }
     let cut = &documents.progress.newest().cut;
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
     let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
-    let void = documents.renames.all_original(cut.spans().chain(ids.spans()).chain(stranded).collect());
+    let void = documents.renumberings.all_first(cut.spans().chain(ids.spans()).chain(stranded).collect());
     reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
     drop_closed(env, documents, doc, &ids);
-    env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).text(), ids });
+    env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });
     env.effects.raise(DocEvent::Retracted);
 }
 
 /// Reports the text that its user saw, and each other that has something more: this peer may be the last that carries an edit.
 fn report_texts(env: &mut Env, documents: &mut Documents, losses: &mut Losses, doc: DocId, seen: &Document) {
-    let (name, text) = (documents.name(doc).clone(), seen.text());
+    let (name, text) = (documents.identity(doc).clone(), seen.text());
     losses.report(env, Some(&name), Lost::GivenUp(text.clone()));
     // Whole copies may also differ by a delete. What is left of a damaged one lacks text anyway.
     let is_whole = documents.is_whole(doc);

@@ -5,7 +5,7 @@
 //! that can be read, its own or a neighbour's, and adds every change of the cut that can be read. Only what is still
 //! missing then is lost.
 
-use crate::api::{Kept, Lost, Observation};
+use crate::api::{Lost, Observation, Retained};
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, journal, stranded};
@@ -66,14 +66,14 @@ pub fn piece_together(
     doc: DocId,
     Remnant { at, base, changes: mut theirs, .. }: Remnant,
     checkpoint: &Checkpoint,
-) -> (Installed, Kept) {
+) -> (Installed, Retained) {
     env.counts.bump("document pieced together");
     let (info, purged) = (documents.catalog[doc].base, documents.purge_level(doc).clone());
     let own_at = info.left_at.unwrap_or(info.at);
     let own = (own_at > at.index).then(|| documents.load_base_as_it_is(env, doc)).flatten();
     let (level, mut copy) = own.map_or((at.index, base), |own| (own_at, own));
     if level < info.at {
-        reports.losses.report(env, Some(documents.name(doc)), Lost::Unknown);
+        reports.losses.report(env, Some(documents.identity(doc)), Lost::Unknown);
     }
     // A base forgets a stream once all of that is purged, so nothing shows whether it had those edits.
     let may_be_purged = |span: Span| level > at.index && info.purged > at.index && purged.cut.covers(span);
@@ -90,20 +90,20 @@ pub fn piece_together(
     let is_lost = |span| !is_in(span) && !may_be_purged(span);
     reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
 
-    env.effects.observe(|| Observation::Loosened { doc: documents.name(doc).text() });
+    env.effects.observe(|| Observation::Loosened { doc: documents.identity(doc).text() });
     let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
     let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index, &purged.cut);
     for change in &moved {
-        let (doc, claim) = (documents.name(doc), checkpoint.index);
+        let (doc, claim) = (documents.identity(doc), checkpoint.index);
         env.effects.observe(|| Observation::Reissued { doc: doc.text(), change: change.clone(), claim });
     }
     reports.note_put_back(&mut env.store, documents, doc, moved);
-    reports.losses.hand_back(env, documents.name(doc), &left_out);
+    reports.losses.hand_back(env, documents.identity(doc), &left_out);
     let left_out = left_out.iter().map(Change::span).collect();
     reports.losses.note_doubt(&mut env.store, doc, &left_out);
     ids = ids.without(&left_out);
 
     copy.purge(&purged.cut);
     let installed = install_base(env, documents, doc, copy, checkpoint, &purged);
-    (installed, Kept { checkpoint: level, ids, was_preview: false })
+    (installed, Retained { checkpoint: level, ids, was_preview: false })
 }

@@ -69,7 +69,7 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         replace_visible(env, documents, doc, Transition::Salvage, |env, documents| {
             strand_loose(env, documents, changes, &journalled, Cause::Damage);
         });
-        if env.store.loss().is_none() && !is_all_in_doubt && !is_hidden(documents.name(doc)) {
+        if env.store.loss().is_none() && !is_all_in_doubt && !is_hidden(documents.identity(doc)) {
             documents.note_guessed_order(env, Some(doc));
         }
     }
@@ -102,7 +102,7 @@ fn load_changes(
         // Its receipts may be gone as well, and then nothing else would tell of the edits in it.
         if trust == Credence::UpToAHole || up_to_a_hole < journal.len() {
             env.counts.bump("damage: hole in a journal");
-            losses.report(env, Some(documents.name(doc)), Lost::Unknown);
+            losses.report(env, Some(documents.identity(doc)), Lost::Unknown);
         }
         let sound = if trust == Credence::UpToAHole { up_to_a_hole } else { 0 };
         let mut changes = journal.into_iter().flatten();
@@ -121,7 +121,7 @@ fn load_changes(
     if stranded.iter().any(Result::is_err) {
         env.counts.bump("damage: hole among stranded changes");
         let text = stranded::saved_old_copy(&mut env.store, doc).map(|copy| copy.text());
-        losses.report(env, Some(documents.name(doc)), text.map_or(Lost::Unknown, Lost::Text));
+        losses.report(env, Some(documents.identity(doc)), text.map_or(Lost::Unknown, Lost::Text));
     }
     // An old copy is a second record of the edits that were made on it.
     let mut later = if is_broken { stranded::live_changes(&mut env.store, doc) } else { Vec::new() };

@@ -5,7 +5,7 @@
 //! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
 
 use super::piece_together;
-use crate::api::Kept;
+use crate::api::Retained;
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, Documents, Metadata, drop_written_off, erase_if_unwritten, journal};
@@ -24,12 +24,12 @@ pub fn keep_as_it_is(
     doc: DocId,
     remnant: Option<Remnant>,
     checkpoint: &Checkpoint,
-) -> (Installed, Kept) {
+) -> (Installed, Retained) {
     let was_preview = documents.previews.get(doc).is_some();
     if let Some(remnant) = remnant.filter(|_| documents.catalog[doc].is_damaged() && !was_preview) {
         return piece_together(env, documents, reports, doc, remnant, checkpoint);
     }
-    let kept = Kept { checkpoint: documents.shown(doc).index, ids: documents.shown_ids(doc), was_preview };
+    let kept = Retained { checkpoint: documents.shown(doc).index, ids: documents.shown_ids(doc), was_preview };
     // A stranded change may have been issued again, and cut, on disks that are gone.
     if let Some(copy) = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
         reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);
@@ -52,7 +52,7 @@ fn make_preview_the_base(
     let (copy, mut text) = (documents.fleet_copy(env, doc)?, String::new());
     let note = |change: Change| text.extend(change.edits.iter().filter_map(inserted));
     journal::for_each(&mut env.store, doc, |span| documents.previews.hides(doc, span), note);
-    reports.losses.report_written_off(env, documents.name(doc), text);
+    reports.losses.report_written_off(env, documents.identity(doc), text);
     reports.losses.note_doubt(&mut env.store, doc, &documents.previews.get(doc)?.hidden);
     Some(install_base(env, documents, doc, copy.into_whole(), at, &Checkpoint::default()))
 }

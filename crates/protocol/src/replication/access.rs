@@ -124,7 +124,7 @@ impl DocAccess<'_> {
 
     /// Call it only if the change came from its author.
     pub(super) fn sample(&mut self, doc: DocId, change: &Change) {
-        let name = self.documents.name(doc).clone();
+        let name = self.documents.identity(doc).clone();
         self.documents.streams_mut().heard.note(&name, change);
     }
 
@@ -149,14 +149,14 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn stub_of(&mut self, doc: DocId, change: &Change) -> Option<Stub> {
-        let ids = self.documents.renames.original(change.span());
-        self.reports.stubs.of_change(&mut self.env.store, self.documents.name(doc), ids)
+        let ids = self.documents.renumberings.first(change.span());
+        self.reports.stubs.of_change(&mut self.env.store, self.documents.identity(doc), ids)
     }
 
     /// For a base that brings the changes that are `new`.
     pub(super) fn stubs_of(&mut self, doc: DocId, new: impl Fn(Span) -> bool) -> Vec<Stub> {
-        let is_new = |ids| new(self.documents.renames.current(ids));
-        self.reports.stubs.of_base(&mut self.env.store, self.documents.name(doc), is_new)
+        let is_new = |ids| new(self.documents.renumberings.current(ids));
+        self.reports.stubs.of_base(&mut self.env.store, self.documents.identity(doc), is_new)
     }
 
     pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {
@@ -241,7 +241,7 @@ impl DocAccess<'_> {
         if shipment.change.since.index == Index(0) {
             self.keep_ids(to, doc, &shipment.change);
         }
-        self.net_changes.kept.keep(&mut self.env.store, to, self.documents.name(doc), shipment)
+        self.net_changes.kept.keep(&mut self.env.store, to, self.documents.identity(doc), shipment)
     }
 
     /// Those that its receiver will have, unless some have been purged here already.
@@ -249,20 +249,20 @@ impl DocAccess<'_> {
         let (env, documents, kept) = (&mut *self.env, &mut *self.documents, &mut self.net_changes.kept);
         let level = documents.level(doc).clone();
         let has_them = (documents.purge_level(doc).index..=level.index).contains(&at.index) && documents.is_whole(doc);
-        let is_due = *form == Form::Delta && !kept.has_ids(to, documents.name(doc), at.index);
+        let is_due = *form == Form::Delta && !kept.has_ids(to, documents.identity(doc), at.index);
         if has_them
             && is_due
             && !documents.is_large(doc, &env.thresholds)
             && let Some(copy) = documents.copy_at(env, doc, &level)
         {
-            kept.keep_ids(&mut env.store, to, documents.name(doc), at.index, &ids_in(&copy), since.index);
+            kept.keep_ids(&mut env.store, to, documents.identity(doc), at.index, &ids_in(&copy), since.index);
         }
     }
 
     /// Those in a neighbour's copy at this `level`, if a purge has passed that.
     pub(super) fn kept_ids(&mut self, to: PeerId, doc: DocId, level: Index) -> Option<Version> {
         let is_passed = level < self.purge_level(doc).index;
-        is_passed.then(|| self.net_changes.kept.ids(&mut self.env.store, to, self.documents.name(doc), level))?
+        is_passed.then(|| self.net_changes.kept.ids(&mut self.env.store, to, self.documents.identity(doc), level))?
     }
 
     /// One that `suits` the neighbour, and that the ledger has not voided since.

@@ -179,7 +179,7 @@ impl Batcher {
     }
 
     fn begin_large(&mut self, channel: Channel, doc: DocId, change: Change, cx: &mut LinkContext) -> LargeChange {
-        let (name, coding) = (cx.docs.name(doc).clone(), self.medium.coding());
+        let (name, coding) = (cx.docs.identity(doc).clone(), self.medium.coding());
         let (large, message) = LargeChange::begin((doc, &name), change, coding, &mut self.their_parts, cx);
         self.writer(channel, cx.network).flush(cx.network);
         self.date(channel, doc, cx);

@@ -65,7 +65,7 @@ impl ChannelWriter {
             self.flush(cx.network);
         }
         self.stubs.push(cx.docs.stub_of(doc, change));
-        self.changes.push(doc, cx.docs.name(doc), change);
+        self.changes.push(doc, cx.docs.identity(doc), change);
     }
 
     /// A message is read only when all of it has come, so a long batch would wait for its own end at every relay.

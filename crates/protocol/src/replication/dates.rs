@@ -66,7 +66,7 @@ impl DateWriter {
             _ => self.noted.insert(doc, edited) != Some(edited),
         };
         if is_news {
-            self.unsent.push(store::encode(&Message::Age { doc: docs.name(doc), seconds }));
+            self.unsent.push(store::encode(&Message::Age { doc: docs.identity(doc), seconds }));
         }
     }
 }

@@ -156,7 +156,7 @@ impl Feed {
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
             let ahead = feed.theirs.ahead.get(doc).map(|at| at.index);
-            (ahead.filter(|&at| cost::needs_base(documents, *doc, at)), !is_hidden(documents.name(*doc)))
+            (ahead.filter(|&at| cost::needs_base(documents, *doc, at)), !is_hidden(documents.identity(*doc)))
         });
         for doc in docs {
             if feed.lacks_any_of(doc, documents) {

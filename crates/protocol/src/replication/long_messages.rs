@@ -86,8 +86,8 @@ impl LongMessages {
         let (mut numbers, mut names, mut sent) = (BTreeMap::from_iter(theirs.into_iter().zip(0..)), Vec::new(), 0);
         for chunk in cut_into_chunks(&bytes, cx.docs.thresholds().piece_bytes) {
             let name = name_chunk(chunk);
-            let chunk = numbers.remove(&name).map_or(Chunk::New(chunk), Chunk::Kept);
-            cx.docs.counts().bump(if matches!(chunk, Chunk::Kept(_)) { "chunk spared" } else { "chunk sent" });
+            let chunk = numbers.remove(&name).map_or(Chunk::New(chunk), Chunk::KeptBase);
+            cx.docs.counts().bump(if matches!(chunk, Chunk::KeptBase(_)) { "chunk spared" } else { "chunk sent" });
             sent += batcher.send(cx.now, cx.network, &Message::Chunk(kind, chunk));
             names.push(name);
         }
@@ -119,7 +119,7 @@ impl LongMessages {
                 docs.add_chunk(ours, bytes);
                 arriving.push(bytes.to_vec());
             }
-            Chunk::Kept(number) => arriving.push(ours.take(number).ok_or(Garbage)?),
+            Chunk::KeptBase(number) => arriving.push(ours.take(number).ok_or(Garbage)?),
             Chunk::End(fingerprint) => {
                 docs.clear_chunks(ours);
                 let is_sound = Fingerprint::of(&arriving.concat()) == fingerprint;

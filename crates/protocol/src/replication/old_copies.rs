@@ -60,44 +60,44 @@ impl EncodedCopy {
 /// What one feed has sent of them.
 #[derive(Default)]
 pub struct OldCopiesSent {
-    looks: BTreeMap<DocId, Look>,
+    sketches: BTreeMap<DocId, Sketch>,
     next_at: Time,
 }
 
 /// An old copy as it was when the feed last looked at it.
-struct Look {
+struct Sketch {
     at: Time,
     revision: Revision,
-    edition: Edition,
+    extent: Extent,
     /// A hash of the order of its stranded text, and of what stands beside that.
     places: blake3::Hash,
 }
 
 #[derive(PartialEq, Eq)]
-struct Edition {
+struct Extent {
     changes: usize,
     read: Index,
 }
 
-impl Edition {
-    fn of(documents: &Documents, doc: DocId) -> Edition {
-        Edition { changes: documents.stranded[doc].changes, read: documents.progress.read() }
+impl Extent {
+    fn of(documents: &Documents, doc: DocId) -> Extent {
+        Extent { changes: documents.stranded[doc].changes, read: documents.progress.read() }
     }
 }
 
-impl Look {
-    fn at(now: Time, documents: &Documents, doc: DocId, copy: &Document) -> Look {
+impl Sketch {
+    fn at(now: Time, documents: &Documents, doc: DocId, copy: &Document) -> Sketch {
         let (ids, mut hasher) = (&documents.stranded[doc].ids, blake3::Hasher::new());
         hasher.update(&encode(&Vec::from_iter(ids.spans())));
         for stretch in stretches_around(copy, ids, &documents.shown(doc).cut) {
             hasher.update(&encode(&copy.runs(stretch.start.saturating_sub(1)..stretch.end + 1)));
         }
-        let (revision, edition) = (documents.catalog[doc].revision, Edition::of(documents, doc));
-        Look { at: now, revision, edition, places: hasher.finalize() }
+        let (revision, extent) = (documents.catalog[doc].revision, Extent::of(documents, doc));
+        Sketch { at: now, revision, extent, places: hasher.finalize() }
     }
 
     fn still_holds(&self, documents: &Documents, doc: DocId) -> bool {
-        self.revision == documents.catalog[doc].revision && self.edition == Edition::of(documents, doc)
+        self.revision == documents.catalog[doc].revision && self.extent == Extent::of(documents, doc)
     }
 }
 
@@ -115,14 +115,14 @@ impl OldCopiesSent {
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
-        self.looks.retain(|&doc, _| cx.docs.stranded.contains(doc));
+        self.sketches.retain(|&doc, _| cx.docs.stranded.contains(doc));
         let may_be_news = |&doc: &DocId| {
-            let must_wait = |look: &Look| {
-                cx.now < look.at + SEALS_PAUSE
+            let must_wait = |sketch: &Sketch| {
+                cx.now < sketch.at + SEALS_PAUSE
                     && cx.docs.stranded[doc].changes > MANY_SEAL_CHANGES
                     && sealed_by(cx.docs.name(doc)).is_some()
             };
-            let is_known = self.looks.get(&doc).is_some_and(|look| look.still_holds(&cx.docs, doc) || must_wait(look));
+            let is_known = self.sketches.get(&doc).is_some_and(|sketch| sketch.still_holds(&cx.docs, doc) || must_wait(sketch));
             cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_known
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));
@@ -130,7 +130,7 @@ impl OldCopiesSent {
             return Time::NEVER;
         }
         docs.retain(|&doc| !is_owed(doc) && !batcher.low_priority.is_in_transit(doc));
-        docs.sort_by_key(|doc| self.looks.get(doc).map(|look| look.at));
+        docs.sort_by_key(|doc| self.sketches.get(doc).map(|sketch| sketch.at));
         // Watched documents have a share of their own, and so can neither starve the rest nor wait behind them.
         let (channel, mut of_watched, mut of_others, mut sent_bytes) = (batcher.low_channel(), 0, 0, 0);
         for doc in docs {
@@ -140,15 +140,16 @@ impl OldCopiesSent {
                 continue;
             }
             let shared = cx.docs.shared_copy(doc);
-            let look = Look::at(cx.now, &cx.docs, doc, &shared.copy);
-            let is_sent = self.looks.get(&doc).is_some_and(|it| it.edition == look.edition && it.places == look.places);
-            self.looks.insert(doc, look);
+            let sketch = Sketch::at(cx.now, &cx.docs, doc, &shared.copy);
+            let is_sent =
+                self.sketches.get(&doc).is_some_and(|it| it.extent == sketch.extent && it.places == sketch.places);
+            self.sketches.insert(doc, sketch);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
             let copy = EncodedCopy::of(shared, cx.docs.progress.read());
             *bytes += copy.len();
             if !is_sent && copy.len() <= MAX_BYTES {
                 sent_bytes += copy.len() as u64;
-                let (name, stubs) = (cx.docs.name(doc).clone(), cx.docs.stubs_of(doc, |span| ids.covers(span)));
+                let (name, stubs) = (cx.docs.identity(doc).clone(), cx.docs.stubs_of(doc, |span| ids.covers(span)));
                 batcher.send_stubs(channel, doc, stubs, cx);
                 batcher.send_base(channel, &Message::OldCopy { doc: &name, copy }, Some(doc), cx);
             }

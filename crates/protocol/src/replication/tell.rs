@@ -64,7 +64,7 @@ impl Feed {
                 && !self.theirs.lost.contains_key(&doc)
                 && !turn.batcher.low_priority.is_in_transit(doc);
             if has_all && docs.progress.write_offs(known, docs.level(doc).index).is_empty() {
-                let (name, level) = (docs.name(doc).clone(), docs.level(doc).clone());
+                let (name, level) = (docs.identity(doc).clone(), docs.level(doc).clone());
                 self.note_level(doc, &level);
                 let at = turn.batcher.mention(&level);
                 turn.send(&Message::Level { doc: &name, at });
@@ -107,13 +107,13 @@ impl Feed {
         let flow = match turn.upstream.map_or(Some(&[][..]), Freshness::stuck_on) {
             _ if !is_stuck => Flow::Moving,
             Some(above) if count <= MOST_NAMED && !joining && !turn.upward => {
-                let here = self.owed.keys().map(|&doc| turn.cx.docs.name(doc).to_string());
+                let here = self.owed.keys().map(|&doc| turn.cx.docs.identity(doc).to_string());
                 Flow::StuckOn(here.chain(above.iter().cloned()).collect())
             }
             _ => Flow::Stuck,
         };
         if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh)) {
-            let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
+            let names = fresh.iter().map(|&doc| turn.cx.docs.identity(doc).to_string()).collect();
             let (withheld, witness) = (turn.withheld.names(&turn.cx.docs), turn.witness.clone());
             turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness });
             self.told.owed = Some((count, flow, fresh));

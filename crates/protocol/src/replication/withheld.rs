@@ -36,7 +36,7 @@ impl Withheld {
 
     pub(super) fn names(&self, documents: &Documents) -> Option<Vec<String>> {
         let Withheld::Named(docs) = self else { return None };
-        Some(docs.iter().map(|&doc| documents.name(doc).to_string()).collect())
+        Some(docs.iter().map(|&doc| documents.identity(doc).to_string()).collect())
     }
 
     /// Whether it may be something of this document, or with None of any.

@@ -7,7 +7,7 @@ use crate::change::DocId;
 use crate::store::{Kind, Slot, Store};
 use std::collections::BTreeMap;
 
-const SLOT: Slot = Kind::Lapse.slot(8);
+const SLOT: Slot = Kind::EarlierLives.slot(8);
 
 /// A hash of a name, and a document that it has led to.
 type Alias = ([u8; 8], DocId);

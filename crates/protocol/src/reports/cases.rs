@@ -27,7 +27,7 @@ pub struct Case {
 
 impl Case {
     pub(super) fn new(documents: &Documents, change: Change, cause: Cause) -> Case {
-        Case { ids: documents.renames.original(change.span()), change, cause, was_cut: false }
+        Case { ids: documents.renumberings.first(change.span()), change, cause, was_cut: false }
     }
 }
 
@@ -84,7 +84,7 @@ impl Cases {
             let is_newer = level.index > std::mem::replace(&mut open.checked_at, level.index);
             open.due == Due::Now
                 || open.due == Due::OnCatchingUp && level.index >= documents.progress.admitted()
-                || is_newer && level.cut.overlaps(&documents.renames.all_current(open.ids.clone()))
+                || is_newer && level.cut.overlaps(&documents.renumberings.all_current(open.ids.clone()))
         };
         self.0.iter_mut().filter_map(|(&doc, it)| (documents.is_whole(doc) && is_due(doc, it)).then_some(doc)).collect()
     }
@@ -105,9 +105,9 @@ impl Cases {
     pub(super) fn read(&self, store: &mut Store, documents: &Documents, doc: DocId) -> Vec<Case> {
         let mut cases = store.load_all::<Case>(Kind::Unreported.slot(doc.0));
         for case in &mut cases {
-            // It may have been opened at a start, before the renamings were read.
-            case.ids = documents.renames.original(case.ids.0);
-            documents.renames.make_current(&mut case.change);
+            // It may have been opened at a start, before the renumberings were read.
+            case.ids = documents.renumberings.first(case.ids.0);
+            documents.renumberings.make_current(&mut case.change);
         }
         cases
     }

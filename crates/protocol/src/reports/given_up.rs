@@ -28,7 +28,7 @@ impl Reports {
         let (mut absence, cut) = (Absence::default(), &ledger.newest().cut);
         absence.read(ledger, me, documents.progress.admitted());
         let told = self.log.read(&mut env.store, documents).into_iter();
-        let told = Version::from_iter(told.map(|report| documents.renames.current(First(report.ids))));
+        let told = Version::from_iter(told.map(|report| documents.renumberings.current(First(report.ids))));
         let is_owed = |span: Span| {
             let was_lacked = absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(span));
             was_lacked || !cut.covers(span) && (told.covers(span) || absence.for_good.is_some())
@@ -50,6 +50,6 @@ impl Reports {
             (Case::new(documents, change, Cause::GiveUp), (outcome, None))
         };
         self.log.write(&mut env.store, documents, &self.receipts, doc, changes.into_iter().map(judge).collect(), seen);
-        self.log.settle(&mut env.store, documents.renames.all_original(ids), &First::default());
+        self.log.settle(&mut env.store, documents.renumberings.all_first(ids), &First::default());
     }
 }

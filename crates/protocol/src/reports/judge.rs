@@ -36,7 +36,7 @@ impl<'a> Evidence<'a> {
             (&documents.purge_level(doc).cut, documents.progress.write_offs(Index(0), documents.level(doc).index));
         let mut purged_by_own = Vec::new();
         for receipt in receipts.since_first_of(store, edits).filter(|it| it.doc == doc) {
-            let ids = documents.renames.current(receipt.ids);
+            let ids = documents.renumberings.current(receipt.ids);
             // A write-off may have made a base of a preview, which has no markers.
             if purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)) {
                 purged_by_own.extend(receipt.intent.iter().flat_map(|intent| &intent.targets));
@@ -46,7 +46,7 @@ impl<'a> Evidence<'a> {
             documents,
             copy,
             rivals: copy.rivals(|delete| documents.is_ours(delete.into())),
-            purged_by_own: documents.renames.all_current(First(purged_by_own.into())),
+            purged_by_own: documents.renumberings.all_current(First(purged_by_own.into())),
             swapped: First(Reorderings::own_ids(store)),
         }
     }
@@ -54,7 +54,7 @@ impl<'a> Evidence<'a> {
     /// Judges the edit that was saved under `ids`. Without its receipt there is no `intent`.
     pub(super) fn judge(&self, ids: First<Span>, intent: Option<&Intent>) -> Verdict {
         let Some(Intent { inserts, targets }) = intent else { return (Outcome::Unchecked, None) };
-        let current = |ids: Vec<Span>| self.documents.renames.all_current(First(ids.into()));
+        let current = |ids: Vec<Span>| self.documents.renumberings.all_current(First(ids.into()));
         if inserts.is_empty() {
             let targets = current(targets.to_vec());
             return match self.rivals.present.overlaps(&targets.without(&self.rivals.deleted)) {
@@ -92,7 +92,7 @@ impl<'a> Evidence<'a> {
     /// No notice tells of that if the anchor was away meanwhile, under a delete that came to nothing.
     fn is_before_its_anchor(&self, first: Id, insert: &Foothold) -> bool {
         let place =
-            |id: Id| Some(self.copy.stretches_of(self.documents.renames.current(First(id.into()))).first()?.start);
+            |id: Id| Some(self.copy.stretches_of(self.documents.renumberings.current(First(id.into()))).first()?.start);
         place(first.plus(insert.offset)).is_some_and(|own| insert.anchor.and_then(place) > Some(own))
     }
 }
@@ -100,12 +100,12 @@ impl<'a> Evidence<'a> {
 /// Whether a write-off that the document has passed covers the edit that was saved under `ids`.
 pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
     let write_offs = documents.progress.write_offs(Index(0), documents.shown(doc).index);
-    write_offs.iter().any(|it| it.ids.touches(documents.renames.current(ids)))
+    write_offs.iter().any(|it| it.ids.touches(documents.renumberings.current(ids)))
 }
 
 /// Whether `copy` has none of the text of an edit that `inserts`, or has any of its `targets`.
 pub fn is_undone(documents: &Documents, copy: &Document, ids: First<Span>, inserts: bool, targets: &[Span]) -> bool {
     let stands = |ids| !copy.stretches_of(ids).is_empty();
-    inserts && !stands(documents.renames.current(ids))
-        || documents.renames.all_current(First(targets.to_vec().into())).spans().any(stands)
+    inserts && !stands(documents.renumberings.current(ids))
+        || documents.renumberings.all_current(First(targets.to_vec().into())).spans().any(stands)
 }

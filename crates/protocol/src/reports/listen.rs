@@ -22,9 +22,9 @@ impl Reports {
                 EditEvent::Dropped { doc, changes, old_copy } => {
                     self.report_dropped(env, documents, doc, changes, &old_copy);
                 }
-                EditEvent::Unplaced { doc, changes } => self.losses.hand_back(env, documents.name(doc), &changes),
+                EditEvent::Unplaced { doc, changes } => self.losses.hand_back(env, documents.identity(doc), &changes),
                 EditEvent::ShutOut(doc) => self.report_refused(env, documents, doc, &documents.progress.newest().cut),
-                EditEvent::Renamed(renaming) => self.rename_receipts(env, documents, &renaming),
+                EditEvent::Renumbered(renumbering) => self.renumber_receipts(env, documents, &renumbering),
                 EditEvent::Erased(doc) => {
                     self.cases.forget(doc);
                     env.store.delete(Kind::Unreported.slot(doc.0));

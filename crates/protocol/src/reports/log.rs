@@ -68,16 +68,16 @@ impl ReportLog {
             let mut report = match entry {
                 Entry::Report(report) => report,
                 Entry::Settled { ids, inexact } => {
-                    corrected.merge(&documents.renames.all_original(inexact).without(&self.settled));
-                    self.settled.merge(&documents.renames.all_original(ids));
+                    corrected.merge(&documents.renumberings.all_first(inexact).without(&self.settled));
+                    self.settled.merge(&documents.renumberings.all_first(ids));
                     continue;
                 }
                 Entry::Quiet(_) | Entry::Told(_) => continue,
             };
-            // It may have been written while damage had put the ledger back to before a renaming.
-            report.ids = documents.renames.original(report.ids).0;
+            // It may have been written while damage had put the ledger back to before a renumbering.
+            report.ids = documents.renumberings.first(report.ids).0;
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
-            let ids = documents.renames.current(First(report.ids));
+            let ids = documents.renumberings.current(First(report.ids));
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
                 // A report that has no cause may lack its targets too.
                 let is_empty = report.text.is_empty() && report.targets.is_empty() && report.cause != Cause::Unknown;
@@ -124,7 +124,7 @@ impl ReportLog {
 
     /// Whether the edit has had its last look. The reports must have been read since the start.
     pub(super) fn is_settled(&self, documents: &Documents, ids: Span) -> bool {
-        self.settled.covers(documents.renames.original(ids))
+        self.settled.covers(documents.renumberings.first(ids))
     }
 
     /// Makes the reports final of the edits that were saved with these ids. Only those among `exact` may say so.
@@ -205,7 +205,7 @@ impl ReportLog {
             let position = own_ids.iter().find_map(|&id| copy.position_of(id));
             let end = |start| copy.stretches_of(change.span()).first().map_or(start, |text| text.end.max(start));
             let neighbours = position.map(|start| landmarks.around(start..end(start)));
-            let (ids, doc) = (ids.0, documents.name(doc).to_string());
+            let (ids, doc) = (ids.0, documents.identity(doc).to_string());
             let report = Report { id, ids, doc, outcome, text, targets, cause, moved_by, neighbours, remains };
             store.push(SLOT, &Entry::Report(report));
         }

@@ -36,18 +36,18 @@ impl Reports {
             let new = ours.without(&self.done.delivered).without(&held);
             self.done.delivered = ours;
             if !new.is_empty() {
-                self.open_survivors(&mut env.store, documents, |span| new.covers(span));
+                self.open_undelivered(&mut env.store, documents, |span| new.covers(span));
             }
         }
         if !me.standing.is_final() && me.admitted > admitted {
-            self.open_survivors(&mut env.store, documents, |_| true);
+            self.open_undelivered(&mut env.store, documents, |_| true);
             self.absence.first_removal.take_if(|_| me.is_member());
         }
     }
 
     /// For the journalled changes that the fleet lacked at this peer's removal. Usually none has died, since some other
     /// member is nearly always silent, and so cleanup has not passed the removed peer.
-    fn open_survivors(&mut self, store: &mut Store, documents: &Documents, wanted: impl Fn(Span) -> bool) {
+    fn open_undelivered(&mut self, store: &mut Store, documents: &Documents, wanted: impl Fn(Span) -> bool) {
         let Some(removal) = &self.absence.first_removal else { return };
         let has_ours = |meta: &Metadata| meta.journal.tips.iter().any(|&tip| documents.is_ours(tip.into()));
         let is_owed = |span| documents.is_ours(span) && wanted(span) && !removal.held.covers(span);
@@ -125,9 +125,9 @@ impl Reports {
         let (store, level) = (&mut env.store, documents.level(doc));
         if has_markers {
             env.effects.observe(|| Observation::Looked {
-                doc: documents.name(doc).text(),
+                doc: documents.identity(doc).text(),
                 holds: documents.shown_ids(doc),
-                text: documents.renames.original_runs(copy.runs(0..copy.len())),
+                text: documents.renumberings.first_runs(copy.runs(0..copy.len())),
                 level: level.index,
                 purged: documents.purge_level(doc).cut.clone(),
                 notice: documents.reorderings.newest(),

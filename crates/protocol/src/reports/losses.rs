@@ -79,10 +79,10 @@ impl Losses {
 
     /// Keeps the text that this peer shows, since a neighbour has another for the same edits.
     pub fn report_difference(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) {
-        if crate::naming::is_hidden(documents.name(doc)) {
+        if crate::naming::is_hidden(documents.identity(doc)) {
             self.report(env, None, Lost::Differed(String::new()));
         } else if let Some(copy) = documents.visible_copy(env, doc) {
-            self.report(env, Some(documents.name(doc)), Lost::Differed(copy.text()));
+            self.report(env, Some(documents.identity(doc)), Lost::Differed(copy.text()));
         }
     }
 
@@ -134,12 +134,12 @@ impl Losses {
         if !text.is_empty() || back.as_ref().is_none_or(|back| !back.is_empty()) {
             self.note_doubt(&mut env.store, doc, &ids);
         }
-        self.report_written_off(env, documents.name(doc), text);
+        self.report_written_off(env, documents.identity(doc), text);
         match back {
             Some(text) if text.is_empty() => {}
-            Some(text) => self.report(env, Some(documents.name(doc)), Lost::Undeleted(text)),
+            Some(text) => self.report(env, Some(documents.identity(doc)), Lost::Undeleted(text)),
             // Its own edits may have been in the part that it cannot read.
-            None => self.report(env, Some(documents.name(doc)), Lost::Unknown),
+            None => self.report(env, Some(documents.identity(doc)), Lost::Unknown),
         }
     }
 
@@ -185,7 +185,7 @@ impl Losses {
         }
     }
 
-    /// A receipt with no edit proves a loss, and says which. It needs the ledger, since edits may have been renamed.
+    /// A receipt with no edit proves a loss, and says which. It needs the ledger, since edits may have been renumbered.
     pub(super) fn audit(&mut self, env: &mut Env, documents: &Documents, receipts: &Receipts) {
         if !self.is_unaudited {
             return;
@@ -200,7 +200,7 @@ impl Losses {
             } else if !is_anywhere(documents, doc, receipt.ids) {
                 env.counts.bump("saved edit lost");
                 self.edits.insert(receipt.ids);
-                let name = doc.map(|doc| &**documents.name(doc));
+                let name = doc.map(|doc| &**documents.identity(doc));
                 self.report(env, name, Lost::Edit { id: receipt.id, ids: receipt.ids.0 });
             }
         }
@@ -249,7 +249,7 @@ fn undeleted(env: &mut Env, documents: &mut Documents, doc: DocId, newer: &Docum
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.
 pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: First<Span>) -> bool {
-    let ids = documents.renames.current(ids);
+    let ids = documents.renumberings.current(ids);
     documents.stranded.touches(ids)
         || documents.progress.newest().cut.touches(ids)
         || doc.map_or(documents.have().touches(ids), |doc| documents.holds(doc, ids))
@@ -258,5 +258,5 @@ pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: First<
 /// The same, unless a write-off has left only its ids.
 pub(super) fn is_kept(documents: &Documents, doc: Option<DocId>, ids: First<Span>) -> bool {
     let mut write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index).iter();
-    is_anywhere(documents, doc, ids) && !write_offs.any(|it| it.ids.touches(documents.renames.current(ids)))
+    is_anywhere(documents, doc, ids) && !write_offs.any(|it| it.ids.touches(documents.renumberings.current(ids)))
 }

@@ -37,10 +37,10 @@ impl Landmarks {
 
 /// Where the edit's text stands in `copy`, or else where that stood, or what it deleted. None if no id there says.
 pub fn position_of(documents: &Documents, copy: &Document, report: &Report) -> Option<usize> {
-    let current = |id: Id| documents.renames.current(First(id.into()));
+    let current = |id: Id| documents.renumberings.current(First(id.into()));
     let before = |id| copy.position_of(current(id).start);
     let after = |id| Some(before(id)? + copy.stretches_of(current(id)).len());
-    if let Some(text) = copy.stretches_of(documents.renames.current(First(report.ids))).first() {
+    if let Some(text) = copy.stretches_of(documents.renumberings.current(First(report.ids))).first() {
         return Some(text.start);
     }
     // An edit that replaced text starts with its delete, which stands nowhere.

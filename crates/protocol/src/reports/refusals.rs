@@ -48,7 +48,7 @@ impl Reports {
         self.log.write(&mut env.store, documents, &self.receipts, doc, ours.into_iter().map(judge).collect(), &copy);
         dropped.retain(|change| documents.progress.is_void(change.span()) && change.inserts());
         self.report_dropped(env, documents, doc, dropped, &copy);
-        self.log.settle(&mut env.store, documents.renames.all_original(delivered), &First::default());
+        self.log.settle(&mut env.store, documents.renumberings.all_first(delivered), &First::default());
         env.counts.bump("refused");
         self.done.refused.insert(doc, refused);
     }

@@ -12,7 +12,7 @@ use crate::first::First;
 use crate::identity::PeerId;
 use crate::store::Damaged;
 use crate::stub::{RequestHash, Stub};
-use driftline_text::{Intent, Renaming, Span, Version};
+use driftline_text::{Intent, Renumbering, Span, Version};
 use std::collections::BTreeSet;
 
 /// What a receipt or a stub says of the first try of a request.
@@ -49,7 +49,7 @@ impl Reports {
                 others.extend(self.first_try_by_receipt(env, documents, &stub).filter(|ids| !others.contains(ids)));
             }
             for other in others {
-                let name = stub.doc.find(documents).map(|doc| &**documents.name(doc));
+                let name = stub.doc.find(documents).map(|doc| &**documents.identity(doc));
                 self.losses.report(env, name, Lost::Doubled([other.0, stub.ids.0]));
             }
         }
@@ -61,7 +61,7 @@ impl Reports {
         let own = Some(self.receipts.ids()).filter(|own| !own.touches(resent.ids))?;
         let doc = resent.doc.find(documents)?;
         let mut receipts = self.receipts.of(&mut env.store, &own).into_iter().filter(|receipt| receipt.doc == doc);
-        receipts.find(|it| RequestHash::of_resent(documents.name(doc), &it.id) == resent.request).map(|it| it.ids)
+        receipts.find(|it| RequestHash::of_resent(documents.identity(doc), &it.id) == resent.request).map(|it| it.ids)
     }
 
     /// In the commit of an edit that reached `doc` by a name that is not its identity.
@@ -79,7 +79,7 @@ impl Reports {
         request: impl FnOnce() -> Option<RequestHash>,
     ) -> Option<FirstTry> {
         if let Some(Receipt { ids, revision, intent, .. }) = self.receipts.find(&mut env.store, doc, id) {
-            let is_in_doubt = self.losses.is_in_doubt(doc, documents.renames.current(ids));
+            let is_in_doubt = self.losses.is_in_doubt(doc, documents.renumberings.current(ids));
             return Some(if self.losses.is_lost(documents, doc, ids) {
                 FirstTry::Lost
             } else if is_in_doubt && !self.rivalled.is_made_anew(&mut env.store, ids) {
@@ -90,7 +90,7 @@ impl Reports {
         }
         // Otherwise the receipt has expired, and the stub has outlasted it by a little.
         self.may_lack_receipts(env).then_some(())?;
-        let mut stubs = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
+        let mut stubs = self.stubs.find(&mut env.store, documents.me()?, documents.identity(doc), id);
         let request = stubs.first().and_then(|_| request());
         stubs.retain(|stub| request.is_none_or(|request| request == stub.request));
         let presence = |ids| (is_kept(documents, Some(doc), ids), is_anywhere(documents, Some(doc), ids));
@@ -103,16 +103,16 @@ impl Reports {
     }
 
     /// These edits of its own have other ids from now on, and their old ones may be another edit's.
-    pub(super) fn rename_receipts(&mut self, env: &mut Env, documents: &Documents, renaming: &Renaming) {
-        let old = First(renaming.ids().clone());
+    pub(super) fn renumber_receipts(&mut self, env: &mut Env, documents: &Documents, renumbering: &Renumbering) {
+        let old = First(renumbering.ids().clone());
         let receipts = self.receipts.of(&mut env.store, &old);
         for doc in BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.doc)) {
             self.receipts.cancel(&mut env.store, doc, &old);
-            self.stubs.cancel(&mut env.store, documents.name(doc), &old);
+            self.stubs.cancel(&mut env.store, documents.identity(doc), &old);
         }
         for mut receipt in receipts {
-            receipt.ids = First(renaming.span(receipt.ids.0));
-            receipt.intent.iter_mut().for_each(|intent| intent.rename(renaming));
+            receipt.ids = First(renumbering.span(receipt.ids.0));
+            receipt.intent.iter_mut().for_each(|intent| intent.renumber(renumbering));
             self.receipts.file(&mut env.store, env.now, receipt);
         }
     }

@@ -46,8 +46,8 @@ impl Rivalled {
         let deletes = changes.iter().filter(|change| change.targets().next().is_some());
         let Some(basis) = deletes.clone().map(|change| change.basis).min() else { return };
         let plain = deletes.filter(|change| change.edits.iter().all(|edit| matches!(edit, Edit::Delete { .. })));
-        let plain = documents.renames.all_original(plain.map(Change::span).collect());
-        let deletes = Deletes { redos: Redo::of(documents.name(doc), changes), basis, plain };
+        let plain = documents.renumberings.all_first(plain.map(Change::span).collect());
+        let deletes = Deletes { redos: Redo::of(documents.identity(doc), changes), basis, plain };
         store.push(SLOT, &deletes);
         if self.taken_at > basis {
             self.fresh.extend(deletes.redos);

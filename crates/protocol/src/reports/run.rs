@@ -12,7 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use std::hash::BuildHasher;
 
 /// The document and the ids of each edit that was saved after it had been called "not saved".
-const RESENT: Slot = Kind::Lapse.slot(7);
+const RESENT: Slot = Kind::EarlierLives.slot(7);
 /// A client sends an edit again at once or never, so beyond this many the earlier ones are forgotten.
 const MOST_DENIALS: usize = 4096;
 

@@ -107,7 +107,7 @@ impl Reports {
         } else if self.absence.for_good.is_some() || self.log.is_settled(documents, report.ids) {
             return false;
         }
-        let ids = documents.renames.current(First(report.ids));
+        let ids = documents.renumberings.current(First(report.ids));
         let is_open = documents.catalog.find(&report.doc).is_some_and(|doc| self.cases.is_open(doc, First(report.ids)));
         is_open || !documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids)
     }
@@ -136,12 +136,12 @@ impl Reports {
         doubtful: &Version,
         is_lost: impl Fn(Span) -> bool,
     ) {
-        let first_ids = documents.renames.all_original(doubtful.clone());
+        let first_ids = documents.renumberings.all_first(doubtful.clone());
         let first_ids = first_ids.without(&self.rivalled.deletes(&mut env.store));
         for receipt in self.receipts.of(&mut env.store, &first_ids) {
-            let ids = documents.renames.current(receipt.ids);
+            let ids = documents.renumberings.current(receipt.ids);
             if receipt.doc == doc && doubtful.touches(ids) && is_lost(ids) {
-                self.losses.report_void(env, documents.name(doc), receipt);
+                self.losses.report_void(env, documents.identity(doc), receipt);
             }
         }
     }
@@ -152,7 +152,7 @@ impl Reports {
         self.aliases.expire(&mut env.store, self.receipts.running_seconds(env.now));
         self.run.expire(&mut env.store, &documents.progress.purged().cut);
         if documents.stranded.is_empty() && self.cases.docs().next().is_none() {
-            let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
+            let mut done = documents.renumberings.all_first(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());
             done.merge(self.losses.given_up());
             self.receipts.expire(&mut env.store, env.now, &done);

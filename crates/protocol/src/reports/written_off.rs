@@ -48,15 +48,16 @@ impl Reports {
             let mut ground = inserts.flat_map(|insert| [insert.anchor, insert.footing]).flatten();
             sound
                 .as_ref()
-                .is_none_or(|copy| ground.any(|id| is_gone(documents.renames.current(First(id.into())), copy)))
+                .is_none_or(|copy| ground.any(|id| is_gone(documents.renumberings.current(First(id.into())), copy)))
         };
         let store = &mut env.store;
         let readable = journal::changes(store, doc).into_iter().chain(stranded::changes(store, doc));
         let mut readable = FxHashMap::from_iter(readable.map(|change| (change.span(), change)));
-        let receipts = self.receipts.of(store, &documents.renames.all_original(doubtful.clone()));
+        let receipts = self.receipts.of(store, &documents.renumberings.all_first(doubtful.clone()));
         let saved = receipts.iter().filter(|it| it.doc == doc && may_have_moved(it));
         // One that has left no text may as well be lost, and has nothing that could have moved.
-        let kept = saved.map(|it| documents.renames.current(it.ids)).filter(|&ids| !base.stretches_of(ids).is_empty());
+        let kept =
+            saved.map(|it| documents.renumberings.current(it.ids)).filter(|&ids| !base.stretches_of(ids).is_empty());
         let changes = Vec::from_iter(kept.map(|ids| readable.remove(&ids).unwrap_or_else(|| as_it_reads(base, ids))));
         env.counts.add("kept by another's write-off", changes.len() as u64);
         self.note_put_back(store, documents, doc, changes);

@@ -1,7 +1,7 @@
 //! This peer as an author: sealing each edit, and publishing the seals of those that turn out to be late.
 
 use super::disputes;
-use super::kept::{Kept, UNCUT};
+use super::kept::{OwnWordings, UNCUT};
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::review::Reviews;
@@ -73,14 +73,14 @@ pub struct Author {
     pending: BTreeMap<DocId, Pending>,
     /// The seals of the document that is being typed in, and the revision of its companion.
     last_read: Option<((DocId, Option<Revision>), Published)>,
-    pub kept: Kept,
+    pub kept: OwnWordings,
 }
 
 impl Author {
     pub fn open(env: &mut Env) -> Author {
         let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
         let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
-        Author { pending, last_read: None, kept: Kept::open(&mut env.store) }
+        Author { pending, last_read: None, kept: OwnWordings::open(&mut env.store) }
     }
 
     pub fn deadline(&self) -> Time {
@@ -202,7 +202,7 @@ impl Author {
             }
 
             let newest = documents.progress.newest();
-            let is_cut = |ids: Span| newest.cut.covers(documents.renames.current(First(ids)));
+            let is_cut = |ids: Span| newest.cut.covers(documents.renumberings.current(First(ids)));
             let shown = &documents.shown(doc).cut;
             let is_prompt = |it: &Own| is_cut(it.seal.edit.into()) && (it.is_live() || shown.contains(it.seal.edit));
             let mut late = Vec::new();

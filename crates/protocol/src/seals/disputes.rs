@@ -57,7 +57,7 @@ pub fn carry_over(editor: &mut Editor, doc: DocId, remains: &Document, successor
     let published = Published::read(env, documents, doc);
     let is_shown = |seal: &&Seal| last_ids(remains).any(|last| last.stream == seal.edit.stream && last >= seal.edit);
     let seals = Vec::from_iter(published.0.iter().map(|(_, seal)| seal).filter(is_shown));
-    let old = Text { document: remains, renames: &documents.renames, index: None };
+    let old = Text { document: remains, renumberings: &documents.renumberings, index: None };
     let all =
         Vec::from_iter(conflicts::find(old, &seals).into_iter().map(|clash| (clash.sides(old, &seals), clash.extent)));
     let seen = documents.shown(successor).index;

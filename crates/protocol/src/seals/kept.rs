@@ -40,14 +40,14 @@ struct Summary {
 }
 
 #[derive(Default)]
-pub struct Kept {
+pub struct OwnWordings {
     docs: BTreeMap<DocId, Summary>,
     tidied_at: Index,
 }
 
-impl Kept {
-    pub fn open(store: &mut Store) -> Kept {
-        let mut kept = Kept::default();
+impl OwnWordings {
+    pub fn open(store: &mut Store) -> OwnWordings {
+        let mut kept = OwnWordings::default();
         for doc in store.numbers(Kind::Wordings).into_iter().map(DocId) {
             entries(store, doc).iter().for_each(|entry| kept.count(doc, entry));
         }
@@ -94,7 +94,7 @@ impl Kept {
         let now = env.wall;
         let age = |at: Wall| now.unix_seconds.saturating_sub(at.unix_seconds);
         let is_cut = |it: &Summary| {
-            it.uncut.is_some_and(|edit| newest.cut.covers(documents.renames.current(First(edit.into()))))
+            it.uncut.is_some_and(|edit| newest.cut.covers(documents.renumberings.current(First(edit.into()))))
         };
         let due = self.docs.iter().filter(|(_, it)| is_cut(it) || age(it.oldest) > KEPT_SECONDS + DAY_SECONDS);
         for (doc, is_cut) in Vec::from_iter(due.map(|(&doc, summary)| (doc, is_cut(summary)))) {

@@ -52,7 +52,7 @@ impl Published {
 }
 
 pub fn companion(documents: &Documents, doc: DocId) -> Option<DocId> {
-    documents.catalog.find(&seals_of(documents.name(doc)))
+    documents.catalog.find(&seals_of(documents.identity(doc)))
 }
 
 /// Deletes some lines and adds others, in one change if they fit.
@@ -61,7 +61,7 @@ pub fn rewrite(editor: &mut Editor, doc: DocId, remove: BTreeSet<Id>, add: &[Sea
         return Ok(());
     }
     let Editor { env, documents, recovery } = editor;
-    let companion = documents.intern(env, &documents.name(doc).of_seals());
+    let companion = documents.intern(env, &documents.identity(doc).of_seals());
     let lines = Vec::from_iter(add.iter().map(line::write));
     match hidden::rewrite(env, documents, recovery, companion, |line| remove.contains(&line.id), &lines) {
         Err(Rejection::TooLarge) if remove.len() + add.len() > 1 => {
@@ -92,8 +92,8 @@ pub fn look_at<T>(
     doc: DocId,
     look: impl FnOnce(Text) -> T,
 ) -> Result<T, Rejection> {
-    let renames = documents.renames.clone();
+    let renumberings = documents.renumberings.clone();
     documents::look_at(env, documents, doc, |document| {
-        look(Text { document, renames: &renames, index: Some(&LiveIndex::default()) })
+        look(Text { document, renumberings: &renumberings, index: Some(&LiveIndex::default()) })
     })
 }

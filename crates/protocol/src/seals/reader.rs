@@ -58,7 +58,7 @@ pub fn sealed_docs(documents: &Documents) -> Vec<DocId> {
         .map(|(doc, _)| doc)
         .chain(documents.stranded.docs())
         .chain(documents.previews.iter().map(|(doc, _)| doc));
-    let docs = companions.filter_map(|it| documents.catalog.find(sealed_by(documents.name(it))?));
+    let docs = companions.filter_map(|it| documents.catalog.find(sealed_by(documents.identity(it))?));
     BTreeSet::from_iter(docs.filter(|&doc| documents.catalog[doc].exists())).into_iter().collect()
 }
 
@@ -136,7 +136,7 @@ impl Reader {
 
     fn look(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> &[(Conflict, BTreeSet<Id>)] {
         if !self.is_current(documents, doc) {
-            let (published, identity) = (Published::read(env, documents, doc), documents.name(doc).clone());
+            let (published, identity) = (Published::read(env, documents, doc), documents.identity(doc).clone());
             let (lines, seals) = published.counting(documents, doc);
             let conflicts = match seals.is_empty() {
                 true => Vec::new(),

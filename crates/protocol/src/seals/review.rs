@@ -5,7 +5,7 @@
 //! seal of its own. Removing one leaves markers, so it waits for a moment at which people are editing anyway: a fleet that has
 //! come to rest stays so.
 
-use super::kept::Kept;
+use super::kept::OwnWordings;
 use super::published::{self, Editor, Published, look_at};
 use super::seal::Seal;
 use super::{answers, conflicts};
@@ -77,7 +77,7 @@ impl Reviews {
     }
 
     /// Does one review if any is due, since each may load a document.
-    pub fn advance(&mut self, editor: &mut Editor, kept: &mut Kept, is_fresh: impl Fn(DocId) -> bool) {
+    pub fn advance(&mut self, editor: &mut Editor, kept: &mut OwnWordings, is_fresh: impl Fn(DocId) -> bool) {
         let now = editor.env.now;
         if self.next > now {
             return;
@@ -103,7 +103,7 @@ impl Review {
     fn run(
         &mut self,
         editor: &mut Editor,
-        kept: &mut Kept,
+        kept: &mut OwnWordings,
         doc: DocId,
         published: &Published,
         is_fresh: bool,
@@ -118,8 +118,9 @@ impl Review {
 
         let cut = &documents.progress.newest().cut;
         let own = Vec::from_iter(published.0.iter().filter(|(_, seal)| is_own(seal)));
-        let in_cut =
-            own.iter().filter(|(_, seal)| is_fresh && cut.covers(documents.renames.current(First(seal.edit.into()))));
+        let in_cut = own
+            .iter()
+            .filter(|(_, seal)| is_fresh && cut.covers(documents.renumberings.current(First(seal.edit.into()))));
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
         let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
         let mut next = match self.cut.len() < own.len() || published.0.iter().any(is_awaited) {

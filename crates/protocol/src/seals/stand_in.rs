@@ -52,7 +52,7 @@ impl StandIn {
         let tips = catalog.iter().flat_map(|(doc, meta)| meta.journal.tips.iter().map(move |&tip| (doc, tip)));
         let tips = tips.filter(|&(_, tip)| is_shipmate(PeerId::author_of(tip.stream)) && !cut.contains(tip));
         let earlier = std::mem::take(&mut self.last_edits);
-        for (doc, tip) in Vec::from_iter(tips.filter(|&(doc, _)| !is_hidden(editor.documents.name(doc)))) {
+        for (doc, tip) in Vec::from_iter(tips.filter(|&(doc, _)| !is_hidden(editor.documents.identity(doc)))) {
             match earlier.get(&(doc, tip)) {
                 None => self.note(now),
                 Some(false) => seal_for_author(editor, doc, tip),

@@ -62,7 +62,7 @@ impl Seals {
             DocEvent::Base(doc, _) => (*doc, None),
             _ => return,
         };
-        let Some(doc) = sealed_by(documents.name(doc)).and_then(|identity| documents.catalog.find(identity)) else {
+        let Some(doc) = sealed_by(documents.identity(doc)).and_then(|identity| documents.catalog.find(identity)) else {
             self.stand_in.note(now);
             self.reviews.note_edit(now);
             return self.author.note(documents, doc, change);

@@ -6,7 +6,7 @@ use super::sealing::{Sealed, Sealing};
 use super::text::Text;
 use super::{answers, conflicts};
 use crate::change::Index;
-use crate::documents::Renames;
+use crate::documents::Renumberings;
 use crate::identity::PeerId;
 use driftline_text::{Document, Edit, Id, Span, Splice};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 #[derive(Clone)]
 struct Desk {
     document: Document,
-    renames: Renames,
+    renumberings: Renumberings,
     next: Id,
     edits: Vec<Edit>,
     pending: Vec<Seal>,
@@ -31,7 +31,7 @@ fn apart(text: &str) -> [Desk; 2] {
     }
     [1, 2].map(|peer| Desk {
         document: document.clone(),
-        renames: Renames::default(),
+        renumberings: Renumberings::default(),
         next: first(peer),
         edits: vec![],
         pending: vec![],
@@ -41,7 +41,7 @@ fn apart(text: &str) -> [Desk; 2] {
 
 impl Desk {
     fn text(&self) -> Text<'_> {
-        Text { document: &self.document, renames: &self.renames, index: None }
+        Text { document: &self.document, renumberings: &self.renumberings, index: None }
     }
 
     fn edit(&mut self, patches: &[(usize, usize, &str)]) {
@@ -59,7 +59,7 @@ impl Desk {
         let Sealed { new, continued, removed } = sealing.after(self.text(), ids, Index(0), &published, &[]);
         continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));
-        let text = Text { document: &self.document, renames: &self.renames, index: None };
+        let text = Text { document: &self.document, renumberings: &self.renumberings, index: None };
         self.pending.iter_mut().for_each(|seal| seal.allow_repetition(text));
         self.pending.extend(new);
     }

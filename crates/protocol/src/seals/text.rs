@@ -1,6 +1,6 @@
 //! All that a seal may know of a document: its live characters, by the ids that they were saved under.
 
-use crate::documents::Renames;
+use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
 use driftline_text::{Document, Id, Span};
@@ -17,7 +17,7 @@ const CHARACTERS_FOR_A_LOOKUP: usize = 200;
 #[derive(Clone, Copy)]
 pub struct Text<'a> {
     pub document: &'a Document,
-    pub renames: &'a Renames,
+    pub renumberings: &'a Renumberings,
     /// Of this document as it is now.
     pub index: Option<&'a LiveIndex>,
 }
@@ -50,7 +50,7 @@ impl Text<'_> {
 
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches(self, ids: Span) -> Vec<Range<usize>> {
-        let ids = self.renames.current(First(ids));
+        let ids = self.renumberings.current(First(ids));
         let Some(runs) = self.index.and_then(|index| index.runs(self.document)) else {
             return self.document.stretches_of(ids);
         };
@@ -70,7 +70,7 @@ impl Text<'_> {
     }
 
     pub fn ids(self, range: Range<usize>) -> Vec<Span> {
-        self.renames.original_runs(self.document.runs(range))
+        self.renumberings.first_runs(self.document.runs(range))
     }
 
     /// As much of `range` as there is.

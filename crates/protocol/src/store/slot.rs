@@ -41,8 +41,8 @@ pub enum Kind {
     Partial,
     /// What the fleet remembers of every author's receipts.
     Stubs,
-    /// Whether this disk may be an old one.
-    Lapse,
+    /// Whether this disk may be an old one, and what tells this life of its peer from another.
+    EarlierLives,
     /// A base that a neighbour has a part of.
     Kept,
     /// The cuts that a neighbour keeps too.
@@ -87,7 +87,7 @@ impl Kind {
                 | Kind::Cut
                 | Kind::Metadata
                 | Kind::Losses
-                | Kind::Lapse
+                | Kind::EarlierLives
         )
     }
 }

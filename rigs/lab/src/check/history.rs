@@ -18,7 +18,7 @@ pub enum Origin {
     Unanswered,
     Reissued {
         claim: Index,
-        /// Its first, unless it has been renamed.
+        /// Its first, unless it has been renumbered.
         stream: StreamId,
     },
 }

@@ -14,7 +14,7 @@ mod look;
 mod mirror;
 mod reach;
 mod record;
-mod renames;
+mod renumberings;
 mod replica;
 mod reports;
 mod survival;

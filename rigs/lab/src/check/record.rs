@@ -3,7 +3,7 @@
 use super::damage::{Aftermath, Damage};
 use super::history::{Entry, Origin};
 use super::reach::{Arrivals, Assurance};
-use super::renames::Renames;
+use super::renumberings::Renumberings;
 use super::reports::Return;
 use super::write_off::WriteOff;
 use super::{Audit, FleetRecord, seconds, show};
@@ -121,7 +121,7 @@ pub struct Record {
     pub(super) ever_spoilt: Version,
     /// The part of that from before it lost a disk or a commit, and with it any note of deletes that it was to finish.
     pub(super) forgotten_targets: Version,
-    pub renames: Renames,
+    pub renumberings: Renumberings,
     /// Whether it says that it is removed.
     pub is_removed: bool,
 }
@@ -167,7 +167,7 @@ impl Record {
             damage: Damage::default(),
             ever_spoilt: Version::default(),
             forgotten_targets: Version::default(),
-            renames: Renames::default(),
+            renumberings: Renumberings::default(),
             is_removed: false,
         }
     }
@@ -245,38 +245,39 @@ impl Record {
         match observation {
             Observation::Issued { doc, change, stranded, footings, .. } => {
                 let ids = change.span();
-                let first_ids = || footings.iter().flatten().map(|&id| self.renames.first_id(id));
+                let first_ids = || footings.iter().flatten().map(|&id| self.renumberings.first_id(id));
                 if !footings.is_empty() && !first_ids().eq(self.footings_of(ids).iter().copied()) {
                     self.footings.insert(ids.start, first_ids().collect());
                 }
                 self.born_stranded.extend(stranded.then_some(ids));
                 self.lacked.extend(self.is_removed.then_some(ids));
-                let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, self.renames.under_first_ids(change)));
+                let twin =
+                    self.unclaimed.insert(ids.start, (doc.clone(), at, self.renumberings.under_first_ids(change)));
                 if twin.is_some() || self.saved.touches(ids) {
                     self.fail(at, format!("used the ids {} twice", show(ids)));
                 }
             }
             Observation::Reissued { doc, change, claim } => {
                 let origin = Origin::Reissued { claim: *claim, stream: change.span().start.stream };
-                self.write(doc, at, origin, &self.renames.under_first_ids(change));
+                self.write(doc, at, origin, &self.renumberings.under_first_ids(change));
             }
-            Observation::Renamed(renaming) => {
-                self.renames.note(renaming);
+            Observation::Renumbered(renumbering) => {
+                self.renumberings.note(renumbering);
                 self.arrivals.look_again();
             }
             Observation::Acknowledged { checkpoint, cut } => {
-                fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
+                fleet_record.cut(*checkpoint, &self.renumberings.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
             }
             Observation::WrittenOff { checkpoint, cut, docs } => {
                 let mut docs = BTreeMap::from_iter(docs.iter().cloned());
-                docs.values_mut().for_each(|kept| kept.ids = self.renames.first_ids(&kept.ids).into_owned());
-                let cut = Arc::new(self.renames.first_ids(cut).into_owned());
+                docs.values_mut().for_each(|kept| kept.ids = self.renumberings.first_ids(&kept.ids).into_owned());
+                let cut = Arc::new(self.renumberings.first_ids(cut).into_owned());
                 self.has_written_off = true;
                 fleet_record.write_off(*checkpoint, WriteOff { cut, docs });
             }
             Observation::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
-                fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
+                fleet_record.cut(*checkpoint, &self.renumberings.first_ids(cut));
                 self.allow_discarding(fleet_record, at, *checkpoint, *epoch);
             }
             Observation::Discarded { doc, checkpoint } => {
@@ -313,7 +314,7 @@ impl Record {
 
     /// It has these ids on disk, or had them before it withdrew them. From now on it may not lose them.
     pub fn entrust(&mut self, ids: &Version) {
-        let ids = self.renames.first_ids(ids);
+        let ids = self.renumberings.first_ids(ids);
         if !self.entrusted.includes(&ids) {
             self.entrusted.merge(&ids);
             self.arrivals.look_again();
@@ -324,7 +325,7 @@ impl Record {
     /// and it owes reports of its own among them again.
     pub fn withdrew(&mut self, ids: &Version) {
         self.entrust(ids);
-        let undone = self.damage.spoilt.intersection(&self.renames.first_ids(ids));
+        let undone = self.damage.spoilt.intersection(&self.renumberings.first_ids(ids));
         self.damage.spoilt = self.damage.spoilt.without(&undone);
         if !self.lost_a_disk {
             self.remembered.merge(&undone.intersection(&self.saved));
@@ -335,11 +336,11 @@ impl Record {
     /// report of a loss will have at least the number `next_loss`.
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
         self.damage.is_any = true;
-        self.damage.blows.push((self.renames.first_ids(spoilt).into_owned(), next_loss));
+        self.damage.blows.push((self.renumberings.first_ids(spoilt).into_owned(), next_loss));
         // What an earlier blow had spoilt may have come back since, and must then be handed back like the rest.
-        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(nameless));
-        self.damage.spoilt.merge(&self.renames.first_ids(spoilt));
-        self.damage.nameless.merge(&self.renames.first_ids(nameless));
+        self.damage.spoilt = self.damage.spoilt.without(&self.renumberings.first_ids(nameless));
+        self.damage.spoilt.merge(&self.renumberings.first_ids(spoilt));
+        self.damage.nameless.merge(&self.renumberings.first_ids(nameless));
         let excused = self.damage.excused();
         self.ever_spoilt.merge(&excused);
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
@@ -379,7 +380,7 @@ impl Record {
 
     /// Damage has taken what the reports of these changes were to be made from.
     pub fn may_lack_reports_of(&mut self, ids: &Version) {
-        let ids = self.renames.first_ids(ids).into_owned();
+        let ids = self.renumberings.first_ids(ids).into_owned();
         self.damage.unreportable.merge(&ids.intersection(&self.saved));
         self.withdrawn = self.withdrawn.without(&ids);
     }
@@ -438,7 +439,7 @@ impl Record {
 
     /// It holds these ids now. Those that are new, and any that it has withdrawn meanwhile, came no earlier than `since`.
     pub fn arrived(&mut self, since: Time, ids: &Version) {
-        self.arrivals.note(since, &self.renames.first_ids(ids));
+        self.arrivals.note(since, &self.renumberings.first_ids(ids));
         self.arrivals.note(since, &self.entrusted);
     }
 
@@ -484,7 +485,7 @@ impl Record {
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.
     pub fn readmitted(&mut self, cut: &Version, elsewhere: &Version) {
-        let cut = &*self.renames.first_ids(cut);
+        let cut = &*self.renumberings.first_ids(cut);
         self.lacked.merge(&self.saved.without(elsewhere));
         let edits = self.returns.iter().fold(self.remembered.without(cut), |edits, back| edits.without(&back.edits));
         self.returns.push(Return { edits, cut: cut.clone() });

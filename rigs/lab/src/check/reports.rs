@@ -75,7 +75,7 @@ impl Case<'_> {
         let forgets = self.evidence.records[peer].lost_a_disk || self.evidence.records[peer].damage.is_any;
         let strangers = self.history.originals.iter().filter(|original| forgets || original.author != Some(peer));
         let record = &self.evidence.records[peer];
-        let stable = record.renames.first_ids(&record.passed_by);
+        let stable = record.renumberings.first_ids(&record.passed_by);
         let purged = self.history.originals.iter().filter(|original| stable.covers(original.ids));
         // Text also goes with its revoked author or with a write-off, and can be missing for a time after damage.
         let is_spoilt = |ids| self.evidence.records.iter().any(|it| it.ever_spoilt.covers(ids));
@@ -105,7 +105,7 @@ impl Case<'_> {
         let record = &self.evidence.records[peer];
         let first_return = record.returns.iter().position(|back| back.edits.covers(original.ids));
         let lacking = self.cuts.partition_point(|(_, cut)| !cut.covers(original.ids));
-        // Damage has edits reported that were delivered like any other, and renames some.
+        // Damage has edits reported that were delivered like any other, and renumbers some.
         let is_known = lacking < self.cuts.len() && !record.damage.is_any;
         let in_cut = self.cuts[..lacking]
             .last()

@@ -3,7 +3,7 @@
 use super::fleet_record::Agreed;
 use super::history::{Entry, History};
 use super::{Evidence, Record, show};
-use driftline_protocol::api::{Kept, Lost, State};
+use driftline_protocol::api::{Lost, Retained, State};
 use driftline_protocol::change::Index;
 use driftline_text::{Edit, Version};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// What the peer that stood for a write-off's checkpoint had.
 pub struct WriteOff {
     pub cut: Arc<Version>,
-    pub docs: BTreeMap<Arc<str>, Kept>,
+    pub docs: BTreeMap<Arc<str>, Retained>,
 }
 
 /// The ids that do nothing in `doc` as of this place in the ledger. Those of other documents are among them.

@@ -195,7 +195,7 @@ impl Fleet {
                     changed.insert(doc);
                     let gone = |inspector: &mut Inspector| {
                         let is_interim = inspector.is_preview(doc) || inspector.health().damaged.contains(doc);
-                        // Change by change, since the claim that killed a run of them may have renamed only some.
+                        // Change by change, since the claim that killed a run of them may have renumbered only some.
                         let changes = self.changes.get(doc).into_iter().flatten().copied();
                         let changes =
                             Version::from_iter(changes.filter(|&it| ids.covers(it) && inspector.shows(doc, it)));
@@ -216,7 +216,7 @@ impl Fleet {
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Observation::Loosened { doc } => _ = self.loosened.insert((peer, doc.clone())),
                 Observation::Looked { .. }
-                | Observation::Renamed(_)
+                | Observation::Renumbered(_)
                 | Observation::WrittenOff { .. }
                 | Observation::MayDiscard { .. } => {}
             }

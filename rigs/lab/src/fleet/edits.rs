@@ -34,23 +34,23 @@ fn targets(change: &Change) -> Version {
 impl Fleet {
     pub(super) fn note_edits(&mut self, peer: usize, outputs: &[Output]) {
         let host = &mut self.machines[peer].host;
-        let (late, renames) = (std::mem::take(&mut host.late_outputs), &host.record.renames);
+        let (late, renumberings) = (std::mem::take(&mut host.late_outputs), &host.record.renumberings);
         for output in late.iter().chain(outputs) {
             match output {
                 Output::Observation(Observation::Issued { doc, change, footings, .. }) => {
-                    let change = renames.under_first_ids(change);
+                    let change = renumberings.under_first_ids(change);
                     let anchored = change.edits.iter().filter_map(|edit| match *edit {
                         Edit::Insert { id, anchor, .. } => Some((id, anchor)),
                         Edit::Delete { .. } => None,
                     });
-                    let footings = footings.iter().map(|footing| footing.map(|id| renames.first_id(id)));
+                    let footings = footings.iter().map(|footing| footing.map(|id| renumberings.first_id(id)));
                     let inserts = anchored.zip(footings).map(|((id, anchor), footing)| Insert { id, anchor, footing });
                     let (ids, targets) = (change.span(), [(Index(0), targets(&change))].into());
                     let made = Made { author: peer, ids, inserts: inserts.collect(), targets };
                     self.edits.0.entry(doc.clone()).or_default().insert(ids.start, made);
                 }
                 Output::Observation(Observation::Reissued { doc, change, claim }) => {
-                    let change = renames.under_first_ids(change);
+                    let change = renumberings.under_first_ids(change);
                     if let Some(made) = self.edits.0.get_mut(doc).and_then(|all| all.get_mut(&change.span().start)) {
                         made.targets.insert(*claim, targets(&change));
                     }
@@ -68,7 +68,7 @@ impl Fleet {
             let Some(cut) = self.setup.fleet_record.cut_of(*settled) else { continue };
             let later = machine.host.inspect(|it| Some(Order::of(it.peek_ids(doc).ok()?))).flatten();
             let Some((earlier, later)) = machine.orders.last_shown(doc).zip(later) else { continue };
-            let made = &self.edits.0[doc][&machine.host.record.renames.first_id(change.span().start)];
+            let made = &self.edits.0[doc][&machine.host.record.renumberings.first_id(change.span().start)];
             let ground = later.ids().intersection(&cut);
             let is_all_that_happened = earlier.ids().intersection(&cut).without(&made.targets[&Index(0)]) == ground
                 && earlier.turned_pairs(&later).is_empty();

@@ -100,7 +100,8 @@ impl Fleet {
                 Vec::from_iter(ledger.write_offs_after(Index(0)).map(|it| (it.index, it.ids.clone()))),
             ))
         });
-        let ((notices, read, write_offs), renames) = (seen.flatten().unwrap_or_default(), &host.record.renames);
+        let ((notices, read, write_offs), renumberings) =
+            (seen.flatten().unwrap_or_default(), &host.record.renumberings);
         let of_look = |output: &Output| {
             let Output::Observation(Observation::Looked { doc: name, holds, text, level, purged, notice, is_last }) =
                 output
@@ -108,8 +109,10 @@ impl Fleet {
                 return None;
             };
             let (all, fleet_record) = (self.edits.0.get(doc).filter(|_| **name == *doc)?, &self.setup.fleet_record);
-            let (held, stable) =
-                (renames.first_ids(holds).without(&fleet_record.void(doc, *level)), renames.first_ids(purged));
+            let (held, stable) = (
+                renumberings.first_ids(holds).without(&fleet_record.void(doc, *level)),
+                renumberings.first_ids(purged),
+            );
             let (mut by_others, mut purged, mut by_own) = (Vec::new(), Vec::new(), Vec::new());
             for made in all.values() {
                 let (_, targets) = made.targets.range(..=read).next_back()?;
@@ -118,7 +121,7 @@ impl Fleet {
                     purged.extend(targets.spans().filter(|_| stable.covers(made.ids)));
                 }
                 let is_in_doubt =
-                    write_offs.iter().any(|(at, ids)| at <= level && renames.first_ids(ids).covers(made.ids));
+                    write_offs.iter().any(|(at, ids)| at <= level && renumberings.first_ids(ids).covers(made.ids));
                 if made.author == peer && (stable.covers(made.ids) || is_in_doubt) && has_receipt(made.ids) {
                     by_own.extend(made.targets[&Index(0)].spans());
                 }

@@ -66,8 +66,8 @@ fn tell(output: &Output) -> Option<String> {
         Output::Observation(Observation::Discarded { doc, checkpoint }) => {
             format!("discards {} in {doc}", checkpoint.0)
         }
-        Output::Observation(Observation::Renamed(renaming)) => {
-            format!("reads that {} are now {}", ids(renaming.ids()), ids(renaming.inverse().ids()))
+        Output::Observation(Observation::Renumbered(renumbering)) => {
+            format!("reads that {} are now {}", ids(renumbering.ids()), ids(renumbering.inverse().ids()))
         }
         Output::Observation(Observation::WrittenOff { checkpoint, docs, .. }) => {
             let kept =

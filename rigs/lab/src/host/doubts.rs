@@ -27,7 +27,7 @@ impl Host {
         for output in &self.outputs {
             match output {
                 Output::Observation(
-                    issued @ (Observation::Issued { .. } | Observation::Renamed(_) | Observation::Loosened { .. }),
+                    issued @ (Observation::Issued { .. } | Observation::Renumbered(_) | Observation::Loosened { .. }),
                 ) => {
                     self.record.observe(&self.setup.fleet_record, now, issued);
                     listener.output(now, output, &mut self.record);

@@ -146,6 +146,6 @@ impl Host {
                 removals: inspector.ledger().map(|ledger| removals(ledger, &setup)).unwrap_or_default(),
             }
         })?;
-        Some(LastLook { have: self.record.renames.first_ids(&look.have).into_owned(), ..look })
+        Some(LastLook { have: self.record.renumberings.first_ids(&look.have).into_owned(), ..look })
     }
 }

@@ -379,7 +379,7 @@ fn a_peer_that_turns_up_with_a_document_that_was_given_up_agrees_and_keeps_its_t
 }
 
 #[test]
-fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_its_first_ids() {
+fn a_retired_peer_that_has_forgotten_a_renumbering_reports_each_edit_once_and_by_its_first_ids() {
     for seconds in 0..12 {
         let mut fleet = at_sea("Day 1.\n");
         fleet.append(SHIP, "Man overboard.\n");
@@ -393,9 +393,9 @@ fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_it
         come_home(&mut fleet, SHIP);
         restart(&mut fleet, SHIP);
         come_home(&mut fleet, MATE);
-        assert!(fleet.counts().contains_key("stranded changes renamed"));
+        assert!(fleet.counts().contains_key("stranded changes renumbered"));
 
-        // In some of these runs its ledger goes back to before the renaming, and a later commit has the new ids.
+        // In some of these runs its ledger goes back to before the renumbering, and a later commit has the new ids.
         fleet.run_for(Duration::from_secs(seconds));
         fleet.damage(SHIP, Harm::FlipBit, &[Region::Log]);
         come_home(&mut fleet, SHIP);

@@ -554,7 +554,7 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
     (0..3).for_each(|voter| fleet.cut(ship, voter));
     fleet.start(mate);
     fleet.settle();
-    assert!(fleet.counts().contains_key("stranded changes renamed") && fleet.text(mate) == "Log. Day 1.");
+    assert!(fleet.counts().contains_key("stranded changes renumbered") && fleet.text(mate) == "Log. Day 1.");
 
     fleet.isolate(&[mate]);
     fleet.agree(base, Order::Retire(vec![ship]));

@@ -93,10 +93,10 @@ fn an_old_disk_finds_that_an_edit_which_needed_no_claim_went_along_with_its_anch
     fleet.assert_promises_kept();
 }
 
-/// The ship loses the middle one of three edits, so its claim renames the last. The mate then withdraws all three, the
+/// The ship loses the middle one of three edits, so its claim renumbers the last. The mate then withdraws all three, the
 /// first because it stands just before the last. The checker once took that for text that had left the mate's screen.
 #[test]
-fn no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renamed() {
+fn no_text_leaves_a_peer_that_withdraws_a_run_of_edits_of_which_some_are_renumbered() {
     let mut fleet = at_sea("Day 1.");
     for words in [" Ice.", " Man overboard.", " Fog."] {
         fleet.append(SHIP, words);

@@ -82,7 +82,7 @@ impl Runs {
 
 /// Counts the changes to one side's news.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Edition {
+struct NewsCount {
     /// Changes that routing or the choice of parents depends on.
     pressing: u64,
     other: u64,
@@ -91,7 +91,7 @@ struct Edition {
 /// What one neighbour has been told, and when.
 #[derive(Default)]
 pub struct NewsSent {
-    told: Option<Edition>,
+    told: Option<NewsCount>,
     told_at: Time,
     /// Runs ahead of the clock by one idle gap for each piece of news.
     spent_until: Time,
@@ -158,8 +158,8 @@ pub struct Branch {
     contact: PeerSet,
     contact_runs: Runs,
     spans_sites: bool,
-    upward: Edition,
-    downward: Edition,
+    upward: NewsCount,
+    downward: NewsCount,
     minority_since: Option<Time>,
     lost_contact_at: Time,
     returned_at: Time,
@@ -177,8 +177,8 @@ impl Branch {
             contact: PeerSet::default(),
             contact_runs: Runs::default(),
             spans_sites: false,
-            upward: Edition::default(),
-            downward: Edition::default(),
+            upward: NewsCount::default(),
+            downward: NewsCount::default(),
             minority_since: Some(now),
             lost_contact_at: now,
             returned_at: now,
@@ -303,12 +303,12 @@ impl Branch {
 
     /// When a neighbour should next be told.
     pub fn news_at(&self, news_sent: &NewsSent, listener: Listener) -> Time {
-        let edition = if listener.is_parent { self.upward } else { self.downward };
+        let news_count = if listener.is_parent { self.upward } else { self.downward };
         match news_sent.told {
-            Some(told) if told == edition => Time::NEVER,
+            Some(told) if told == news_count => Time::NEVER,
             None => Time::default(),
             Some(_) if listener.is_local => Time::default(),
-            Some(told) if told.pressing != edition.pressing => news_sent.told_at + BUSY_NEWS_GAP / 4,
+            Some(told) if told.pressing != news_count.pressing => news_sent.told_at + BUSY_NEWS_GAP / 4,
             Some(_) if listener.is_busy => news_sent.told_at + BUSY_NEWS_GAP,
             Some(_) => {
                 let burst_micros = (IDLE_NEWS_GAP * IDLE_NEWS_BURST).as_micros() as u64;

@@ -46,7 +46,7 @@ enum State {
 
 /// What the passing of time has changed.
 #[derive(PartialEq, Eq)]
-pub enum Lapse {
+pub enum Lateness {
     Nothing,
     Overdue,
     Stalled,
@@ -212,7 +212,7 @@ impl Liveness {
         })
     }
 
-    pub fn advance(&mut self, now: Time, rtt: &Rtt) -> Lapse {
+    pub fn advance(&mut self, now: Time, rtt: &Rtt) -> Lateness {
         if now >= self.quiet_at() {
             self.is_hushed = self.dials && self.mean_gap_micros < STREAMING_GAP_MICROS;
             self.probe_at = now;
@@ -220,18 +220,18 @@ impl Liveness {
         match self.state {
             _ if now >= self.gives_up_at() => {
                 (self.state, self.probe_at) = (State::Stalled { since: now }, now);
-                Lapse::Stalled
+                Lateness::Stalled
             }
             State::Alive if now >= self.overdue_at + self.lag => {
                 self.state = State::Overdue { stalls_at: now + self.patience(now, rtt) };
                 self.probe_at = now;
-                Lapse::Overdue
+                Lateness::Overdue
             }
             State::Overdue { stalls_at } if now >= stalls_at => {
                 self.state = State::Stalled { since: now };
-                Lapse::Stalled
+                Lateness::Stalled
             }
-            _ => Lapse::Nothing,
+            _ => Lateness::Nothing,
         }
     }
 
@@ -275,7 +275,7 @@ mod tests {
         let mut liveness = Liveness::new(now, true, false);
         liveness.allow_for(Duration::from_secs(128));
         liveness.expect(now, now + rtt.longest());
-        while liveness.advance(now, &rtt) != Lapse::Stalled {
+        while liveness.advance(now, &rtt) != Lateness::Stalled {
             now = liveness.deadline();
         }
         assert!(now - Time::default() <= LONGEST_WAIT);

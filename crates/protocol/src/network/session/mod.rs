@@ -32,7 +32,7 @@ use crate::time::Time;
 use congestion::Congestion;
 use credit::Credit;
 use inbox::{ACK_EVERY_BYTES, Inbox};
-use liveness::{Lapse, Liveness};
+use liveness::{Lateness, Liveness};
 use mtu::Mtu;
 use outbox::{Feedback, Outbox};
 use parity::{Guard, even_share};
@@ -367,11 +367,11 @@ impl Session {
 
     pub fn advance(&mut self, now: Time, counts: &mut Counts) {
         match self.liveness.advance(now, &self.rtt) {
-            Lapse::Nothing => {}
+            Lateness::Nothing => {}
             // If the last packet was lost, no later one will show the gap. So the first probe repeats it.
-            Lapse::Overdue if self.outbox.flight_bytes() <= TAIL_BYTES => self.outbox.presume_lost(TAIL_BYTES),
-            Lapse::Overdue => {}
-            Lapse::Stalled => counts.bump("link stalled"),
+            Lateness::Overdue if self.outbox.flight_bytes() <= TAIL_BYTES => self.outbox.presume_lost(TAIL_BYTES),
+            Lateness::Overdue => {}
+            Lateness::Stalled => counts.bump("link stalled"),
         }
     }
 

@@ -17,7 +17,7 @@ const ROUNDS: u32 = 9;
 
 /// It counts rounds rather than time, in which the process may have stood still.
 #[derive(Default)]
-pub(super) struct Vigil {
+pub(super) struct QuorumProbe {
     rounds: u32,
     round_ends: Time,
     had_quorum: bool,
@@ -26,7 +26,7 @@ pub(super) struct Vigil {
     answered_rounds: u32,
 }
 
-impl Vigil {
+impl QuorumProbe {
     pub fn begin_again(&mut self) {
         (self.rounds, self.answered_rounds, self.heard) = (0, 0, PeerSet::default());
     }

@@ -31,7 +31,7 @@ enum Company {
 }
 
 #[derive(Default)]
-pub(super) struct Currency {
+pub(super) struct Readiness {
     /// At some time since the start.
     was_confirmed: bool,
     /// It has not slept since, so it can confirm others.
@@ -59,7 +59,7 @@ pub(super) struct Situation<'a> {
     pub is_sated: bool,
 }
 
-impl Currency {
+impl Readiness {
     pub fn note_sleep(&mut self) {
         self.vouches = false;
     }
@@ -160,7 +160,7 @@ impl Situation<'_> {
 
     fn has_come(&self, freshness: &Freshness, doc: Option<DocId>) -> bool {
         let Some(doc) = doc else { return freshness.behind() == 0 };
-        let is_other = |name: &String| **name != **self.replica.documents.name(doc);
+        let is_other = |name: &String| **name != **self.replica.documents.identity(doc);
         freshness.is_fresh(doc) || freshness.stuck_on().is_some_and(|names| names.iter().all(is_other))
     }
 

@@ -1,17 +1,17 @@
 //! The checker knows each edit by its first ids. One that has moved to another stream is only another version of it.
 
 use driftline_protocol::change::Change;
-use driftline_text::{Id, Renaming, Version};
+use driftline_text::{Id, Renumbering, Version};
 use std::borrow::Cow;
 
-/// What undoes each renaming that one peer has read, oldest first.
+/// What undoes each renumbering that one peer has read, oldest first.
 #[derive(Default)]
-pub struct Renames(Vec<Renaming>);
+pub struct Renumberings(Vec<Renumbering>);
 
-impl Renames {
+impl Renumberings {
     /// A peer reads them all again at each start.
-    pub fn note(&mut self, renaming: &Renaming) {
-        let inverse = renaming.inverse();
+    pub fn note(&mut self, renumbering: &Renumbering) {
+        let inverse = renumbering.inverse();
         if !self.0.contains(&inverse) {
             self.0.push(inverse);
         }

@@ -11,16 +11,16 @@ use std::mem;
 
 /// Moves `ids` from their streams to others. An edit must lie wholly inside `ids`, or wholly outside.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Renaming {
+pub struct Renumbering {
     ids: Version,
     /// The bits that differ between each old stream and its new one.
     flipped: u64,
 }
 
-impl Renaming {
+impl Renumbering {
     /// Each of `ids` moves to the stream that differs from its own in the `flipped` bits.
-    pub fn new(ids: Version, flipped: u64) -> Renaming {
-        Renaming { ids, flipped }
+    pub fn new(ids: Version, flipped: u64) -> Renumbering {
+        Renumbering { ids, flipped }
     }
 
     /// The ids as they were.
@@ -28,9 +28,9 @@ impl Renaming {
         &self.ids
     }
 
-    /// The renaming that undoes this one.
-    pub fn inverse(&self) -> Renaming {
-        Renaming { ids: self.version(&self.ids), flipped: self.flipped }
+    /// The renumbering that undoes this one.
+    pub fn inverse(&self) -> Renumbering {
+        Renumbering { ids: self.version(&self.ids), flipped: self.flipped }
     }
 
     /// What an id is called afterwards.
@@ -45,17 +45,17 @@ impl Renaming {
 
     /// What a set of ids is called afterwards.
     pub fn version(&self, version: &Version) -> Version {
-        let mut renamed = version.without(&self.ids);
-        renamed.extend(version.intersection(&self.ids).spans().map(|span| self.span(span)));
-        renamed
+        let mut renumbered = version.without(&self.ids);
+        renumbered.extend(version.intersection(&self.ids).spans().map(|span| self.span(span)));
+        renumbered
     }
 
-    /// Whether the edit is renamed, or names something that is.
+    /// Whether the edit is renumbered, or names something that is.
     pub fn touches(&self, edit: &Edit) -> bool {
         self.ids.contains(edit.id()) || edit.names().any(|named| self.ids.touches(named))
     }
 
-    /// Renames an edit's own ids, and those that it names.
+    /// Renumbers an edit's own ids, and those that it names.
     pub fn edit(&self, edit: &mut Edit) {
         match edit {
             Edit::Insert { id, anchor, .. } => (*id, *anchor) = (self.id(*id), anchor.map(|anchor| self.id(anchor))),

@@ -120,9 +120,10 @@ impl OldCopiesSent {
             let must_wait = |sketch: &Sketch| {
                 cx.now < sketch.at + SEALS_PAUSE
                     && cx.docs.stranded[doc].changes > MANY_SEAL_CHANGES
-                    && sealed_by(cx.docs.name(doc)).is_some()
+                    && sealed_by(cx.docs.identity(doc)).is_some()
             };
-            let is_known = self.sketches.get(&doc).is_some_and(|sketch| sketch.still_holds(&cx.docs, doc) || must_wait(sketch));
+            let is_known =
+                self.sketches.get(&doc).is_some_and(|sketch| sketch.still_holds(&cx.docs, doc) || must_wait(sketch));
             cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_known
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));

@@ -5,11 +5,12 @@
 //! every peer converts its own copy of what the fleet has agreed on.
 
 mod from_16;
+mod from_17;
 
 use crate::store::{Disk, DiskError, FORMAT, OLDEST_FORMAT, OldStore, Store};
 
 /// The steps from each format to the next, oldest first.
-const CONVERSIONS: [&[fn(&mut OldStore)]; (FORMAT - OLDEST_FORMAT) as usize] = [from_16::STEPS];
+const CONVERSIONS: [&[fn(&mut OldStore)]; (FORMAT - OLDEST_FORMAT) as usize] = [from_16::STEPS, from_17::STEPS];
 
 /// Opens a store of any released format, as one of today's. The disk is converted by the first commit.
 pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {

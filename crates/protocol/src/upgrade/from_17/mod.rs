@@ -1,0 +1,8 @@
+//! From format 17 to 18. Each step has a file, with private copies of the types as format 17 stored them.
+
+use crate::store::OldStore;
+
+/// In the order in which they run.
+#[rustfmt::skip]
+pub const STEPS: &[fn(&mut OldStore)] = &[
+];

@@ -52,9 +52,9 @@ async fn another_format_is_named_and_left_alone() {
     let format = ada.folder.data().join("format");
     let ours = fs::read(&format).unwrap();
     fs::write(&format, "99 08d787f1\n").unwrap();
-    ada.refuses("run", "has format 99, and this build reads format 8");
+    ada.refuses("run", &format!("has format 99, and this build reads format {}", driftline_node::disk::FORMAT));
     fs::write(&format, "1 1\n").unwrap();
-    ada.refuses("run", "has format 1, and this build reads format 8");
+    ada.refuses("run", &format!("has format 1, and this build reads format {}", driftline_node::disk::FORMAT));
     fs::write(&format, ours).unwrap();
     ada.start().await;
     // With that file written anew the disk is a copy, and reads wait for bo.

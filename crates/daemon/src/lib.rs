@@ -13,5 +13,6 @@ mod demo;
 #[doc(hidden)]
 pub mod http;
 pub mod local;
+mod platform;
 
 pub use client::Client;

@@ -9,6 +9,7 @@ use crate::shared::{Behind, Model, Port, Ports, Shared, Strain, TRUNK};
 use crate::trunk::Trunk;
 use mio::net::UdpSocket;
 use mio::{Interest, Poll, Registry, Token, Waker};
+use socket2::SockRef;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -67,8 +68,8 @@ impl Emulator {
     /// Joins this emulator, at `hosts[own]`, to those of the others. All have the same fabric, and no site is split.
     pub fn open_trunk(&self, hosts: Vec<SocketAddr>, own: usize) -> io::Result<()> {
         let mut socket = UdpSocket::bind(hosts[own])?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, FRONT_BUFFER_BYTES)?;
-        rustix::net::sockopt::set_socket_send_buffer_size(&socket, FRONT_BUFFER_BYTES)?;
+        SockRef::from(&socket).set_recv_buffer_size(FRONT_BUFFER_BYTES)?;
+        SockRef::from(&socket).set_send_buffer_size(FRONT_BUFFER_BYTES)?;
         let mut ports = self.ports();
         self.workers[0].registry.register(&mut socket, Token(TRUNK), Interest::READABLE)?;
         ports.trunk = Some(Trunk { socket, hosts });
@@ -77,7 +78,7 @@ impl Emulator {
 
     fn open_front(&self, peer: usize, behind: Behind) -> io::Result<SocketAddr> {
         let mut front = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&front, FRONT_BUFFER_BYTES)?;
+        SockRef::from(&front).set_recv_buffer_size(FRONT_BUFFER_BYTES)?;
         let address = front.local_addr()?;
         // One thread has all the packets for a site, so that it can queue them in order.
         let worker = &self.workers[self.fabric(|fabric| fabric.site_of(peer)) % self.workers.len()];

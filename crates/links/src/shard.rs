@@ -4,6 +4,7 @@ use crate::fabric::{Hop, MAX_PAYLOAD_BYTES};
 use crate::shared::{Behind, Ports, Shared, TRUNK};
 use crate::trunk::{self, LABEL_BYTES, Label};
 use mio::{Events, Poll, Token};
+#[cfg(unix)]
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
@@ -39,6 +40,7 @@ impl Shard {
 
     pub fn run(mut self) {
         // Where that is allowed, the links go ahead of the processes that they serve. On Linux it affects only this thread.
+        #[cfg(unix)]
         let _ = rustix::process::setpriority_process(None, -10);
         let shared = self.shared.clone();
         let mut events = Events::with_capacity(256);
@@ -57,17 +59,21 @@ impl Shard {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        if self.readable.is_empty() {
-            // The poller's own timeout is whole milliseconds, which is more than a packet takes inside a site.
-            let due = self.held.first_key_value().map(|(&(due, _), _)| due);
-            let wait = due.map(|due| self.shared.real(due.saturating_sub(self.shared.now())));
-            let wait = wait.and_then(|wait| Timespec::try_from(wait).ok());
-            let poller = PollFd::new(self.poll.registry(), PollFlags::IN);
-            if rustix::event::poll(&mut [poller], wait.as_ref()) == Ok(0) {
+        let due = self.held.first_key_value().map(|(&(due, _), _)| due);
+        let until_due = || due.map(|due| self.shared.real(due.saturating_sub(self.shared.now())));
+        let wait = if self.readable.is_empty() { until_due() } else { Some(Duration::ZERO) };
+        // The poller's own timeout is whole milliseconds, which is more than a packet takes inside a site.
+        #[cfg(unix)]
+        let wait = {
+            let (poller, wait) = (PollFd::new(self.poll.registry(), PollFlags::IN), wait.map(Timespec::try_from));
+            if self.readable.is_empty()
+                && rustix::event::poll(&mut [poller], wait.and_then(Result::ok).as_ref()) == Ok(0)
+            {
                 return;
             }
-        }
-        if self.poll.poll(events, Some(Duration::ZERO)).is_ok() {
+            Some(Duration::ZERO)
+        };
+        if self.poll.poll(events, wait).is_ok() {
             for Token(peer) in events.iter().map(|event| event.token()) {
                 if !self.readable.contains(&peer) {
                     self.readable.push_back(peer);

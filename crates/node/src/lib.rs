@@ -28,6 +28,7 @@ pub mod ids;
 pub mod live;
 mod node;
 pub mod passage;
+pub mod platform;
 pub mod problem;
 pub mod schema;
 pub mod ticket;

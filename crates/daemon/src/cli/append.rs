@@ -3,11 +3,11 @@
 //! may have saved on a disk that is gone, and goes on with the next.
 
 use super::decoding::Decoding;
-use super::run::stop_signal;
 use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
 use crate::http::documents::{Append, Created, Document, Progress, Saved};
 use crate::http::status::Status;
+use crate::platform::stop_signal;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::folder::Folder;
 use driftline_node::problem::{Code, Problem};

@@ -16,9 +16,9 @@ mod setup;
 mod status;
 pub(crate) mod words;
 
-use crate::Client;
 use crate::demo::Demo;
 use crate::http::search;
+use crate::{Client, platform};
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use driftline_node::Folder;
@@ -151,13 +151,12 @@ pub fn main() -> ExitCode {
 
 async fn execute(Line { dir, command }: Line) -> Result<()> {
     let is_default = dir.is_none();
-    let dir = dir.or_else(|| Some(dirs::data_dir()?.join("driftline"))).context("name a folder with --dir")?;
+    let dir = dir.or_else(|| Some(dirs::data_local_dir()?.join("driftline"))).context("name a folder with --dir")?;
     let folder = Folder::new(&dir);
     let run_line = if is_default { "driftline run".into() } else { format!("driftline run --dir {}", dir.display()) };
     let peer = connect(&folder);
     if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
-        // All that a peer writes is private, even in a folder that other users can enter.
-        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+        platform::make_new_files_private();
     }
     match command {
         Command::Init(place) => setup::init(&folder, place, &run_line),
@@ -190,7 +189,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,
         Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,
         Command::Doctor(doctor) => doctor.run(&folder),
-        Command::Demo(demo) => demo.run(run::stop_signal()?).await,
+        Command::Demo(demo) => demo.run(platform::stop_signal()?).await,
     }
 }
 

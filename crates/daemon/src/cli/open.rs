@@ -1,8 +1,8 @@
 //! `open`: the page in a browser, signed in.
 
 use super::say;
-use crate::Client;
 use crate::http::sign_in::SignInCode;
+use crate::{Client, platform};
 use anyhow::Result;
 use driftline_node::Folder;
 use std::process::{Command, Stdio};
@@ -13,8 +13,7 @@ pub async fn open(folder: &Folder, peer: &Client, only_print: bool) -> Result<()
     if !only_print {
         // Other users can read a program's arguments, so the browser is given a private file that leads to the link.
         let file = folder_of_a_snap_browser().as_ref().unwrap_or(folder).save_link(&link)?;
-        let mut browser = Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
-        let _ = browser.arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        let _ = platform::browser(&file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
         eprintln!("If no browser opens, use this link. It works once, within two minutes.");
     }
     say(link)

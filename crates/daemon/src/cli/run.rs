@@ -1,17 +1,17 @@
 //! `run`: the node's engine and the HTTP server on one thread, until a signal stops both.
 
 use crate::http::{self, Guard, Limits};
+use crate::platform;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftline_node::engine::Engine;
 use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
-use rustix::process::{Signal, getpid, kill_process};
+use driftline_node::platform::is_drive_error;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -59,15 +59,8 @@ enum LogFormat {
 pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
     start_log(run.log_format, run.log);
-    let mut stop = Box::pin(stop_signal()?);
-    // With a handler for this, `driftline run &` outlives its terminal.
-    let _ = signal(SignalKind::hangup())?;
-    if run.until_stdin_closes {
-        std::thread::spawn(|| {
-            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            kill_process(getpid(), Signal::TERM)
-        });
-    }
+    let mut stop = Box::pin(stop_request(run.until_stdin_closes)?);
+    platform::ignore_hang_up()?;
     let (_lock, settings, token) = tokio::select! {
         biased;
         prepared = prepare(folder) => prepared?,
@@ -108,11 +101,10 @@ async fn prepare(folder: &Folder) -> Result<(Lock, Settings, String)> {
         let prepared = (folder.prepare_to_run()?, folder.settings()?, folder.token()?);
         folder.secret().map(|_| prepared)
     };
-    let is_of_the_disk = |error: &io::Error| error.raw_os_error() == Some(libc::EIO);
     let mut pause = FIRST_PAUSE;
     loop {
         match attempt() {
-            Err(error) if error.downcast_ref().is_some_and(is_of_the_disk) => {
+            Err(error) if error.downcast_ref().is_some_and(is_drive_error) => {
                 tracing::error!("the disk is failing: {error:#}; waiting for that to pass")
             }
             prepared => return prepared,
@@ -122,14 +114,16 @@ async fn prepare(folder: &Folder) -> Result<(Lock, Settings, String)> {
     }
 }
 
-pub fn stop_signal() -> Result<impl Future<Output = ()> + use<>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    // With a handler for this, a limit on file size is a full disk and not sudden death.
-    let _ = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+/// Ends at a signal to stop, or when standard input closes if that `is_watched`.
+fn stop_request(is_watched: bool) -> Result<impl Future<Output = ()> + use<>> {
+    let (signal, (sender, closed)) = (platform::stop_signal()?, tokio::sync::oneshot::channel());
+    if is_watched {
+        std::thread::spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    }
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            () = signal => {}
+            Ok(_) = closed => {}
         }
     })
 }

@@ -4,6 +4,7 @@ use super::say;
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
 use driftline_node::folder::Contacts;
+use driftline_node::platform::machine_name;
 use driftline_node::ticket::Ticket;
 use driftline_node::{Folder, Settings, found_fleet};
 use driftline_protocol::ledger::Policy;
@@ -73,10 +74,6 @@ impl Place {
             ..base
         }
     }
-}
-
-fn machine_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().into()
 }
 
 pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {

@@ -87,7 +87,7 @@ fn is_a_strangers(permit: &Weak<AtomicBool>) -> bool {
 
 async fn converse(stream: TcpStream, router: Router, permit: Permit, limits: Limits) {
     // The keepalive frees the permit of a WebSocket whose other end has vanished.
-    let _ = (stream.set_nodelay(true), rustix::net::sockopt::set_socket_keepalive(&stream, true));
+    let _ = (stream.set_nodelay(true), socket2::SockRef::from(&stream).set_keepalive(true));
     let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&permit.0));
     let (Ok(client), Ok(server)) = (stream.peer_addr(), stream.local_addr()) else { return };
     let service = service_fn(move |mut request: hyper::Request<_>| {

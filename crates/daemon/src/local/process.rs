@@ -1,11 +1,12 @@
 //! Starts one `driftline run`, and stops, freezes or kills it.
 
 use crate::Client;
+use crate::platform::in_its_own_group;
 use anyhow::{Context, Result, ensure};
 use driftline_node::Folder;
+#[cfg(unix)]
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -37,8 +38,7 @@ impl Process {
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(log)?);
-        // In a group of its own, Ctrl-C does not reach it, and the kernel ends it if it is orphaned while frozen.
-        command.process_group(0);
+        in_its_own_group(&mut command);
         let folder = Folder::new(folder);
         folder.withdraw_announcement();
         let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
@@ -67,6 +67,7 @@ impl Process {
     }
 
     /// Returns once it stands still.
+    #[cfg(unix)]
     pub fn freeze(&self) -> Result<()> {
         let pid = Pid::from_child(&self.child);
         kill_process(pid, Signal::STOP)?;
@@ -75,14 +76,17 @@ impl Process {
     }
 
     /// Undoes [`Process::freeze`].
+    #[cfg(unix)]
     pub fn thaw(&self) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
     }
 
     /// Asks it to stop, and fails unless it does so cleanly.
     pub fn stop(&mut self) -> Result<()> {
-        kill_process(Pid::from_child(&self.child), Signal::TERM)?;
-        self.thaw()?;
+        #[cfg(unix)]
+        [Signal::TERM, Signal::CONT].into_iter().try_for_each(|it| kill_process(Pid::from_child(&self.child), it))?;
+        #[cfg(windows)]
+        drop(self.child.stdin.take());
         let began = Instant::now();
         while self.is_running()? && began.elapsed() < PATIENCE {
             std::thread::sleep(GLANCE);

@@ -1,9 +1,9 @@
 //! Files that a start has given up, in folders beside `data`. They may hold the only copy of an edit, so they are never
 //! deleted.
 
-use std::fs::{self, DirBuilder, File};
+use crate::platform::{create_private_folder, sync_path};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -15,14 +15,13 @@ pub fn keep(data: &Path, files: &[PathBuf]) -> io::Result<PathBuf> {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let mut names = (seconds..).map(|number| data.with_extension(format!("{SET_ASIDE}{number}")));
     let folder = names.find(|name| !name.exists()).expect("there are always more numbers");
-    DirBuilder::new().mode(0o700).create(&folder)?;
+    create_private_folder(&folder)?;
     let keep = |file: &PathBuf| {
         let kept = folder.join(file.file_name().unwrap_or_default());
         fs::hard_link(file, &kept).or_else(|_| copy_what_is_readable(file, &kept))
     };
     let kept = files.iter().filter(|file| file.exists()).try_for_each(keep);
-    let sync = |folder: &Path| File::open(folder)?.sync_all();
-    let kept = kept.and_then(|()| sync(&folder)).and_then(|()| sync(folder.parent().unwrap_or(&folder)));
+    let kept = kept.and_then(|()| sync_path(&folder)).and_then(|()| sync_path(folder.parent().unwrap_or(&folder)));
     kept.inspect_err(|_| drop(fs::remove_dir_all(&folder))).map(|()| folder)
 }
 
@@ -31,7 +30,7 @@ fn copy_what_is_readable(from: &Path, to: &Path) -> io::Result<()> {
         let file = File::open(from)?;
         fs::write(to, super::sectors::read_all(&file, file.metadata()?.len()).0)?;
     }
-    File::open(to)?.sync_all()
+    sync_path(to)
 }
 
 /// The folders in which damaged files were kept, oldest first.

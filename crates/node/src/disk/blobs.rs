@@ -6,12 +6,12 @@
 use super::failure;
 use super::parity_file::parity_of;
 use super::protected::ProtectedFile;
+use crate::platform;
 use driftline_protocol::store::{Blob, DiskError};
 use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -303,7 +303,11 @@ pub fn take_length(blob: &mut Vec<u8>) -> Option<()> {
 
 /// The file is sparse, so its length says too much.
 fn allocated_bytes(path: &Path) -> u64 {
-    [path, &parity_of(path)].iter().flat_map(|file| file.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+    [path, &parity_of(path)]
+        .iter()
+        .flat_map(|file| file.metadata())
+        .map(|metadata| platform::allocated_bytes(&metadata))
+        .sum()
 }
 
 fn damaged() -> DiskError {

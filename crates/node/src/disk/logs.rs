@@ -8,9 +8,9 @@ use super::bad_pages::BadPages;
 use super::log::{End, Log, Reading, Stamp, files_of};
 use super::tally::{Tallies, Tally};
 use super::{aside, failure};
+use crate::platform::change_time_at;
 use driftline_protocol::store::{DiskError, LogContents};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub const LOGS: [&str; 2] = ["first-log", "second-log"];
@@ -130,7 +130,7 @@ fn are_current(data: &Path, found: &[Reading; 2], tally: &Tally) -> bool {
     let is_damaged = found.iter().any(|log| log.end == End::Loss && counts(log));
     // A power cut can undo the tally's last renames. A restore in place still shows, since it must change both files.
     let has_changed =
-        |file: &PathBuf| !file.metadata().is_ok_and(|it| it.ctime().abs_diff(last.changed) <= TIME_GRAIN_SECONDS);
+        |file: &PathBuf| !change_time_at(file).is_ok_and(|it| it.0.abs_diff(last.changed) <= TIME_GRAIN_SECONDS);
     let may_be_put_back = tally.may_lag() && files_of(&data.join(name)).iter().all(has_changed);
     last.storage_id == tally.storage_id() && (is_damaged || last.commit >= tally.commit() && !may_be_put_back)
 }

@@ -6,7 +6,6 @@ mod bad_pages;
 mod blobs;
 mod findings;
 mod format;
-mod identity;
 mod lock;
 mod log;
 mod logs;
@@ -23,26 +22,29 @@ mod table;
 mod tally;
 mod tree;
 
+pub(crate) use crate::platform::free_bytes;
 pub use aside::set_aside_beside;
 pub use bad_pages::BadPages;
 pub(crate) use bad_pages::Patience;
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub use format::FORMAT;
-pub(crate) use format::{FORMAT_FILE, is_sound as is_format_sound, write as write_format};
+#[cfg(unix)]
+pub(crate) use format::is_sound as is_format_sound;
+pub(crate) use format::{FORMAT_FILE, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use log::format_7;
 pub(crate) use logs::{create_logs, log_files};
-pub(crate) use room::{LAST_KEPT_BYTES, free_bytes, room};
+pub(crate) use room::{LAST_KEPT_BYTES, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 
+use crate::platform;
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, OldStore};
 use lock::LOCK_FILE;
 use logs::{LOGS, Logs};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 pub(crate) const BLOBS: &str = "blobs.redb";
@@ -114,6 +116,7 @@ pub(crate) fn is_empty(data: &Path) -> bool {
     let is_nothing = |file: fs::DirEntry| {
         file.file_name() == DRAFT
             || file.file_name() == LOCK_FILE
+            || file.file_name() == platform::FOLDER_LOCK
             || file.file_name() == "lost+found" && !has_files(file.path())
     };
     match fs::read_dir(data) {
@@ -137,7 +140,7 @@ fn create(data: &Path) -> Result<(), DiskError> {
     write_empty_files(&draft)?;
     let move_in = || {
         for file in fs::read_dir(&draft)?.collect::<io::Result<Vec<_>>>()? {
-            fs::rename(file.path(), data.join(file.file_name()))?;
+            platform::rename(file.path(), data.join(file.file_name()))?;
         }
         fs::remove_dir(&draft).and_then(|()| sync_folder(data))
     };
@@ -146,7 +149,7 @@ fn create(data: &Path) -> Result<(), DiskError> {
 
 fn write_empty_files(draft: &Path) -> Result<(), DiskError> {
     let _ = fs::remove_dir_all(draft);
-    DirBuilder::new().mode(0o700).create(draft).map_err(failure)?;
+    platform::create_private_folder(draft).map_err(failure)?;
     table::create(&draft.join(BLOBS))?;
     create_logs(draft, Default::default(), None).map_err(failure)?;
     format::write(draft, FORMAT)
@@ -158,7 +161,7 @@ pub fn can_sync(data: &Path) -> bool {
         Ok(file) => log::sync_inherited(&file).is_ok(),
         Err(error) => error.kind() == ErrorKind::NotFound,
     };
-    let table_syncs = || File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok();
+    let table_syncs = || platform::open_to_sync(&data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok();
     log_files(data).iter().chain(&format_7::files(data)).all(|log| syncs(log)) && table_syncs()
 }
 
@@ -176,13 +179,13 @@ fn open_or_create(path: &Path) -> io::Result<File> {
 
 /// Renames, durably.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    fs::rename(from, to)?;
+    platform::rename(from, to)?;
     sync_folder(to.parent().unwrap_or(to))
 }
 
 /// Makes the names in it durable.
 pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
-    let folder = File::open(path)?;
+    let folder = platform::open_to_sync(path)?;
     #[cfg(test)]
     tests::drive::before_write(&folder)?;
     folder.sync_all()

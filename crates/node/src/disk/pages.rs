@@ -1,10 +1,10 @@
 //! A file as pages, which nothing checks. Writes can be kept in memory, to leave the file as it is.
 
 use super::sectors::{forget_cached, read_pages};
+use crate::platform::FileExt;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 

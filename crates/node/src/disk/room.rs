@@ -4,10 +4,10 @@
 //! full for good. So it stops taking its own edits a little before that, and those of others a little later.
 
 use super::{FileDisk, failure};
+use crate::platform::{allocated_bytes, free_bytes};
 use driftline_protocol::store::{DiskError, Room};
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// Enough for the largest flush.
@@ -41,13 +41,7 @@ pub fn room(data: &Path, journal_bytes: impl FnOnce() -> u64) -> Room {
     if is_spent { Room::Spent } else { Room::Free(free) }
 }
 
-/// Some file systems give no size at all.
-pub fn free_bytes(data: &Path) -> Option<u64> {
-    let volume = rustix::fs::statvfs(data).ok().filter(|volume| volume.f_blocks > 0)?;
-    Some(volume.f_bavail.saturating_mul(volume.f_frsize))
-}
-
 fn used_bytes(data: &Path) -> u64 {
     let files = fs::read_dir(data).into_iter().flatten().flatten();
-    files.flat_map(|file| file.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+    files.flat_map(|file| file.metadata()).map(|metadata| allocated_bytes(&metadata)).sum()
 }

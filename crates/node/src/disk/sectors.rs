@@ -1,9 +1,9 @@
 //! Reading from a disk on which some sectors answer with an error.
 
 use super::pages::PAGE_BYTES;
+use crate::platform::FileExt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 
 pub const SECTOR_BYTES: usize = 512;
 /// The kernel caches a file in pieces of up to this size, and one bad sector fails a whole piece.

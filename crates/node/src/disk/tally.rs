@@ -3,8 +3,8 @@
 //!
 //! Its name also says which file it was given to, and for which folder, so a copy of either is known for one.
 
-use super::identity::{file_identity, mount_identity};
 use super::sync_folder;
+use crate::platform::{file_identity, mount_identity};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};

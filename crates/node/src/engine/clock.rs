@@ -1,8 +1,8 @@
 //! The protocol's two clocks, read from the machine's.
 
+use crate::platform::uptime;
 use crate::since_1970;
 use driftline_protocol::time::{Time, Wall};
-use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 
 /// Nothing sleeps longer, however far away its deadline is.
@@ -133,15 +133,6 @@ impl HardwareReading {
         let passed = self.uptime.saturating_sub(before.uptime);
         self.since_1970 > before.since_1970 + passed + passed / HARDWARE_DRIFT + LEAST_LOST_TIME
     }
-}
-
-/// Suspends included.
-fn uptime() -> Duration {
-    #[cfg(target_os = "linux")]
-    const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
-    #[cfg(not(target_os = "linux"))]
-    const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
-    clock_gettime(COUNTS_SUSPENDS).try_into().unwrap_or_default()
 }
 
 /// The machine's wall clock, as the protocol takes it.

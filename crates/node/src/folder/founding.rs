@@ -4,12 +4,13 @@ use super::unfinished::create_durably;
 use super::{Contacts, Folder, Settings};
 use crate::disk::FileDisk;
 use crate::engine::system_wall;
+use crate::platform::sync_path;
 use crate::random;
 use crate::transport::Secret;
 use anyhow::{Context, Result};
 use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::{Founding, found};
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -62,7 +63,7 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
     for file in fs::read_dir(from)? {
         let name = file?.file_name();
         fs::copy(from.join(&name), to.join(&name)).with_context(|| format!("cannot write in {}", to.display()))?;
-        File::open(to.join(name))?.sync_all()?;
+        sync_path(&to.join(name))?;
     }
-    Ok(File::open(to)?.sync_all()?)
+    Ok(sync_path(to)?)
 }

@@ -18,14 +18,13 @@ pub use spares::DamagedFile;
 
 use crate::disk::FileLock;
 use crate::transport::Secret;
-use crate::{disk, hex, random};
+use crate::{disk, hex, platform, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 const SETTINGS: &str = "config.toml";
@@ -35,8 +34,6 @@ const CONTACTS: &str = "contacts.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
 const LINK: &str = "open.html";
-const PRIVATE: u32 = 0o600;
-const PRIVATE_FOLDER: u32 = 0o700;
 
 /// Where one peer keeps all that it has. Making one of these touches nothing.
 #[derive(Clone, Debug)]
@@ -120,12 +117,14 @@ impl Folder {
     pub fn lock(&self) -> Result<Lock> {
         self.require_finished()?;
         self.require_peer()?;
-        self.take_lock(File::open(&self.path).with_context(|| format!("cannot open {}", self.path.display()))?)
+        self.take_lock(
+            platform::open_to_lock(&self.path).with_context(|| format!("cannot open {}", self.path.display()))?,
+        )
     }
 
     /// The same, for a folder that may be missing, or no peer's at all.
     pub fn lock_for_reading(&self) -> Result<Option<Lock>> {
-        File::open(&self.path).ok().map(|file| self.take_lock(file)).transpose()
+        platform::open_to_lock(&self.path).ok().map(|file| self.take_lock(file)).transpose()
     }
 
     fn take_lock(&self, file: File) -> Result<Lock> {
@@ -135,7 +134,7 @@ impl Folder {
         };
         // `data` may be a link or a mount, which a copy of this folder shares.
         let data = self.data().canonicalize().unwrap_or_else(|_| self.data());
-        let Ok(file) = File::open(&data) else { return Ok(Lock { _folder, _data: None }) };
+        let Ok(file) = platform::open_to_lock(&data) else { return Ok(Lock { _folder, _data: None }) };
         let _data = FileLock::take(file).context("cannot lock the data")?;
         ensure!(_data.is_some() && !disk::is_in_use(&data), "another peer is using {}; stop it first", data.display());
         Ok(Lock { _folder, _data })
@@ -186,11 +185,10 @@ impl Folder {
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
         let files = [KEY, TOKEN, CONTACTS, SETTINGS, LINK].map(String::from).into_iter().chain(spares::spares());
-        for (path, mode) in files.map(|file| (self.path.join(file), PRIVATE)).chain([(self.data(), PRIVATE_FOLDER)]) {
-            if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
+        for path in files.map(|file| self.path.join(file)).chain([self.data()]) {
+            if platform::is_open_to_others(&path) {
                 tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
-                let private = fs::Permissions::from_mode(mode);
-                fs::set_permissions(&path, private).with_context(|| format!("make {} private", path.display()))?;
+                platform::make_private(&path).with_context(|| format!("make {} private", path.display()))?;
             }
         }
         Ok(())
@@ -248,9 +246,10 @@ impl Folder {
     fn write(&self, file: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
         let write = || {
-            let mut file = File::options().write(true).create(true).truncate(true).mode(PRIVATE).open(&draft)?;
+            let mut file = platform::create_private_file(&draft)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
+            drop(file);
             disk::rename(&draft, &path)
         };
         write().with_context(|| format!("cannot write {}", path.display()))

@@ -4,11 +4,11 @@
 //! text, or has changed although nobody has written to it.
 
 use super::{CONTACTS, Contacts, Folder, KEY, SETTINGS, TOKEN};
+use crate::platform::{ChangeTime, change_time_at};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 
 const FILES: [&str; 4] = [KEY, SETTINGS, TOKEN, CONTACTS];
 /// People have no reason to write to these.
@@ -20,7 +20,7 @@ const MOST_DAMAGED_DIGITS: usize = 16;
 struct Spare {
     text: String,
     /// When the original's inode last changed, which no tool can set.
-    changed: (i64, i64),
+    changed: ChangeTime,
 }
 
 /// A small file that is damaged, or a key that is missing.
@@ -125,8 +125,8 @@ impl Folder {
         if text.contains('\0') { Err(ErrorKind::InvalidData.into()) } else { Ok(Spare { text, changed }) }
     }
 
-    fn changed(&self, name: &str) -> io::Result<(i64, i64)> {
-        self.path.join(name).metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec()))
+    fn changed(&self, name: &str) -> io::Result<ChangeTime> {
+        change_time_at(&self.path.join(name))
     }
 
     fn spare(&self, name: &str) -> Option<Spare> {
@@ -219,8 +219,7 @@ mod tests {
             folder.restore_from_spares().unwrap();
             assert!(folder.read(name).is_err(), "{name} was replaced");
 
-            let metadata = edited.metadata().unwrap();
-            let spare = Spare { changed: (metadata.ctime(), metadata.ctime_nsec()), ..spare };
+            let spare = Spare { changed: change_time_at(&edited).unwrap(), ..spare };
             folder.write_spare(name, &spare).unwrap();
             folder.restore_from_spares().unwrap();
             assert_eq!(folder.read(name).unwrap(), spare.text);

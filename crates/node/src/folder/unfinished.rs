@@ -1,13 +1,13 @@
 //! Making a peer takes several files. Until the last is written, one more says so, and the folder counts as empty.
 
-use super::{CONTACTS, Folder, KEY, Lock, PRIVATE_FOLDER, SETTINGS, Settings, TOKEN, spares};
+use super::{CONTACTS, Folder, KEY, Lock, SETTINGS, Settings, TOKEN, spares};
 use crate::disk::{self, sync_folder};
 use crate::hex;
+use crate::platform::create_private_folder;
 use crate::transport::Secret;
 use anyhow::{Context, Result, ensure};
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 const UNFINISHED: &str = "unfinished";
@@ -74,7 +74,11 @@ impl Unfinished<'_> {
 /// With any parents that are missing. A folder's name is durable only once its parent has been synced.
 pub(super) fn create_durably(folder: &Path) -> io::Result<()> {
     let missing = Vec::from_iter(folder.ancestors().take_while(|it| !it.exists()));
-    DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(folder)?;
+    for new in missing.iter().rev() {
+        // Another process may be making it too.
+        create_private_folder(new).or_else(|error| if new.is_dir() { Ok(()) } else { Err(error) })?;
+    }
+    fs::create_dir_all(folder)?;
     missing.into_iter().filter_map(Path::parent).try_for_each(sync_folder)
 }
 

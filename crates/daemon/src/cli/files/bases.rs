@@ -5,8 +5,8 @@
 
 use super::base::Base;
 use super::names::composed;
-use cap_std::fs::{Dir, File, MetadataExt, OpenOptions, OpenOptionsExt};
-use rustix::fs::{RenameFlags, renameat_with};
+use crate::platform::{creating, exchange, file_number, permission_bits, sync_folder};
+use cap_std::fs::{Dir, File, OpenOptions};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -39,7 +39,7 @@ impl Bases {
     pub fn open(root: &Dir) -> io::Result<Bases> {
         root.create_dir_all(BASES)?;
         let bases = Bases::open_to_read(root)?;
-        let lock = bases.dir.open_with("lock", OpenOptions::new().create(true).append(true))?.into_std();
+        let lock = bases.dir.open_with("lock", OpenOptions::new().create(true).write(true))?.into_std();
         take_turn(&lock, "another import or export in this folder")?;
         for entry in bases.dir.entries()? {
             entry?
@@ -69,7 +69,7 @@ impl Bases {
         let Some(path) = file.to_str().filter(|path| !path.is_ascii() && !self.has_entry(file)) else {
             return file.into();
         };
-        let inode = |path: &Path| self.root.symlink_metadata(path).ok().map(|it| it.ino());
+        let inode = |path: &Path| file_number(&self.root, path);
         let mut others = [composed(path), path.nfd().collect()].into_iter().map(PathBuf::from);
         others.find(|it| self.has_entry(it) && [None, inode(file)].contains(&inode(it))).unwrap_or_else(|| file.into())
     }
@@ -137,7 +137,7 @@ impl Bases {
         let folder = folder_of(to);
         self.root.create_dir_all(&folder)?;
         self.root.rename(from, &self.root, to)?;
-        self.root.open(folder)?.sync_all()?;
+        sync_folder(&self.root, &folder)?;
         self.forget(from)
     }
 
@@ -149,7 +149,8 @@ impl Bases {
 
     /// Whether other users can read its base only if they can read `file`.
     pub fn is_as_private_as(&self, file: &Path) -> bool {
-        self.is_public(file) || self.dir.metadata(self.key(file, "base")).is_ok_and(|it| it.mode() & 0o077 == 0)
+        self.is_public(file)
+            || self.dir.metadata(self.key(file, "base")).is_ok_and(|it| permission_bits(&it) & 0o077 == 0)
     }
 
     /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if the base is gone.
@@ -211,18 +212,18 @@ impl Bases {
     fn swap_in(&self, file: &Path, seen: Option<&[u8]>, is_unreadable: bool) -> io::Result<Replaced> {
         let folder = folder_of(file);
         self.root.create_dir_all(&folder)?;
-        let (parent, name) = (self.root.open(folder)?, file.file_name().unwrap_or_default());
+        let (parent, name) = (self.root.open_dir(&folder)?, Path::new(file.file_name().unwrap_or_default()));
         // There may be nothing to swap with, or the file system may not know how. And `settle` has to read the draft.
-        if is_unreadable || renameat_with(&self.dir, DRAFT, &parent, name, RenameFlags::EXCHANGE).is_err() {
+        if is_unreadable || exchange(&self.dir, DRAFT, &parent, name).is_err() {
             self.dir.rename(DRAFT, &self.root, file)?;
         }
-        parent.sync_all()?;
+        sync_folder(&self.root, &folder)?;
         let Some(saved) = self.dir.read(DRAFT).ok().filter(|saved| Some(&saved[..]) != seen) else {
             return Ok(Replaced::Yes);
         };
         let kept = file.with_file_name(format!("saved-during-export-{}", &blake3::hash(&saved).to_hex()[..8]));
         self.dir.rename(DRAFT, &self.root, &kept)?;
-        parent.sync_all().map(|()| Replaced::AndKept(kept))
+        sync_folder(&self.root, &folder).map(|()| Replaced::AndKept(kept))
     }
 
     /// Notes that this folder is a salvage, whose files may have text that others have deleted since.
@@ -237,15 +238,14 @@ impl Bases {
 
     /// Whether every user may read `file`, once inside the folder.
     fn is_public(&self, file: &Path) -> bool {
-        let allows = |path: &Path, bit| self.root.metadata(path).is_ok_and(|it| it.mode() & bit != 0);
+        let allows = |path: &Path, bit| self.root.metadata(path).is_ok_and(|it| permission_bits(&it) & bit != 0);
         let mut folders = file.ancestors().skip(1).filter(|folder| !folder.as_os_str().is_empty());
         allows(file, 0o004) && folders.all(|folder| allows(folder, 0o001))
     }
 
     fn create(&self, key: &str, is_public: bool) -> io::Result<File> {
         let _or_it_is_not_there = self.dir.remove_file(key);
-        self.dir
-            .open_with(key, OpenOptions::new().write(true).create_new(true).mode(if is_public { 0o666 } else { 0o600 }))
+        self.dir.open_with(key, &creating(is_public))
     }
 
     fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
@@ -272,7 +272,7 @@ impl Bases {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.dir.open(".")?.sync_all()
+        sync_folder(&self.dir, Path::new("."))
     }
 }
 

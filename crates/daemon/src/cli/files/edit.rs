@@ -11,16 +11,15 @@ use crate::cli::say;
 use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
 use crate::http::documents::Created;
+use crate::platform;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
 use driftline_node::Folder;
+use driftline_node::platform::make_private;
 use driftline_node::problem::{Code, Problem};
 use serde::de::IgnoredAny;
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
-use tokio::signal::unix::{SignalKind, signal};
+use std::process::ExitStatus;
 
 struct Session<'a> {
     folder: &'a Folder,
@@ -38,7 +37,8 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
     let is_new = found.is_err_and(|error| error.downcast::<Problem>().is_ok_and(|it| it.code == Code::NoSuchDocument));
     let Created { name, identity, .. } =
         peer.put(&document_path(doc), &()).await.with_context(|| format!("cannot open {doc}"))?;
-    let private = tempfile::Builder::new().prefix("driftline-").permissions(Permissions::from_mode(0o700)).tempdir()?;
+    let private = tempfile::Builder::new().prefix("driftline-").tempdir()?;
+    make_private(private.path())?;
     let exporter = Exporter::open(peer, private.path()).await?;
     let file = Paths::new(&exporter.root).of(&name)?;
     if let Outcome::Warning(warning) = exporter.export(&name, &identity, &file).await? {
@@ -65,27 +65,19 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
     Ok(())
 }
 
-fn start_editor(file: &Path) -> Result<Child> {
-    let chosen = ["VISUAL", "EDITOR"].into_iter().filter_map(|name| std::env::var(name).ok()).find(|it| !it.is_empty());
-    // The variable may have options too, as in "code --wait".
-    let line = format!("{} \"$1\"", chosen.as_deref().unwrap_or("vi"));
-    Command::new("sh").args(["-c", &line, "sh"]).arg(file).spawn().context("cannot start the editor")
-}
-
 impl Session<'_> {
     /// Imports each save until the editor ends. None if this command is told to end first.
     async fn follow_editor(&mut self, root: &Path) -> Result<Option<ExitStatus>> {
-        let _ctrl_c_is_for_the_editor = signal(SignalKind::interrupt())?;
-        let (mut terminate, mut hang_up) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+        let mut stop = Box::pin(platform::stop_signal_beside_an_editor()?);
         let first = Stamp::of(&self.root, &self.file);
-        let (mut editor, mut last, mut imported) = (start_editor(&root.join(&self.file))?, first, first);
+        let mut editor = platform::editor(&root.join(&self.file)).spawn().context("cannot start the editor")?;
+        let (mut last, mut imported) = (first, first);
         let (sender, mut ended) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || sender.send(editor.wait()));
         loop {
             tokio::select! {
                 status = &mut ended => return Ok(Some(status??)),
-                _ = terminate.recv() => return Ok(None),
-                _ = hang_up.recv() => return Ok(None),
+                () = &mut stop => return Ok(None),
                 () = tokio::time::sleep(PAUSE) => {}
             }
             let stamp = Stamp::of(&self.root, &self.file);

@@ -20,10 +20,10 @@ pub use twins::write_again;
 use super::pages::{PAGE_BYTES, ZEROS};
 use super::rename;
 use super::sectors::{forget_cached, read_pages};
+use crate::platform::change_time;
 use page::{BODY_BYTES, HEADER_BYTES, Header, SLOTS};
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use twins::{Twins, write_page};
 
@@ -66,7 +66,7 @@ impl Log {
             let file = File::create(&draft)?;
             (SLOTS..).zip(full).try_for_each(|(at, body)| write_page(&file, at, &header.page(at, body)))?;
             if header.changed == 0 {
-                header.changed = file.metadata()?.ctime();
+                header.changed = change_time(&file)?.0;
             }
             (0..SLOTS).try_for_each(|slot| write_page(&file, slot, &header.page(slot, tail)))?;
             file.sync_all().and_then(|()| rename(&draft, path))
@@ -123,7 +123,7 @@ impl Log {
         // Only the file system knows which time it gives a write: on NFS, that is another machine's.
         let [first, second] = &self.twins.files;
         write_page(first, slot, &header.page(slot, tail))?;
-        header.changed = first.metadata()?.ctime();
+        header.changed = change_time(first)?.0;
         let page = header.page(slot, tail);
         if header.changed != self.last.changed {
             write_page(first, slot, &page)?;

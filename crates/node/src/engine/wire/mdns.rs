@@ -131,9 +131,12 @@ fn join(interface: &Interface) -> io::Result<(UdpSocket, SocketAddr)> {
     };
     let socket = Socket::new(Domain::for_address(group), Type::DGRAM, None)?;
     socket.set_reuse_address(true)?;
+    #[cfg(unix)]
     socket.set_reuse_port(true)?;
     socket.set_nonblocking(true)?;
-    socket.bind(&group.into())?;
+    // Windows cannot bind to a group.
+    let any = if group.is_ipv4() { IpAddr::from([0; 4]) } else { IpAddr::from([0; 16]) };
+    socket.bind(&if cfg!(windows) { SocketAddr::new(any, PORT) } else { group }.into())?;
     if let IpAddr::V4(ip) = interface.ip() {
         socket.join_multicast_v4(&GROUP_V4, &ip)?;
         socket.set_multicast_if_v4(&ip)?;

@@ -1,5 +1,6 @@
 //! What UDP and TCP have in common.
 
+use crate::platform::lacks_ipv6;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -10,11 +11,11 @@ pub fn bind(address: SocketAddr, kind: Type) -> io::Result<Socket> {
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
-        socket.set_reuse_address(kind == Type::STREAM)?;
+        // On Windows this would let a second program take the port, which is free after a stop without it.
+        socket.set_reuse_address(kind == Type::STREAM && cfg!(unix))?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into()).map(|()| socket)
     });
-    let lacks_ipv6 = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EAFNOSUPPORT | libc::EADDRNOTAVAIL));
     match bound {
         Err(error) if address.ip() == Ipv6Addr::UNSPECIFIED && lacks_ipv6(&error) => {
             bind((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind)

@@ -23,13 +23,16 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 /// Long enough for a full modem. Any longer, and the kernel's SYNs would be too far apart to notice a link's return.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(34);
 /// Fits a path of 576 bytes that sends no ICMP, where no QUIC handshake would. What the listener asks for binds both ends.
+#[cfg(unix)]
 const SEGMENT_BYTES: u32 = 536;
 /// At port 443, which is for proxies: through one, such small segments make a paste three times as slow. Fits 1,280 bytes.
+#[cfg(unix)]
 const HTTPS_SEGMENT_BYTES: u32 = 1200;
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_WAITING_REPORTS: usize = 256;
 /// What waits here or in the kernel can no longer be overtaken by something newer, so little may.
 const MAX_WAITING_DATAGRAMS: usize = 128;
+#[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
 /// After `accept` has failed, as when the process is out of files.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
@@ -135,6 +138,7 @@ impl Tunnels {
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = bind(address, socket2::Type::STREAM)?;
+    #[cfg(unix)]
     socket.set_tcp_mss(if address.port() == HTTPS_PORT { HTTPS_SEGMENT_BYTES } else { SEGMENT_BYTES })?;
     socket.listen(128)?;
     TcpListener::from_std(socket.into())

@@ -2,6 +2,7 @@
 //!
 //! It kept three notes, the birthmarks, each with the storage id and with times that no tool can give to a copy.
 
+use super::birthmarks as files;
 use crate::disk::{self, format_7};
 use serde::Deserialize;
 use std::fs::{self, Metadata};
@@ -26,11 +27,6 @@ struct Note {
     logs_touched: Vec<(i64, i64)>,
     /// After a clean stop: when each file was made and last written, and its length.
     at_rest: Option<Vec<(SystemTime, SystemTime, u64)>>,
-}
-
-/// In the order in which they were written.
-pub fn files(data: &Path) -> [PathBuf; 3] {
-    [data.join("birthmark"), data.with_file_name("birthmark"), data.join("birthmark.latest")]
 }
 
 /// None if the data is a copy.

@@ -21,8 +21,7 @@ pub struct Destination<'a> {
 impl Destination<'_> {
     /// Two files with the same new lines may have no bases in common, and each must see what the other has done.
     pub async fn take_turn<'a>(folder: &Folder, peer: &'a Client) -> Result<Destination<'a>> {
-        // Every command can read the token's file, and nothing else locks it.
-        let turn = File::open(folder.path().join("api-token"))?;
+        let turn = crate::platform::open_import_turn(folder)?;
         take_turn(&turn, "another import on this peer")?;
         let fleet = peer.get("/v1/fleet").await?;
         let Status { key, run, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;

@@ -5,8 +5,8 @@ use crate::cli::files::bases::{BASES, Bases};
 use crate::cli::files::names::{composed, document_of};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::Dir;
+use driftline_node::platform::has_a_trusted_owner;
 use std::collections::HashMap;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 pub struct Source {
@@ -74,11 +74,14 @@ impl Source {
 
 /// The nearest folder with bases. Somebody else's, as in /tmp, must not be given a copy of this user's files.
 fn export_around(path: &Path) -> Result<Option<&Path>> {
-    let owner = |path: &Path| path.metadata().map(|it| it.uid());
-    let file_owner = owner(path)?;
+    path.metadata()?;
     let Some(folder) = path.ancestors().find(|folder| folder.join(BASES).exists()) else { return Ok(None) };
-    let (bases, trusted) = (folder.join(BASES), [file_owner, owner(folder)?, rustix::process::geteuid().as_raw()]);
-    ensure!(trusted.contains(&owner(&bases)?), "{} belongs to another user, so it is not trusted", bases.display());
+    let bases = folder.join(BASES);
+    ensure!(
+        has_a_trusted_owner(&bases, [path, folder])?,
+        "{} belongs to another user, so it is not trusted",
+        bases.display()
+    );
     Ok(Some(folder))
 }
 

@@ -1,0 +1,96 @@
+//! Linux and macOS.
+
+use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
+use driftline_node::Folder;
+use rustix::fs::{Mode, RenameFlags, renameat_with};
+use std::fs::File;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Ends when this process is told to stop.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
+    // With a handler for this, a limit on file size is a full disk and not sudden death.
+    let _ = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    either(SignalKind::interrupt(), SignalKind::terminate())
+}
+
+/// The same, but Ctrl-C is left to the editor.
+pub fn stop_signal_beside_an_editor() -> io::Result<impl Future<Output = ()> + use<>> {
+    let _ = signal(SignalKind::interrupt())?;
+    either(SignalKind::terminate(), SignalKind::hangup())
+}
+
+fn either(first: SignalKind, second: SignalKind) -> io::Result<impl Future<Output = ()> + use<>> {
+    let (mut first, mut second) = (signal(first)?, signal(second)?);
+    Ok(async move {
+        tokio::select! {
+            _ = first.recv() => {}
+            _ = second.recv() => {}
+        }
+    })
+}
+
+/// Lets `driftline run &` outlive its terminal.
+pub fn ignore_hang_up() -> io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
+}
+
+/// All that this process makes from now on is private, even in a folder that other users can enter.
+pub fn make_new_files_private() {
+    rustix::process::umask(Mode::from_raw_mode(0o077));
+}
+
+/// Ctrl-C does not reach a child in a group of its own, and the kernel ends it if it is orphaned while frozen.
+pub fn in_its_own_group(command: &mut Command) -> &mut Command {
+    command.process_group(0)
+}
+
+pub fn editor(file: &Path) -> Command {
+    let (mut command, editor) = (Command::new("sh"), super::chosen_editor().unwrap_or("vi".into()));
+    command.args(["-c", &format!("{editor} \"$1\""), "sh"]).arg(file);
+    command
+}
+
+pub fn browser(file: &Path) -> Command {
+    let mut command = Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
+    command.arg(file);
+    command
+}
+
+/// What imports lock, to take turns. Every command can read the token's file, and nothing else locks it.
+pub fn open_import_turn(folder: &Folder) -> io::Result<File> {
+    File::open(folder.path().join("api-token"))
+}
+
+/// The same for two spellings of one file. None if there is no such file.
+pub fn file_number(root: &Dir, file: &Path) -> Option<u64> {
+    root.symlink_metadata(file).ok().map(|it| it.ino())
+}
+
+/// Changes with every save, whether that is by truncation or by rename.
+pub fn save_mark(file: &Metadata) -> [i64; 3] {
+    [file.ino() as i64, file.ctime(), file.ctime_nsec()]
+}
+
+/// The bits of `chmod`.
+pub fn permission_bits(file: &Metadata) -> u32 {
+    file.mode()
+}
+
+/// For a new file, which only this user can read unless it `is_public`.
+pub fn creating(is_public: bool) -> OpenOptions {
+    OpenOptions::new().write(true).create_new(true).mode(if is_public { 0o666 } else { 0o600 }).clone()
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
+    root.open(folder)?.sync_all()
+}
+
+/// Gives two files each other's names.
+pub fn exchange(dir: &Dir, file: &str, other_dir: &Dir, other: &Path) -> io::Result<()> {
+    Ok(renameat_with(dir, file, other_dir, other, RenameFlags::EXCHANGE)?)
+}

@@ -1,0 +1,98 @@
+//! Windows. Each function does what its namesake in `unix.rs` says, unless it says otherwise.
+
+use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
+use driftline_node::Folder;
+use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io;
+use std::os::windows::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
+use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_BACKUP_SEMANTICS;
+use windows_sys::Win32::System::Threading::CREATE_NEW_PROCESS_GROUP;
+
+pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
+    let (mut interrupt, other) = (ctrl_c()?, stop_signal_beside_an_editor()?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            () = other => {}
+        }
+    })
+}
+
+pub fn stop_signal_beside_an_editor() -> io::Result<impl Future<Output = ()> + use<>> {
+    let (ignored, mut broken, mut closed, mut shut_down) = (ctrl_c()?, ctrl_break()?, ctrl_close()?, ctrl_shutdown()?);
+    Ok(async move {
+        let _ignored = ignored;
+        tokio::select! {
+            _ = broken.recv() => {}
+            _ = closed.recv() => {}
+            _ = shut_down.recv() => {}
+        }
+    })
+}
+
+/// No process outlives its console here.
+pub fn ignore_hang_up() -> io::Result<()> {
+    Ok(())
+}
+
+/// A new file takes after its folder, and a peer's folders are private.
+pub fn make_new_files_private() {}
+
+pub fn in_its_own_group(command: &mut Command) -> &mut Command {
+    command.creation_flags(CREATE_NEW_PROCESS_GROUP)
+}
+
+pub fn editor(file: &Path) -> Command {
+    let (mut command, editor) = (Command::new("cmd"), super::chosen_editor().unwrap_or("notepad".into()));
+    // The shell would take the `%` and `&` of a file's name for its own, but not those in a variable's value.
+    command.env("DRIFTLINE_FILE", file).raw_arg(format!("/d /s /c \"{editor} \"%DRIFTLINE_FILE%\"\""));
+    command
+}
+
+pub fn browser(file: &Path) -> Command {
+    let mut command = Command::new("rundll32");
+    command.arg("url.dll,FileProtocolHandler").raw_arg(file);
+    command
+}
+
+/// A lock here keeps readers out too, so it cannot be on the token's file.
+pub fn open_import_turn(folder: &Folder) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(folder.path().join("import-turn"))
+}
+
+/// NTFS takes two spellings of an accent for two names.
+pub fn file_number(root: &Dir, file: &Path) -> Option<u64> {
+    let mut hasher = DefaultHasher::new();
+    file.hash(&mut hasher);
+    root.symlink_metadata(file).ok().map(|_| hasher.finish())
+}
+
+pub fn save_mark(file: &Metadata) -> [i64; 3] {
+    [file.creation_time() as i64, file.last_write_time() as i64, 0]
+}
+
+/// Files take after their folder, so all those of one export count as equally readable.
+pub fn permission_bits(_: &Metadata) -> u32 {
+    0o777
+}
+
+pub fn creating(_is_public: bool) -> OpenOptions {
+    OpenOptions::new().write(true).create_new(true).clone()
+}
+
+pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
+    root.open_with(folder, OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS))?.sync_all()
+}
+
+/// In three steps, of which none leaves `other` without a file. It fails while an editor holds `other` open.
+pub fn exchange(dir: &Dir, file: &str, other_dir: &Dir, other: &Path) -> io::Result<()> {
+    const DISPLACED: &str = "displaced";
+    let _or_it_is_not_there = dir.remove_file(DISPLACED);
+    other_dir.hard_link(other, dir, DISPLACED)?;
+    dir.rename(file, other_dir, other)?;
+    dir.rename(DISPLACED, dir, file)
+}

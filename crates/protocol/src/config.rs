@@ -62,6 +62,8 @@ pub struct Thresholds {
     pub low_priority_bytes: usize,
     /// With more gaps than this in what it holds, a subscription to a parent elsewhere leaves out the scraps between them.
     pub subscription_holes: usize,
+    /// Once the newest group of streams has so many in a cut, new streams go into the next.
+    pub group_streams: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub prioritised_docs: usize,
     /// What it takes from other peers at most.
@@ -115,6 +117,7 @@ impl Thresholds {
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
         subscription_holes: 500,
+        group_streams: 256,
         prioritised_docs: 8,
         limits: Limits::USUAL,
     };
@@ -134,6 +137,7 @@ impl Thresholds {
         batch_bytes: 60,
         low_priority_bytes: 1,
         subscription_holes: 1,
+        group_streams: 2,
         prioritised_docs: 1,
         limits: Limits::TINY,
     };

@@ -60,14 +60,17 @@ pub struct PeerId(pub u16);
 const RANDOM_BITS: u32 = 48;
 
 impl PeerId {
-    /// A new stream of this peer. Most of it is random, so a restored disk cannot reuse an id.
+    /// The numbers from here up would read as a stream's group.
+    pub(crate) const LIMIT: usize = StreamId::FIRST_GROUP as usize;
+
+    /// An [ungrouped](StreamId) stream of this peer, such as the one that a fleet's first texts are in.
     pub fn stream(self, random: u64) -> StreamId {
         StreamId(u64::from(self.0) << RANDOM_BITS | random >> (u64::BITS - RANDOM_BITS))
     }
 
     /// The peer that writes this stream.
     pub fn author_of(stream: StreamId) -> PeerId {
-        PeerId((stream.0 >> RANDOM_BITS) as u16)
+        PeerId(stream.author())
     }
 }
 

@@ -3,9 +3,49 @@
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+pub(crate) const GROUP_SHIFT: u32 = 48;
+
 /// What one peer writes between one start and the next, across all documents.
+///
+/// Its top 16 bits are its **group**. With the very top bit set, the author's number and 32 random bits follow. Without,
+/// it is *ungrouped*, as all were in the first releases: the author's number serves as the group, and 48 random bits follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
+
+impl StreamId {
+    /// The group of the first streams that have one of their own.
+    pub const FIRST_GROUP: u16 = 1 << 15;
+    /// The one after it has [`FORGOTTEN`](crate::FORGOTTEN).
+    pub const LAST_GROUP: u16 = u16::MAX - 1;
+
+    /// A stream in the group that comes `later` places after the first, or else in the last.
+    pub fn grouped(later: u16, author: u16, random: u32) -> StreamId {
+        let group = StreamId::FIRST_GROUP.saturating_add(later).min(StreamId::LAST_GROUP);
+        StreamId(u64::from(group) << GROUP_SHIFT | u64::from(author) << u32::BITS | u64::from(random))
+    }
+
+    /// Versions keep the streams of one group together. Any grouping gives the same answers.
+    #[inline]
+    pub fn group(self) -> u16 {
+        (self.0 >> GROUP_SHIFT) as u16
+    }
+
+    /// The number of the peer that writes it.
+    #[inline]
+    pub fn author(self) -> u16 {
+        (self.0 >> self.random_bits()) as u16
+    }
+
+    /// Another stream of the same author and group. Those of the `bits` that fall on its random part are flipped.
+    pub fn flip(self, bits: u64) -> StreamId {
+        StreamId(self.0 ^ bits & ((1 << self.random_bits()) - 1))
+    }
+
+    #[inline]
+    fn random_bits(self) -> u32 {
+        if self.group() < StreamId::FIRST_GROUP { GROUP_SHIFT } else { u32::BITS }
+    }
+}
 
 /// One inserted character, or one delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

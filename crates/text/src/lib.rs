@@ -95,5 +95,5 @@ pub use reorder::{Swapped, swapped};
 pub use rivals::Rivals;
 pub use runs::last_ids;
 pub use thin::with_markers_of;
-pub use version::Version;
+pub use version::{Counters, Version};
 pub use withdraw::Undo;

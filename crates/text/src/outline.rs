@@ -34,7 +34,8 @@ impl Outline {
         let inside = |Piece { span, .. }| {
             let Range { start, end } = span.counters();
             let ranges = version.ranges(span.start.stream);
-            let ranges = ranges[ranges.partition_point(|range| range.end <= start)..].iter();
+            let ranges =
+                (ranges.partition_point(|range| range.end <= start)..ranges.len()).map(move |at| ranges[at].clone());
             let parts = ranges.take_while(move |range| range.start < end);
             let parts = parts.map(move |range| range.start.max(start)..range.end.min(end));
             parts.filter(|part| !part.is_empty()).map(move |part| Span::new(span.start.stream, part).into())

@@ -9,7 +9,7 @@
 
 use crate::sequence::Streams;
 use crate::sequence::run::{self, Name};
-use crate::{Document, Id, StreamId, Version};
+use crate::{Counters, Document, Id, StreamId, Version};
 use std::collections::BTreeSet;
 
 /// How far a purge has got. Use a fresh one for each document.
@@ -93,7 +93,7 @@ fn finish_purge(document: &mut Document, stable: &Version) {
 /// Asks a version about names, looking each stream up once.
 struct Stability<'a> {
     version: &'a Version,
-    slots: Vec<(StreamId, Option<&'a [std::ops::Range<u64>]>)>,
+    slots: Vec<(StreamId, Option<Counters<'a>>)>,
 }
 
 impl<'a> Stability<'a> {

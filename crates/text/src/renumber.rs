@@ -4,7 +4,7 @@
 //! issued under its own ids, or the earlier one could never follow. It keeps its counters, and takes another stream.
 
 use crate::pieces::Piece;
-use crate::{Document, Edit, Error, Id, Span, StreamId, Version};
+use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::mem;
@@ -18,7 +18,7 @@ pub struct Renumbering {
 }
 
 impl Renumbering {
-    /// Each of `ids` moves to the stream that differs from its own in the `flipped` bits.
+    /// Each of `ids` moves to the stream that differs from its own in the `flipped` bits of its random part.
     pub fn new(ids: Version, flipped: u64) -> Renumbering {
         Renumbering { ids, flipped }
     }
@@ -90,6 +90,6 @@ impl Renumbering {
     }
 
     fn moved(&self, id: Id) -> Id {
-        Id { stream: StreamId(id.stream.0 ^ self.flipped), ..id }
+        Id { stream: id.stream.flip(self.flipped), ..id }
     }
 }

@@ -19,7 +19,7 @@ impl Document {
     pub fn snapshot(&self) -> Vec<u8> {
         let (streams, mut bytes) = (&self.sequence.streams, vec![COMPACT]);
         let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
-        put_varint(&mut bytes, written.streams().len() as u64);
+        put_varint(&mut bytes, written.stream_count() as u64);
         written.spans().for_each(|span| put_id(&mut bytes, span.end()));
         bytes.extend(self.delta(&Version::default(), &written, &Version::default()));
         seal(bytes)

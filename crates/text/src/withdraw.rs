@@ -97,7 +97,7 @@ fn rewind(outline: &mut Outline, dead: &Version) {
     }
     outline.frontier.retain_mut(|next| {
         let left = left.get(&next.stream).copied().unwrap_or(0);
-        let first = dead.ranges(next.stream).iter().find(|range| range.start >= left);
+        let first = dead.ranges(next.stream).iter().find(|range| range.start >= left).cloned();
         next.counter = first.map_or(next.counter, |range| range.start.min(next.counter));
         next.counter > 0
     });

@@ -20,18 +20,18 @@ enum RowState {
 
 /// What this peer still lacks of the newest checkpoint, and whether the council has its latest word.
 pub struct Acknowledger {
-    /// Spans that have arrived are only taken off its end, which costs a poll next to nothing.
-    lacking: Vec<Span>,
+    /// It is worked out again only when its last span has arrived, which costs a poll next to nothing.
+    lacking: Version,
     row: RowState,
 }
 
 impl Acknowledger {
     pub(super) fn new() -> Acknowledger {
-        Acknowledger { lacking: Vec::new(), row: RowState::Due }
+        Acknowledger { lacking: Version::default(), row: RowState::Due }
     }
 
     pub(super) fn read_ledger(&mut self, documents: &Documents) {
-        self.lacking = documents.progress.newest().cut.without(documents.have()).spans().collect();
+        self.lacking = documents.progress.newest().cut.without(documents.have());
         if self.row == RowState::HeldBack {
             self.row = RowState::Due;
         }
@@ -48,7 +48,9 @@ impl Acknowledger {
         if held.index >= newest.index || !documents.progress.write_offs(held.index, newest.index).is_empty() {
             return None;
         }
-        while self.lacking.pop_if(|span| documents.have().covers(*span)).is_some() {}
+        if self.lacking.spans().next_back().is_some_and(|last| documents.have().covers(last)) {
+            self.lacking = self.lacking.without(documents.have());
+        }
         self.lacking.is_empty().then(|| newest.clone())
     }
 
@@ -65,7 +67,7 @@ impl Acknowledger {
 
     pub(super) fn check_invariants(&self, documents: &Documents) {
         let missing = documents.progress.newest().cut.without(documents.have());
-        assert!(Version::from(self.lacking.clone()).includes(&missing), "it would acknowledge what it lacks");
+        assert!(self.lacking.includes(&missing), "it would acknowledge what it lacks");
     }
 }
 
@@ -78,6 +80,7 @@ fn row(documents: &Documents, ledger: &Ledger) -> Option<Row> {
         let author = PeerId::author_of(span.start.stream);
         author == member || !roster.is_member(author)
     };
-    let ours: Version = documents.have().spans().filter(is_ours_to_hand_in).collect();
-    Some(Row { member, acknowledged, owed: ours.without(&documents.progress.newest().cut) })
+    let cut = &documents.progress.newest().cut;
+    let ours: Version = documents.have().spans_not_in(cut).filter(is_ours_to_hand_in).collect();
+    Some(Row { member, acknowledged, owed: ours.without(cut) })
 }

@@ -4,10 +4,11 @@
 //! a step: about ten bits for each stream that moved between two cuts, and nothing for one that did not.
 
 use super::bits::{BitReader, BitWriter, number_bits};
-use super::ranges::{self, Ranges};
+use super::ranges;
 use super::{Malformed, require};
-use driftline_text::{Span, StreamId, Version};
-use std::{collections::VecDeque, sync::Arc};
+use driftline_text::{Counters, StreamId, Version};
+use smallvec::SmallVec;
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 /// Differences add up along a link, so the whole needs a limit too.
 const MAX_RANGES: usize = 1 << 24;
@@ -116,7 +117,7 @@ impl RecentVersions {
 #[derive(Default)]
 struct Difference<'a> {
     changed: Vec<Changed<'a>>,
-    added: Vec<(StreamId, Ranges<'a>)>,
+    added: Vec<(StreamId, Counters<'a>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -128,8 +129,8 @@ enum Direction {
 struct Changed<'a> {
     /// The unchanged streams before it.
     gap: u64,
-    old: Ranges<'a>,
-    new: Ranges<'a>,
+    old: Counters<'a>,
+    new: Counters<'a>,
 }
 
 impl Changed<'_> {
@@ -150,26 +151,23 @@ impl Changed<'_> {
 
 impl<'a> Difference<'a> {
     fn between(version: &'a Version, against: &'a Version) -> Difference<'a> {
-        let mut difference = Difference::default();
-        let mut streams = version.by_stream().peekable();
-        let mut gap = 0;
-        for (stream, old) in against.by_stream() {
-            difference.added.extend(std::iter::from_fn(|| streams.next_if(|(new, _)| *new < stream)));
-            let new = streams.next_if(|(new, _)| *new == stream).map_or(&[][..], |(_, ranges)| ranges);
-            if new == old {
-                gap += 1;
-            } else {
-                difference.changed.push(Changed { gap: std::mem::take(&mut gap), old, new });
+        let (mut difference, mut next) = (Difference::default(), 0);
+        for (stream, new, old) in version.differences(against) {
+            match against.rank(stream) {
+                Ok(rank) => {
+                    difference.changed.push(Changed { gap: (rank - next) as u64, old, new });
+                    next = rank + 1;
+                }
+                Err(_) => difference.added.push((stream, new)),
             }
         }
-        difference.added.extend(streams);
         difference
     }
 
     fn rough_bits(&self) -> u64 {
         let changed = self.changed.iter().map(|changed| {
             match changed.step(Direction::Forward).max(changed.step(Direction::Back)) {
-                0 => ranges::rough_bits(changed.old, changed.new),
+                0 => ranges::rough_bits(&changed.old, &changed.new),
                 step => 4 + u64::from(step.ilog2()),
             }
         });
@@ -190,13 +188,14 @@ impl<'a> Difference<'a> {
                 out.put_number(changed.gap, 0);
                 out.put_number(step, order);
                 if step == 0 {
-                    ranges::write_difference(out, changed.old, changed.new);
+                    ranges::write_difference(out, &changed.old, &changed.new);
                 }
             }
         }
         out.put_number(self.added.len() as u64, 0);
+        let mut before = StreamId(0);
         for (stream, ranges) in &self.added {
-            out.put_bits(stream.0, 64);
+            write_stream(out, *stream, std::mem::replace(&mut before, *stream));
             ranges::write_whole(out, ranges);
         }
     }
@@ -209,36 +208,54 @@ fn best_order(numbers: &[u64]) -> u32 {
     (typical - 1..=typical + 1).min_by_key(|&order| bits(order)).expect("three orders")
 }
 
+/// Within a group the authors rise by small steps. An ungrouped stream is followed by all 64 bits of the next, which the
+/// ledger's older entries and claims rest on.
+fn write_stream(out: &mut BitWriter, stream: StreamId, before: StreamId) {
+    if before.group() < StreamId::FIRST_GROUP {
+        return out.put_bits(stream.0, 64);
+    }
+    out.put_number((stream.0 >> u32::BITS) - (before.0 >> u32::BITS), 1);
+    out.put_bits(stream.0, u32::BITS);
+}
+
+fn read_stream(bits: &mut BitReader, before: StreamId) -> Result<StreamId, Malformed> {
+    if before.group() < StreamId::FIRST_GROUP {
+        return bits.take_bits(64).map(StreamId);
+    }
+    let high = bits.take_number(1)?.checked_add(before.0 >> u32::BITS).and_then(|high| u32::try_from(high).ok());
+    Ok(StreamId(u64::from(high.ok_or(Malformed)?) << u32::BITS | bits.take_bits(u32::BITS)?))
+}
+
+/// The result shares with `against` every group that has not changed.
 fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Malformed> {
-    let mut spans = Vec::with_capacity(against.streams().len());
-    let spans_of = |(stream, ranges): (StreamId, Ranges<'_>), spans: &mut Vec<Span>| {
-        spans.extend(ranges.iter().map(|range| Span::new(stream, range.clone())));
-    };
-    let mut old = against.by_stream();
+    let (mut streams, mut next) = (Vec::<(StreamId, SmallVec<[Range<u64>; 1]>)>::new(), 0usize);
     let changed = bits.take_number(0)?;
     let (backwards, order) =
         if changed > 0 { (bits.take_bits(1)? == 1, bits.take_bits(ORDER_BITS)?) } else { (false, 0) };
     for _ in 0..changed {
-        for _ in 0..bits.take_number(0)? {
-            spans_of(old.next().ok_or(Malformed)?, &mut spans);
-        }
-        let (stream, ranges) = old.next().ok_or(Malformed)?;
+        let rank = next.saturating_add(usize::try_from(bits.take_number(0)?).map_err(|_| Malformed)?);
+        let (stream, old) = against.nth_stream(rank).ok_or(Malformed)?;
+        next = rank + 1;
         let step = bits.take_number(order as u32)?;
         if step == 0 {
-            spans_of((stream, &ranges::read_difference(&mut bits, ranges)?), &mut spans);
+            streams.push((stream, ranges::read_difference(&mut bits, &old)?.into()));
         } else {
-            let (last, rest) = ranges.split_last().ok_or(Malformed)?;
+            let (last, rest) = old.split_last().ok_or(Malformed)?;
             let end = if backwards { last.end.checked_sub(step) } else { last.end.checked_add(step) };
-            spans_of((stream, rest), &mut spans);
-            spans.push(Span::new(stream, last.start..end.filter(|&end| end > last.start).ok_or(Malformed)?));
+            let last = last.start..end.filter(|&end| end > last.start).ok_or(Malformed)?;
+            streams.push((stream, rest.iter().cloned().chain([last]).collect()));
         }
     }
-    old.for_each(|unchanged| spans_of(unchanged, &mut spans));
+    let mut before = StreamId(0);
     for _ in 0..bits.take_number(0)? {
-        let stream = StreamId(bits.take_bits(64)?);
-        spans_of((stream, &ranges::read_whole(&mut bits)?), &mut spans);
+        before = read_stream(&mut bits, before)?;
+        streams.push((before, ranges::read_whole(&mut bits)?.into_iter().collect()));
     }
     bits.finish()?;
-    require(spans.len() <= MAX_RANGES)?;
-    Ok(spans.into())
+    streams.sort_by_key(|(stream, _)| *stream);
+    require(streams.is_sorted_by(|a, b| a.0 < b.0))?;
+    let mut version = against.clone();
+    version.replace_streams(&streams);
+    require(version.stream_count() + version.holes() <= MAX_RANGES)?;
+    Ok(version)
 }

@@ -27,6 +27,7 @@ impl Documents {
             self.parts.progress.read(),
             ledger.stable().index,
         );
+        self.parts.streams.follow_groups(env, ledger);
         self.parts.inventory.note_cut(&ledger.newest().cut);
     }
 

@@ -156,8 +156,8 @@ impl Parts {
 
     /// Whether some of the document's stranded changes were made here.
     pub fn has_stranded_own(&self, doc: DocId) -> bool {
-        let is_ours = |&stream| Some(PeerId::author_of(stream)) == self.me;
-        self.stranded.get(doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
+        let is_ours = |stream| Some(PeerId::author_of(stream)) == self.me;
+        self.stranded.get(doc).is_some_and(|stranded| stranded.ids.streams().any(is_ours))
     }
 
     /// Every edit that the fleet's copy of this document shows, among those of other documents.

@@ -128,7 +128,7 @@ impl Transition<'_> {
         if Rule::FreshClaim.holds() && claim.ids.overlaps(&self.ledger.newest.cut) {
             return Err(Denial::InCut);
         }
-        if claim.ids.streams().iter().any(|&stream| self.ledger.standing_of(stream) == Some(Standing::Revoked)) {
+        if claim.ids.streams().any(|stream| self.ledger.standing_of(stream) == Some(Standing::Revoked)) {
             return Err(Denial::RevokedAuthor);
         }
         let wait = lock_out(self.ledger, &claim);

@@ -29,7 +29,7 @@ impl Ledger {
                 Some(known) => require(!known.standing.is_final(), Denial::Revoked),
                 None => {
                     require(self.has_ticket(&profile.key, *proof), Denial::BadTicket)?;
-                    require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
+                    require(self.roster.len() < PeerId::LIMIT, Denial::Invalid)?;
                     let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
                     let sites = peers.map(|peer| peer.profile.site.as_str());
                     require(misspelt_site(&profile.site, sites).is_none(), Denial::SiteMisspelt)?;

@@ -115,7 +115,9 @@ impl Inspector<'_> {
         let freshness = peer.links.freshness(&peer.network);
         let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let ours = documents.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
+        let everywhere = self.ledger().filter(|it| it.all_acknowledged_stable()).map(|it| it.stable().cut.clone());
+        let everywhere = everywhere.unwrap_or_default();
+        let ours = documents.have().spans_not_in(&everywhere).filter(|&span| documents.is_ours(span));
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         let damaged = BTreeSet::from_iter(
             documents.catalog.docs_where(Metadata::is_damaged).map(|doc| self.1.label(self.0, doc)),
@@ -295,7 +297,13 @@ impl Inspector<'_> {
             !ledger.newest().cut.covers(*ids)
                 || is_by_itself && !is_cut_beyond_both(ledger, &author.profile.site, me.id)
         };
-        let held = documents.have().spans().chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
+        // Of all an author's stable edits the answer is the same, and it is no unless this peer is by itself.
+        let (have, stable, mut asked) = (documents.have(), &ledger.stable().cut, BTreeSet::new());
+        let old = have.spans().take_while(|_| is_by_itself);
+        let old = old.filter(|&ids| {
+            !asked.contains(&ids.start.stream.author()) && stable.covers(ids) && asked.insert(ids.start.stream.author())
+        });
+        let held = have.spans_not_in(stable).chain(old).chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
         let authors = held.filter(may_be_last).map(|ids| PeerId::author_of(ids.start.stream));
         BTreeSet::from_iter(authors).into_iter().collect()
     }

@@ -82,7 +82,8 @@ impl Replica {
         reports.listen(env, documents);
         read_renumberings(env, documents, ledger);
         reports.audit_receipts(env, documents);
-        ledger.newest().cut.spans().for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
+        let unheld = ledger.newest().cut.spans_not_in(documents.have());
+        unheld.for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
         me.into_iter().for_each(|me| write_off::report_if_expelled(env, documents, reports, ledger, me));
         let me = me.and_then(|me| ledger.roster().get(me));
         me.into_iter().for_each(|me| reports.read_return(env, documents, ledger, me));

@@ -85,7 +85,9 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     let cut = &documents.progress.newest().cut;
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
     let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
-    let void = documents.renumberings.all_first(cut.spans().chain(ids.spans()).chain(stranded).collect());
+    let mut void = Version::clone(cut);
+    void.extend(ids.spans().chain(stranded));
+    let void = documents.renumberings.all_first(void);
     reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
     drop_closed(env, documents, doc, &ids);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });

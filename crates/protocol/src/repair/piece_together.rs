@@ -86,7 +86,8 @@ pub fn piece_together(
     changes.extend(theirs.into_iter().chain(stranded::changes(&mut env.store, doc)));
     changes.retain(|change| checkpoint.cut.covers(change.span()) && !is_in(change.span()));
     let changes = in_causal_order(changes);
-    let mut ids = Version::from_iter(changes.iter().map(Change::span).chain(at.cut.spans()));
+    let mut ids = Version::clone(&at.cut);
+    ids.extend(changes.iter().map(Change::span));
     let is_lost = |span| !is_in(span) && !may_be_purged(span);
     reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
 

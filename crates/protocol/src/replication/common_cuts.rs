@@ -27,7 +27,7 @@ impl Link {
         let long_bytes = self.batcher.long_bytes.min(lone_cut_bytes);
         self.common_cuts = match (std::mem::take(&mut self.common_cuts), ledger.map(|it| &it.newest().cut)) {
             (CommonCuts::Undecided, Some(cut)) => {
-                if !self.upward && self.batcher.is_thin() && cut.streams().len() * BYTES_PER_STREAM > long_bytes {
+                if !self.upward && self.batcher.is_thin() && cut.stream_count() * BYTES_PER_STREAM > long_bytes {
                     self.send(&Message::Cuts(CutsMessage::Offer), cx);
                     CommonCuts::Offered
                 } else {

@@ -16,30 +16,28 @@ const RAGGED_PACE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Custody {
-    /// The edits made here that the neighbour has said it holds.
+    me: Option<PeerId>,
+    /// What the neighbour has said it holds. Only the edits made here count, but a whole version shares its old groups.
     taken: Version,
-    /// The neighbour's edits that it knows this peer to hold.
+    /// Of the neighbour's own edits, it knows this peer to hold those that are in here.
     told: Version,
     may_have_news: bool,
     not_before: Time,
 }
 
-fn written_by(author: Option<PeerId>, ids: &Version) -> Version {
-    ids.spans().filter(|ids| Some(PeerId::author_of(ids.start.stream)) == author).collect()
-}
-
 impl Custody {
     pub fn is_taken(&self, ids: Span) -> bool {
-        self.taken.covers(ids)
+        Some(PeerId::author_of(ids.start.stream)) == self.me && self.taken.covers(ids)
     }
 
     pub fn taken(&self) -> &Version {
         &self.taken
     }
 
-    /// The neighbour says that it holds these ids, of which only this peer's own are remembered.
+    /// The neighbour says that it holds these ids.
     pub fn hear(&mut self, me: Option<PeerId>, ids: &Version) {
-        self.taken.merge(&written_by(me, ids));
+        self.me = me;
+        self.taken.merge(ids);
     }
 
     /// What the neighbour said may no longer be so: it has subscribed afresh, or a claim has killed some edits.
@@ -48,8 +46,8 @@ impl Custody {
     }
 
     /// A subscription tells the neighbour all that this peer holds.
-    pub fn subscribed(&mut self, neighbour: Option<PeerId>, have: &Version) {
-        self.told = written_by(neighbour, have);
+    pub fn subscribed(&mut self, have: &Version) {
+        self.told = have.clone();
     }
 
     /// Some of the neighbour's own edits may have arrived.
@@ -65,10 +63,14 @@ impl Custody {
     pub fn news(&mut self, now: Time, neighbour: Option<PeerId>, have: &Version) -> Option<Vec<Span>> {
         (self.deadline() <= now).then_some(())?;
         // Whole spans, since what is new in one may be thousands of scraps.
-        let theirs = have.spans().filter(|ids| Some(PeerId::author_of(ids.start.stream)) == neighbour);
-        let news = Vec::from_iter(theirs.filter(|&ids| !self.told.covers(ids)).take(MAX_SPANS));
-        self.told.extend(news.iter().copied());
+        let is_theirs = |ids: &Span| Some(PeerId::author_of(ids.start.stream)) == neighbour;
+        let news = Vec::from_iter(have.spans_not_in(&self.told).filter(is_theirs).take(MAX_SPANS));
         self.may_have_news = news.len() == MAX_SPANS;
+        if self.may_have_news {
+            self.told.extend(news.iter().copied());
+        } else {
+            self.told = have.clone();
+        }
         self.not_before = now + if self.may_have_news { RAGGED_PACE } else { PACE };
         (!news.is_empty()).then_some(news)
     }

@@ -267,7 +267,7 @@ impl Link {
         self.feed.iter_mut().for_each(Feed::reread);
     }
 
-    /// The edits made here that the neighbour has said it holds.
+    /// What the neighbour has said it holds. Of others' edits, that is only what it last subscribed with.
     pub fn taken(&self) -> &Version {
         self.custody.taken()
     }

@@ -9,9 +9,7 @@
 //! Between two removed peers neither is the parent, so both presume, perhaps of different checkpoints.
 
 use crate::catch_up::Fingerprint;
-use crate::codec::encode_version;
 use crate::ledger::Checkpoint;
-use driftline_text::Version;
 
 /// The checkpoint that this end has named by its fingerprint, or has recognised by that.
 #[derive(Default)]
@@ -19,8 +17,7 @@ pub struct Presumption(Option<(Fingerprint, Checkpoint)>);
 
 /// Of the cut too, since ledgers that have forked may give one index to different cuts.
 fn fingerprint(checkpoint: &Checkpoint) -> Fingerprint {
-    let cut = encode_version(&checkpoint.cut, &Version::default());
-    Fingerprint::of(&[&checkpoint.index.0.to_le_bytes()[..], &cut].concat())
+    Fingerprint::of(&[&checkpoint.index.0.to_le_bytes()[..], &checkpoint.cut.digest()].concat())
 }
 
 impl Presumption {

@@ -3,6 +3,7 @@
 use super::odds::{NumberOdds, Odds};
 use crate::coding::Coder;
 use crate::{Id, StreamId, Version};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -10,31 +11,58 @@ use std::ops::Range;
 const SITTING: u64 = 128;
 const MAX_KNOWN_KEYS: usize = 1 << 16;
 
+/// So many nodes of a [`Choice`]'s tree get their odds at a time.
+const NODES_AT_ONCE: usize = 64;
+
 /// Streams with the counters that they may have, and how often each has come up.
+///
+/// A cut has every stream that there has ever been, and a document has few. So nothing is kept for each stream.
 struct Choice {
-    streams: Vec<(StreamId, Range<u64>)>,
+    /// Each may have counters up to its last in `cut`, and from its first that `since` lacks.
+    streams: Version,
+    since: Version,
+    cut: Version,
+    count: usize,
     /// A binary tree over the streams' ranks.
-    odds: Vec<Odds>,
+    odds: Vec<Option<Box<[Odds; NODES_AT_ONCE]>>>,
+    /// The stream that was last looked up. A piece is asked about several times.
+    recent: RefCell<Option<(StreamId, usize, Range<u64>)>>,
 }
 
 impl Choice {
-    fn new(streams: Vec<(StreamId, Range<u64>)>) -> Choice {
-        Choice { odds: vec![Odds::EVEN; streams.len()], streams }
+    fn new(since: &Version, cut: &Version) -> Choice {
+        let (streams, since, cut) = (cut.without(since), since.clone(), cut.clone());
+        Choice { count: streams.stream_count(), streams, since, cut, odds: Vec::new(), recent: RefCell::default() }
     }
 
-    fn rank(&self, id: Id) -> Option<usize> {
-        let rank = self.streams.binary_search_by_key(&id.stream, |(stream, _)| *stream).ok()?;
-        self.streams[rank].1.contains(&id.counter).then_some(rank)
+    fn counters(&self, stream: StreamId) -> Range<u64> {
+        let held = self.since.ranges(stream).first().filter(|held| held.start == 0).map_or(0, |held| held.end);
+        held..self.cut.ranges(stream).last().map_or(held, |last| last.end)
+    }
+
+    /// The rank of the id's stream and its counters, if the id is among those.
+    fn find(&self, id: Id) -> Option<(usize, Range<u64>)> {
+        let recent = &mut *self.recent.borrow_mut();
+        if recent.as_ref().is_none_or(|recent| recent.0 != id.stream) {
+            *recent = Some((id.stream, self.streams.rank(id.stream).ok()?, self.counters(id.stream)));
+        }
+        recent.clone().map(|(_, rank, counters)| (rank, counters)).filter(|it| it.1.contains(&id.counter))
     }
 
     fn code(&mut self, coder: &mut impl Coder, rank: usize, id: Id) -> Id {
-        let mut ranks = 0..self.streams.len();
+        self.odds.resize(self.count.div_ceil(NODES_AT_ONCE), None);
+        let mut ranks = 0..self.count;
         while ranks.len() > 1 {
             let middle = ranks.start.midpoint(ranks.end);
-            ranks =
-                if coder.flag(&mut self.odds[middle], rank < middle) { ranks.start..middle } else { middle..ranks.end };
+            let odds = self.odds[middle / NODES_AT_ONCE].get_or_insert_with(|| Box::new([Odds::EVEN; NODES_AT_ONCE]));
+            let is_lower = coder.flag(&mut odds[middle % NODES_AT_ONCE], rank < middle);
+            ranks = if is_lower { ranks.start..middle } else { middle..ranks.end };
         }
-        let (stream, Range { start, end }) = self.streams[ranks.start].clone();
+        let recent = self.recent.take().filter(|recent| recent.1 == ranks.start).unwrap_or_else(|| {
+            let (stream, _) = self.streams.nth_stream(ranks.start).expect("the rank is below the count");
+            (stream, ranks.start, self.counters(stream))
+        });
+        let (stream, _, Range { start, end }) = *self.recent.get_mut().insert(recent);
         Id { stream, counter: start + coder.uniform(end - start, id.counter.wrapping_sub(start)) }
     }
 }
@@ -53,14 +81,9 @@ pub struct Ids {
 
 impl Ids {
     pub fn new(since: &Version, cut: &Version, keys: Range<u64>) -> Ids {
-        let all: Vec<_> = cut.by_stream().map(|(stream, ranges)| (stream, 0..ranges[ranges.len() - 1].end)).collect();
-        let after_since = |(stream, counters): &(StreamId, Range<u64>)| {
-            let held = since.ranges(*stream).first().filter(|held| held.start == 0).map_or(0, |held| held.end);
-            (held < counters.end).then_some((*stream, held..counters.end))
-        };
         let bits = 64 - keys.end.saturating_sub(keys.start).leading_zeros();
         Ids {
-            choices: [Choice::new(all.iter().filter_map(after_since).collect()), Choice::new(all)],
+            choices: [Choice::new(since, cut), Choice::new(&Version::default(), cut)],
             chosen: [Odds::percent(98); 2],
             keys,
             known_keys: BTreeMap::new(),
@@ -72,15 +95,14 @@ impl Ids {
 
     /// About how many bits [`Ids::id`] would take.
     pub fn cost(&self, id: Id) -> u32 {
-        let Choice { streams, .. } = &self.choices[0];
-        let bits = |rank: usize| (streams[rank].1.end - streams[rank].1.start).ilog2() + streams.len().ilog2();
-        self.choices[0].rank(id).map_or(32, bits)
+        let choice = &self.choices[0];
+        choice.find(id).map_or(32, |(_, counters)| (counters.end - counters.start).ilog2() + choice.count.ilog2())
     }
 
     pub fn id(&mut self, coder: &mut impl Coder, id: Id) -> Id {
         for (choice, chosen) in self.choices.iter_mut().zip(&mut self.chosen) {
-            let rank = choice.rank(id);
-            if !choice.streams.is_empty() && coder.flag(chosen, rank.is_some()) {
+            let rank = choice.find(id).map(|(rank, _)| rank);
+            if choice.count > 0 && coder.flag(chosen, rank.is_some()) {
                 return choice.code(coder, rank.unwrap_or(0), id);
             }
         }
@@ -106,7 +128,7 @@ impl Ids {
 
     /// Counters and keys both rise with time, so a stream's other pieces say roughly what this one's key is.
     fn guess_key(&self, id: Id) -> (u64, usize) {
-        let Some(rank) = self.choices[0].rank(id) else { return (self.keys.start, 3) };
+        let Some((_, counters)) = self.choices[0].find(id) else { return (self.keys.start, 3) };
         let known = |(other, key): (&Id, &u64)| (other.stream == id.stream).then_some((other.counter, *key));
         let before = self.known_keys.range(..=id).next_back().and_then(known);
         let after = self.known_keys.range(id.plus(1)..).next().and_then(known);
@@ -114,7 +136,6 @@ impl Ids {
         if let Some((counter, key)) = nearest.filter(|(counter, _)| counter.abs_diff(id.counter) < SITTING) {
             return (key.wrapping_add(id.counter.wrapping_sub(counter)), 1);
         }
-        let counters = &self.choices[0].streams[rank].1;
         let (low, high) =
             (before.unwrap_or((counters.start, self.keys.start)), after.unwrap_or((counters.end, self.keys.end)));
         let rise =

@@ -157,6 +157,6 @@ fn advance(frontier: &mut BTreeMap<StreamId, u64>, action: &Action) -> Result<()
 
 /// A document that has a stream up to `next` also has whatever `cut` has of it from there on, even if nothing is left.
 fn through_cut(next: Id, cut: &Version) -> Id {
-    let rest = cut.ranges(next.stream).iter().find(|range| range.contains(&next.counter));
+    let rest = cut.ranges(next.stream).iter().find(|range| range.contains(&next.counter)).cloned();
     Id { counter: rest.map_or(next.counter, |range| range.end.min(COUNTER_LIMIT - 1).max(next.counter)), ..next }
 }

@@ -2,67 +2,131 @@
 //!
 //! A stream runs through all documents, and documents catch up one by one, so a peer can hold a stream's later edits
 //! without its earlier ones. Once it has caught up, each stream is a single range from zero: a plain version vector.
-//!
 //! Malkhi and Terry call the holes exceptions ("Concise Version Vectors in WinFS", DISC 2005).
+//!
+//! Every start of a peer adds a stream for good, so an old fleet has a million. Streams that began at about the same time
+//! are one [group](StreamId::group), which stops changing when they have ended. Versions share such groups, and whole
+//! **shelves** of them. So a copy, a comparison or a difference costs only what is recent. Sharing never changes an answer.
 
+mod group;
+mod part;
 mod ranges;
+#[cfg(test)]
+mod tests;
+
+pub use ranges::Counters;
 
 use crate::{Id, Span, StreamId};
-use ranges::{List, Ranges};
+use group::Group;
+use part::{Part, Row, join};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::{Range, RangeInclusive};
+use std::sync::LazyLock;
 
-/// So many are merged in quicker one by one.
-const FEW_RANGES: usize = if cfg!(test) { 1 } else { 16 };
+const GROUPS_ON_A_SHELF: u16 = if cfg!(test) { 2 } else { 64 };
+
+static NO_GROUP: LazyLock<Group> = LazyLock::new(Group::default);
+
+type Shelf = Row<Group>;
+
+fn shelf_of(group: u16) -> u16 {
+    group / GROUPS_ON_A_SHELF
+}
 
 /// A set of ids. Lookups cost the logarithm of the number of streams.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<Span>", into = "Vec<Span>")]
-pub struct Version {
-    /// Sorted, and apart from `ranges` so that a search touches few cache lines.
-    streams: Vec<StreamId>,
-    /// None is empty.
-    ranges: Vec<Ranges>,
-}
+pub struct Version(Row<Shelf>);
 
 impl Version {
     /// Whether it has no id.
     pub fn is_empty(&self) -> bool {
-        self.streams.is_empty()
+        self.0.is_empty()
     }
 
     /// The streams of which it has any id, in order.
-    pub fn streams(&self) -> &[StreamId] {
-        &self.streams
+    pub fn streams(&self) -> impl DoubleEndedIterator<Item = StreamId> {
+        self.by_stream().map(|(stream, _)| stream)
     }
 
-    /// Whether it has any id of this stream.
-    pub fn has_stream(&self, stream: StreamId) -> bool {
-        self.search(stream).is_ok()
-    }
-
-    /// The counters that it has of one stream, in order.
-    pub fn ranges(&self, stream: StreamId) -> &[Range<u64>] {
-        self.search(stream).map_or(&[], |at| self.ranges[at].as_slice())
-    }
-
-    /// Each stream with its counters, in order.
-    pub fn by_stream(&self) -> impl Iterator<Item = (StreamId, &[Range<u64>])> {
-        self.streams.iter().zip(&self.ranges).map(|(&stream, ranges)| (stream, ranges.as_slice()))
+    /// How many of those there are.
+    pub fn stream_count(&self) -> usize {
+        self.0.census().streams
     }
 
     /// How many gaps lie between the ranges of its streams.
     pub fn holes(&self) -> usize {
-        self.ranges.iter().map(|ranges| ranges.len() - 1).sum()
+        self.0.census().holes
+    }
+
+    /// Whether it has any id of this stream.
+    pub fn has_stream(&self, stream: StreamId) -> bool {
+        self.group(stream.group()).is_some_and(|group| group.search(stream).is_ok())
+    }
+
+    /// The counters that it has of one stream, in order.
+    #[inline]
+    pub fn ranges(&self, stream: StreamId) -> Counters<'_> {
+        self.group(stream.group()).map_or(Counters::NONE, |group| group.counters(stream))
+    }
+
+    /// Each stream with its counters, in order. A cut has every stream that there has ever been.
+    pub fn by_stream(&self) -> impl DoubleEndedIterator<Item = (StreamId, Counters<'_>)> {
+        self.groups().flat_map(Group::iter)
+    }
+
+    /// As `binary_search`, among its streams.
+    pub fn rank(&self, stream: StreamId) -> Result<usize, usize> {
+        let (number, shelf) = (stream.group(), shelf_of(stream.group()));
+        let before = self.0.streams_before(shelf) + self.0.get(shelf).map_or(0, |shelf| shelf.streams_before(number));
+        let found = self.group(number).map_or(Err(0), |group| group.search(stream));
+        found.map(|at| before + at).map_err(|at| before + at)
+    }
+
+    /// The stream of that [rank](Version::rank), with its counters.
+    pub fn nth_stream(&self, rank: usize) -> Option<(StreamId, Counters<'_>)> {
+        let (shelf, rank) = self.0.locate(rank)?;
+        let (group, rank) = shelf.locate(rank)?;
+        group.nth(rank)
     }
 
     /// All its ids, in order.
-    pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        let streams = self.streams.iter().zip(&self.ranges);
-        streams.flat_map(|(&stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range)))
+    pub fn spans(&self) -> impl DoubleEndedIterator<Item = Span> + '_ {
+        self.by_stream().flat_map(|(stream, counters)| counters.into_spans(stream))
+    }
+
+    /// Those of its spans that `other` does not cover, each whole. Unlike a filter, it skips what the two share.
+    pub fn spans_not_in<'a>(&'a self, other: &'a Version) -> impl Iterator<Item = Span> + 'a {
+        let shelves = self.0.unshared(&other.0).flat_map(|(_, ours, theirs)| {
+            let groups = ours.iter().map(move |(number, ours)| (ours, theirs.and_then(|it| it.get(number))));
+            groups.filter(|&(ours, theirs)| !theirs.is_some_and(|theirs| std::ptr::eq(ours, theirs)))
+        });
+        let streams = shelves.flat_map(|(ours, theirs)| ours.not_in(theirs.unwrap_or(&NO_GROUP)));
+        streams.flat_map(|(stream, ours, theirs)| ours.into_spans(stream).filter(move |&span| !theirs.covers(span)))
+    }
+
+    /// Each stream in which the two differ, in order, with its own counters and `other`'s.
+    pub fn differences<'a>(
+        &'a self,
+        other: &'a Version,
+    ) -> impl Iterator<Item = (StreamId, Counters<'a>, Counters<'a>)> {
+        fn is_unshared<T>((_, ours, theirs): &(u16, Option<&T>, Option<&T>)) -> bool {
+            !ours.zip(*theirs).is_some_and(|(ours, theirs)| std::ptr::eq(ours, theirs))
+        }
+        let groups = join(self.0.iter(), other.0.iter()).filter(is_unshared).flat_map(|(_, ours, theirs)| {
+            join(ours.into_iter().flat_map(Row::iter), theirs.into_iter().flat_map(Row::iter)).filter(is_unshared)
+        });
+        let streams = groups
+            .flat_map(|(_, ours, theirs)| join(ours.unwrap_or(&NO_GROUP).iter(), theirs.unwrap_or(&NO_GROUP).iter()));
+        streams
+            .map(|(stream, ours, theirs)| (stream, ours.unwrap_or(Counters::NONE), theirs.unwrap_or(Counters::NONE)))
+            .filter(|(_, ours, theirs)| **ours != **theirs)
     }
 
     /// Whether it has this id.
+    #[inline]
     pub fn contains(&self, id: Id) -> bool {
         self.covers(id.into())
     }
@@ -70,13 +134,15 @@ impl Version {
     /// Whether it has every id of `span`.
     pub fn covers(&self, span: Span) -> bool {
         let wanted = span.counters();
-        let spans_it = |range: &Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
+        let spans_it = |range: Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
         span.len == 0 || self.range_from(span.start).is_some_and(spans_it)
     }
 
     /// Whether each id of `span` is in it or in `other`.
     pub fn covers_with(&self, other: &Version, span: Span) -> bool {
-        self.covers(span) || Version::from_iter([span]).without(self).spans().all(|rest| other.covers(rest))
+        let stream = span.start.stream;
+        let rest = || Counters::One(span.counters()).without(&self.ranges(stream));
+        self.covers(span) || rest().into_iter().all(|rest| other.covers(Span::new(stream, rest)))
     }
 
     /// Whether it has any id of `span`.
@@ -86,106 +152,99 @@ impl Version {
 
     /// Whether it has every id that `other` has.
     pub fn includes(&self, other: &Version) -> bool {
-        other.beside(self).all(|(_, theirs, ours)| ours.is_some_and(|ours| ours.includes(theirs)))
+        self.0.includes(&other.0)
     }
 
     /// Whether the two have an id in common.
     pub fn overlaps(&self, other: &Version) -> bool {
-        other.spans().any(|span| self.touches(span))
+        self.0.overlaps(&other.0)
     }
 
     /// Adds the ids of `span`.
     pub fn insert(&mut self, span: Span) {
-        let new = span.counters();
-        if new.is_empty() {
-            return;
+        if !span.counters().is_empty() {
+            let group = span.start.stream.group();
+            self.0.make(shelf_of(group)).make(group).insert(span);
         }
-        let at = self.search(span.start.stream).unwrap_or_else(|at| {
-            self.streams.insert(at, span.start.stream);
-            self.ranges.insert(at, Ranges::default());
-            at
-        });
-        self.ranges[at].insert(new);
     }
 
     /// Adds every id of `other`.
     pub fn merge(&mut self, other: &Version) {
-        for (stream, theirs) in other.by_stream() {
-            let mut all = Vec::new();
-            if let Some(at) = self.search(stream).ok().filter(|_| theirs.len() > FEW_RANGES) {
-                // In order, so that each goes at the end. A ship that is back leaves tens of thousands of holes.
-                all.extend(std::mem::take(&mut self.ranges[at]).iter().chain(theirs.iter().cloned()));
-                all.sort_by_key(|range| range.start);
-            }
-            let ranges = if all.is_empty() { theirs } else { &all };
-            self.extend(ranges.iter().map(|range| Span::new(stream, range.clone())));
-        }
+        self.0.merge(&other.0);
     }
 
     /// The ids that it has and `other` lacks.
     pub fn without(&self, other: &Version) -> Version {
-        let mut rest = Version::default();
-        for (stream, ours, theirs) in self.beside(other) {
-            let (mut holes, mut kept) = (theirs.map_or(&[][..], Ranges::as_slice), List::new());
-            for &Range { mut start, end } in ours.as_slice() {
-                if holes.first().is_some_and(|hole| hole.end <= start) {
-                    holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
-                }
-                for hole in holes.iter().take_while(|hole| hole.start < end) {
-                    kept.extend((start < hole.start).then_some(start..hole.start));
-                    start = hole.end;
-                }
-                kept.extend((start < end).then_some(start..end));
-            }
-            if !kept.is_empty() {
-                rest.streams.push(stream);
-                rest.ranges.push(Ranges::List(kept));
-            }
-        }
-        rest
+        Version(self.0.without(&other.0))
     }
 
     /// The ids that both have.
     pub fn intersection(&self, other: &Version) -> Version {
-        self.without(&self.without(other))
+        // The first difference is as large as the version that it is taken from.
+        let (small, large) = if self.stream_count() <= other.stream_count() { (self, other) } else { (other, self) };
+        small.without(&small.without(large))
     }
 
-    /// Each of its streams, with its own ranges and `other`'s. Two versions mostly have the same streams, so the place
-    /// after the last match is tried before a search.
-    fn beside<'a>(&'a self, other: &'a Version) -> impl Iterator<Item = (StreamId, &'a Ranges, Option<&'a Ranges>)> {
-        let mut next = 0;
-        self.streams.iter().zip(&self.ranges).map(move |(&stream, ours)| {
-            let found = match other.streams.get(next) {
-                Some(&guess) if guess == stream => Ok(next),
-                Some(&guess) if guess < stream => other.search(stream),
-                _ => Err(next),
-            };
-            next = found.map_or_else(|place| place, |at| at + 1);
-            (stream, ours, found.ok().map(|at| &other.ranges[at]))
-        })
+    /// What it has of these streams.
+    pub fn within(&self, streams: &RangeInclusive<StreamId>) -> Version {
+        Version(self.0.within(streams))
     }
 
-    /// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses.
-    fn search(&self, stream: StreamId) -> Result<usize, usize> {
-        const NEAR: usize = 4;
-        let streams = &self.streams[..];
-        if let [first, .., last] = streams
-            && streams.len() > 4 * NEAR
-        {
-            let share = stream.0.saturating_sub(first.0) as f64 / (last.0 - first.0) as f64;
-            let start = ((share * streams.len() as f64) as usize).clamp(NEAR, streams.len() - NEAR) - NEAR;
-            let near = &streams[start..start + 2 * NEAR];
-            if (near[0]..=near[2 * NEAR - 1]).contains(&stream) {
-                let at = start + near.iter().filter(|&&other| other < stream).count();
-                return if streams[at] == stream { Ok(at) } else { Err(at) };
+    /// Gives these streams these counters in place of those that they have. The streams must rise, and each one's ranges
+    /// too, with gaps between them.
+    pub fn replace_streams<C: AsRef<[Range<u64>]>>(&mut self, streams: &[(StreamId, C)]) {
+        for changes in streams.chunk_by(|a, b| a.0.group() == b.0.group()) {
+            let (number, mut group) = (changes[0].0.group(), Group::default());
+            let changes = changes.iter().map(|(stream, counters)| (*stream, counters.as_ref()));
+            for (stream, old, new) in join(self.group(number).unwrap_or(&NO_GROUP).iter(), changes) {
+                group.push(stream, new.or(old.as_deref()).unwrap_or_default());
+            }
+            let shelf = self.0.make(shelf_of(number));
+            shelf.set(number, group.finish());
+            if shelf.is_empty() {
+                self.0.set(shelf_of(number), Shelf::default());
             }
         }
-        streams.binary_search(&stream)
+    }
+
+    /// Gives up its own copy of whatever `other` has just the same. That only saves memory and time.
+    pub fn share(&mut self, other: &Version) {
+        self.0.share(&other.0);
+    }
+
+    /// A hash of the set, which is the same however it was made. It is stored, so it must never change.
+    pub fn digest(&self) -> [u8; 16] {
+        let digests = Vec::from_iter(self.groups().map(|group| *group.digest()));
+        *blake3::hash(digests.as_flattened()).as_bytes().first_chunk().expect("a hash is longer")
+    }
+
+    fn groups(&self) -> impl DoubleEndedIterator<Item = &Group> {
+        self.0.iter().flat_map(|(_, shelf)| shelf.iter().map(|(_, group)| group))
+    }
+
+    #[inline]
+    fn group(&self, number: u16) -> Option<&Group> {
+        self.0.get(shelf_of(number))?.get(number)
     }
 
     /// The first range of `id`'s stream that reaches `id` or lies after it.
-    fn range_from(&self, id: Id) -> Option<&Range<u64>> {
-        self.ranges[self.search(id.stream).ok()?].reaching(id.counter)
+    #[inline]
+    fn range_from(&self, id: Id) -> Option<Range<u64>> {
+        self.group(id.stream.group())?.reaching(id.stream, id.counter)
+    }
+}
+
+impl Eq for Version {}
+
+impl Hash for Version {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.digest().hash(state);
+    }
+}
+
+impl fmt::Debug for Version {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_set().entries(self.spans()).finish()
     }
 }
 
@@ -207,8 +266,14 @@ impl From<Vec<Span>> for Version {
     fn from(mut spans: Vec<Span>) -> Version {
         // Sorted first, so that hostile input cannot make every insert shift the rest.
         spans.sort_unstable();
-        let mut version: Version = spans.into_iter().collect();
-        version.ranges.iter_mut().for_each(Ranges::shrink_to_fit);
+        let mut version = Version::default();
+        for spans in spans.chunk_by(|a, b| a.start.stream.group() == b.start.stream.group()) {
+            let (number, mut group) = (spans[0].start.stream.group(), Group::default());
+            spans.iter().filter(|span| !span.counters().is_empty()).for_each(|&span| group.insert(span));
+            if !group.is_empty() {
+                version.0.make(shelf_of(number)).set(number, group.finish());
+            }
+        }
         version
     }
 }
@@ -216,52 +281,5 @@ impl From<Vec<Span>> for Version {
 impl From<Version> for Vec<Span> {
     fn from(version: Version) -> Vec<Span> {
         version.spans().collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use rand::{Rng, SeedableRng, rngs::SmallRng};
-    use std::collections::BTreeSet;
-
-    fn ids(spans: impl Iterator<Item = Span>) -> BTreeSet<Id> {
-        spans.flat_map(|span| (0..span.len).map(move |n| span.start.plus(n))).collect()
-    }
-
-    fn random_span(rng: &mut SmallRng) -> Span {
-        let start = Id { stream: StreamId(rng.random_range(0..2)), counter: rng.random_range(0..30) };
-        Span { start, len: rng.random_range(0..8) }
-    }
-
-    #[test]
-    fn finds_streams_however_they_are_spread() {
-        let rng = &mut SmallRng::seed_from_u64(2);
-        for count in 0..200 {
-            let stream = |number: u64| StreamId(number.pow(1 + count % 3) + rng.random_range(0..3));
-            let version: Version = (0..u64::from(count)).map(stream).map(|stream| Span::new(stream, 0..1)).collect();
-            for near in version.streams().iter().flat_map(|stream| stream.0.saturating_sub(1)..=stream.0 + 1) {
-                assert_eq!(version.search(StreamId(near)), version.streams().binary_search(&StreamId(near)));
-            }
-        }
-    }
-
-    #[test]
-    fn behaves_like_a_set_of_ids() {
-        let rng = &mut SmallRng::seed_from_u64(1);
-        for _ in 0..2000 {
-            let spans: Vec<Span> = (0..12).map(|_| random_span(rng)).collect();
-            let [(a, a_ids), (b, b_ids)] =
-                [&spans[..8], &spans[8..]].map(|part| (Version::from(part.to_vec()), ids(part.iter().copied())));
-            assert_eq!(ids(a.spans()), a_ids);
-            assert_eq!(a, spans[..8].iter().copied().collect());
-            assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);
-            assert_eq!(ids(a.intersection(&b).spans()), &a_ids & &b_ids);
-            let mut both = a.clone();
-            both.merge(&b);
-            assert_eq!(both, Version::from(spans.clone()));
-            assert_eq!(a.includes(&b), a_ids.is_superset(&b_ids));
-            assert_eq!(a.overlaps(&b), !a_ids.is_disjoint(&b_ids));
-        }
     }
 }

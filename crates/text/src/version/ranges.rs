@@ -4,15 +4,76 @@
 //! thousands, and each edit opens or closes a hole somewhere among them. A list that is changed like that is cut into
 //! pages, so that an edit moves only its own page.
 
+use crate::{Span, StreamId};
 use smallvec::SmallVec;
-use std::hash::{Hash, Hasher};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::OnceLock;
 
 /// A page starts with this many ranges, and is split at twice that.
 const PAGE: usize = if cfg!(test) { 2 } else { 2048 };
 
 pub type List = SmallVec<[Range<u64>; 1]>;
+
+/// What a version has of one stream. It reads as a slice of ranges, in order.
+#[derive(Clone, Debug)]
+pub enum Counters<'a> {
+    /// A version keeps only the end of a range from zero, and so has no slice to lend.
+    One(Range<u64>),
+    /// Any number of ranges.
+    Many(&'a [Range<u64>]),
+}
+
+impl Deref for Counters<'_> {
+    type Target = [Range<u64>];
+
+    #[inline]
+    fn deref(&self) -> &[Range<u64>] {
+        match self {
+            Counters::One(range) => std::slice::from_ref(range),
+            Counters::Many(ranges) => ranges,
+        }
+    }
+}
+
+impl<'a> Counters<'a> {
+    pub(super) const NONE: Counters<'static> = Counters::Many(&[]);
+
+    pub(super) fn into_spans(self, stream: StreamId) -> impl DoubleEndedIterator<Item = Span> + 'a {
+        (0..self.len()).map(move |at| Span::new(stream, self[at].clone()))
+    }
+
+    pub(super) fn covers(&self, span: Span) -> bool {
+        let reaching = self.get(self.partition_point(|range| range.end <= span.start.counter));
+        reaching.is_some_and(|range| range.start <= span.start.counter && span.end().counter <= range.end)
+    }
+
+    pub(super) fn without(&self, mut holes: &[Range<u64>]) -> List {
+        let mut kept = List::new();
+        for &Range { mut start, end } in self.iter() {
+            if holes.first().is_some_and(|hole| hole.end <= start) {
+                holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
+            }
+            for hole in holes.iter().take_while(|hole| hole.start < end) {
+                kept.extend((start < hole.start).then_some(start..hole.start));
+                start = hole.end;
+            }
+            kept.extend((start < end).then_some(start..end));
+        }
+        kept
+    }
+
+    pub(super) fn union(&self, other: &[Range<u64>]) -> List {
+        let (mut ours, mut other, mut both) = (&self[..], other, List::new());
+        loop {
+            let is_ours = other.first().is_none_or(|theirs| ours.first().is_some_and(|it| it.start < theirs.start));
+            let Some(next) = (if is_ours { &mut ours } else { &mut other }).split_off_first() else { return both };
+            match both.last_mut() {
+                Some(last) if next.start <= last.end => last.end = last.end.max(next.end),
+                _ => both.push(next.clone()),
+            }
+        }
+    }
+}
 
 #[derive(Debug)]
 pub enum Ranges {
@@ -167,15 +228,6 @@ impl PartialEq for Ranges {
             (Ranges::List(ours), Ranges::List(theirs)) => ours == theirs,
             _ => self.iter().eq(other.iter()),
         }
-    }
-}
-
-impl Eq for Ranges {}
-
-impl Hash for Ranges {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.len().hash(state);
-        self.iter().for_each(|range| range.hash(state));
     }
 }
 

@@ -176,7 +176,7 @@ impl Fleet {
         let [from, to] = self.replicas.get_disjoint_mut([from, to]).unwrap();
         for edit in to.lacks(from) {
             let stream = edit.id().stream;
-            let waits = held_back.streams().contains(&stream) || edit.names().any(|name| held_back.touches(name));
+            let waits = held_back.has_stream(stream) || edit.names().any(|name| held_back.touches(name));
             if waits || (late && stream == slow) { held_back.insert(edit.span()) } else { to.receive(edit) }
         }
     }

@@ -17,7 +17,7 @@ pub(super) struct Traced {
 
 /// The author's number in the roster, the end of the stream's id, and the counter.
 fn id(id: Id) -> String {
-    format!("{}.{:04x}:{}", id.stream.0 >> 48, id.stream.0 as u16, id.counter)
+    format!("{}.{:04x}:{}", id.stream.author(), id.stream.0 as u16, id.counter)
 }
 
 pub(super) fn ids(version: &Version) -> String {

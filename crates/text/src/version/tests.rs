@@ -1,0 +1,66 @@
+use super::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::BTreeSet;
+
+fn ids(spans: impl Iterator<Item = Span>) -> BTreeSet<Id> {
+    spans.flat_map(|span| (0..span.len).map(move |n| span.start.plus(n))).collect()
+}
+
+fn random_stream(rng: &mut SmallRng, groups: u16) -> StreamId {
+    StreamId::grouped(rng.random_range(0..groups), 0, rng.random_range(0..3))
+}
+
+fn random_span(rng: &mut SmallRng, groups: u16) -> Span {
+    let counter = if rng.random() { 0 } else { rng.random_range(0..20) + (u64::from(rng.random_bool(0.1)) << 31) };
+    Span { start: Id { stream: random_stream(rng, groups), counter }, len: rng.random_range(0..8) }
+}
+
+#[test]
+fn behaves_like_a_set_of_ids() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    for round in 0..6000 {
+        let groups = 1 + round % 6;
+        // Both begin as copies of one version, and so share some of their groups.
+        let common = Version::from_iter((0..rng.random_range(0..20)).map(|_| random_span(rng, groups)));
+        let [(a, a_ids), (b, b_ids)] = [8, 3].map(|most| {
+            let spans = Vec::from_iter((0..rng.random_range(0..most)).map(|_| random_span(rng, groups)));
+            let mut version = common.clone();
+            version.extend(spans.iter().copied());
+            (version, ids(common.spans().chain(spans)))
+        });
+        assert_eq!(ids(a.spans()), a_ids);
+        let mut rebuilt = Version::from(Vec::from_iter(a_ids.iter().map(|&id| Span::from(id))));
+        assert_eq!((&a, a.digest()), (&rebuilt, rebuilt.digest()));
+        rebuilt.share(&b);
+        assert_eq!(a, rebuilt);
+        assert_eq!([a == b, a.digest() == b.digest()], [a_ids == b_ids; 2]);
+        assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);
+        assert_eq!(ids(a.intersection(&b).spans()), &a_ids & &b_ids);
+        assert!(a.spans_not_in(&b).eq(a.spans().filter(|&span| !b.covers(span))));
+        let mut both = a.clone();
+        both.merge(&b);
+        assert_eq!(both, a.spans().chain(b.spans()).collect());
+        assert_eq!(a.includes(&b), a_ids.is_superset(&b_ids));
+        assert_eq!(a.overlaps(&b), !a_ids.is_disjoint(&b_ids));
+        let span = random_span(rng, groups);
+        assert_eq!(a.covers_with(&b, span), both.covers(span));
+
+        let mut changed = b.clone();
+        changed.replace_streams(&Vec::from_iter(a.differences(&b).map(|(stream, ours, _)| (stream, ours.to_vec()))));
+        assert_eq!(changed, a);
+        let (streams, some) = (Vec::from_iter(a.streams()), random_stream(rng, groups)..=random_stream(rng, groups));
+        assert_eq!(a.within(&some), a.spans().filter(|span| some.contains(&span.start.stream)).collect());
+        assert_eq!(a.rank(*some.start()), streams.binary_search(some.start()));
+        assert!((0..).map_while(|rank| a.nth_stream(rank)).map(|it| it.0).eq(a.streams()));
+        assert_eq!([a.stream_count(), a.holes()], [streams.len(), a.spans().count() - streams.len()]);
+    }
+}
+
+#[test]
+fn a_digest_never_changes() {
+    let version = Version::from_iter([Span::new(StreamId(7), 0..3), Span::new(StreamId::grouped(1, 2, 3), 4..5)]);
+    let words = |words: [u64; 3]| blake3::hash(words.map(u64::to_le_bytes).as_flattened());
+    let groups = [words([7, 0, 3]), words([0x8001_0002_0000_0003, 4, 5])];
+    let digest = blake3::hash(&[&groups[0].as_bytes()[..16], &groups[1].as_bytes()[..16]].concat());
+    assert_eq!(version.digest(), digest.as_bytes()[..16]);
+}

@@ -39,7 +39,7 @@ impl History {
 
     /// None if `base` is not a revision that this history remembers.
     pub fn shifts_since(&self, base: Revision, current: Revision) -> Option<Vec<Shift>> {
-        let since = self.shifts.iter().filter(|(revision, _)| revision.0 >= base.0);
+        let since = self.shifts.range(self.shifts.partition_point(|(revision, _)| revision.0 < base.0)..);
         (self.oldest.0..=current.0).contains(&base.0).then(|| since.map(|&(_, shift)| shift).collect())
     }
 

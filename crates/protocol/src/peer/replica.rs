@@ -261,6 +261,7 @@ impl Replica {
         self.documents.check_invariants();
         self.names.check_invariants(&self.documents.catalog);
         self.recovery.check_invariants(&self.documents);
+        self.seals.author.check_invariants(&self.documents);
         self.cleanup.check_invariants(&self.documents);
     }
 }

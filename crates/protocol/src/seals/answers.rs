@@ -18,7 +18,6 @@ const MOST_SIDES: usize = 3;
 /// While more peers than this have unbroken seals in a document, many have just come back, and answers would crowd their
 /// edits off the links. Those seals go within minutes, and that starts another review.
 const MOST_LATE_AUTHORS: usize = 4;
-const MOST_CONTEXT_RUNS: usize = 8;
 
 /// One of this peer's wordings that still has a place in the text.
 struct Candidate<'a> {
@@ -67,8 +66,7 @@ impl Candidate<'_> {
         let is_past =
             |run: &Run| text.stretches(run.ids).iter().any(|it| it.start < extent.start || extent.end < it.end);
         let [before, after] = &mut seal.context;
-        let needed =
-            |runs: &mut dyn Iterator<Item = &Run>| runs.take(MOST_CONTEXT_RUNS).take_while(|run| !is_past(run)).count();
+        let needed = |runs: &mut dyn Iterator<Item = &Run>| runs.take_while(|run| !is_past(run)).count();
         let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));
         before.drain(..before.len().saturating_sub(left));
         after.truncate(needed(&mut seal.passage.right.iter().chain(&*after)));

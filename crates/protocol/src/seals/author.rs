@@ -1,5 +1,6 @@
 //! This peer as an author: sealing each edit, and publishing the seals of those that turn out to be late.
 
+use super::changed::Changed;
 use super::disputes;
 use super::kept::{OwnWordings, UNCUT};
 use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
@@ -20,7 +21,7 @@ use crate::time::Time;
 use driftline_text::{Span, Splice};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Each save writes all of its document's pending seals. If there are more, the older ones are published.
+/// If a document has more, the older ones are published.
 const MOST_PENDING: usize = 200;
 
 /// What a client says of its edit.
@@ -71,8 +72,8 @@ impl Issuer<'_> {
 #[derive(Default)]
 pub struct Author {
     pending: BTreeMap<DocId, Pending>,
-    /// The seals of the document that is being typed in, and the revision of its companion.
-    last_read: Option<((DocId, Option<Revision>), Published)>,
+    /// The other seals of those documents, as they were at the last edit here.
+    published: BTreeMap<DocId, Published>,
     pub kept: OwnWordings,
 }
 
@@ -80,7 +81,7 @@ impl Author {
     pub fn open(env: &mut Env) -> Author {
         let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
         let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
-        Author { pending, last_read: None, kept: OwnWordings::open(&mut env.store) }
+        Author { pending, published: BTreeMap::new(), kept: OwnWordings::open(&mut env.store) }
     }
 
     pub fn deadline(&self) -> Time {
@@ -96,13 +97,24 @@ impl Author {
         intent: Intent,
     ) -> Result<(Revision, Span), Rejection> {
         let Editor { env, documents, recovery } = editor;
-        let key = (doc, companion(documents, doc).map(|it| documents.catalog[it].revision));
-        self.last_read.take_if(|(read, _)| *read != key);
-        let (_, read) = self.last_read.get_or_insert_with(|| (key, Published::read(env, documents, doc)));
+        let pending = self.pending.entry(doc).or_default();
+        // Those of a document that had no view may have yet to follow others' changes.
+        if pending.revision != Some(documents.catalog[doc].revision) {
+            let now = env.now;
+            pending.catch_up(documents, doc);
+            look_at(env, documents, doc, |text| pending.follow(text, now, false))?;
+        }
+        let read = self.published.entry(doc).or_default();
+        read.refresh(env, documents, doc);
         let (lines, published) = read.counting(documents, doc);
-        let own = Vec::from_iter(self.pending.get(&doc).into_iter().flat_map(|it| &it.seals).map(|own| &own.seal));
-        let sealing = look_at(env, documents, doc, |text| Sealing::before(text, &patches.splices, &own, &published))?;
-        let is_in_a_burst = self.pending.get(&doc).is_some_and(|it| it.seals.iter().any(|own| own.due > env.now));
+        let changed = Changed::by(&patches.splices);
+        let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
+        let (near, own): (Vec<_>, Vec<_>) =
+            pending.seals.iter().enumerate().filter(is_near).map(|(at, own)| (at, &own.seal)).unzip();
+        let around = changed.surroundings();
+        let before = |text: Text| Sealing::before(text, changed, &own, &published);
+        let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
+        let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);
         let due = if (is_in_a_burst || is_typing(&patches.splices)) && matches!(intent, Intent::Plain) {
             env.now + TYPING_PAUSE
         } else {
@@ -111,44 +123,24 @@ impl Author {
 
         let (revision, ids) = recovery.issue(env, documents, doc, patches, Some(edit_id))?;
 
-        let seen = documents.shown(doc).index;
-        let sealed = look_at(env, documents, doc, |text| {
-            self.pending
-                .get_mut(&doc)
-                .into_iter()
-                .flat_map(|it| &mut it.seals)
-                .for_each(|own| own.seal.allow_repetition(text));
+        let (seen, now) = (documents.shown(doc).index, env.now);
+        pending.catch_up(documents, doc);
+        let after = |text: Text| {
             let passages = if let Intent::Late(passages) = intent { passages } else { &[] };
             let checked = Vec::from_iter(passages.iter().filter_map(|it| disputes::check(text, it, ids, seen)));
             let as_meant = Vec::from_iter(checked.iter().flatten().cloned());
-            let mut sealed = sealing.after(text, ids, seen, &published, &as_meant);
-            sealed.new.extend(checked.into_iter().filter_map(Result::err));
-            sealed
-        });
-        let Ok(Sealed { new, continued, removed }) = sealed else { return Ok((revision, ids)) };
-        let pending = self.pending.entry(doc).or_default();
-        let continued = Vec::from_iter(continued.iter().rev().map(|&at| pending.seals.remove(at)));
-        let is_late = matches!(intent, Intent::Settling | Intent::Undoing) || continued.iter().any(|own| own.is_late);
-        let mut disputed = Vec::new();
-        for mut seal in new {
-            match (&seal.demand, intent) {
-                (Demand::Disputed(_), Intent::Settling) => continue,
-                (Demand::Disputed(_), _) => {
-                    disputed.push(seal.brief());
-                    continue;
-                }
-                (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
-                (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
-                _ => {}
-            }
-            let mut own = Own::new(seal, env.now, due, is_late);
-            own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
-            pending.seals.push(own);
+            let Sealed { mut new, continued, removed } = sealing.after(text, ids, seen, &published, &as_meant);
+            new.extend(checked.into_iter().filter_map(Result::err));
+            let continued = pending.take(|at, _| continued.iter().any(|&it| near[it] == at));
+            let disputed = add_pending(pending, new, &continued, intent, now, due);
+            pending.follow_own(text);
+            (removed, disputed)
+        };
+        if let Ok((removed, disputed)) = look_at(env, documents, doc, |text| text.focus(around.new, after)) {
+            pending.typists = Some(PeerSet::default());
+            pending.save(&mut env.store, doc);
+            publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
         }
-        pending.seals.iter_mut().rev().skip(MOST_PENDING).for_each(|own| own.is_late = true);
-        (pending.revision, pending.typists) = (Some(revision), Some(PeerSet::default()));
-        pending.save(&mut env.store, doc);
-        publish(editor, doc, removed.iter().map(|&at| lines[at]).collect(), &disputed);
         Ok((revision, ids))
     }
 
@@ -158,9 +150,12 @@ impl Author {
     }
 
     /// The store has found damage in one of its slots.
-    pub fn mend(&self, store: &mut Store, slot: Slot) {
+    pub fn mend(&mut self, store: &mut Store, slot: Slot) {
         let _costs_only_wordings = store.close_holes(slot);
-        self.pending.get(&DocId(slot.number)).into_iter().for_each(|pending| pending.save(store, DocId(slot.number)));
+        self.pending
+            .get_mut(&DocId(slot.number))
+            .into_iter()
+            .for_each(|pending| pending.save_all(store, DocId(slot.number)));
     }
 
     /// The document has a new `change`, or else a new base.
@@ -194,19 +189,23 @@ impl Author {
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
             let revision = documents.catalog[doc].revision;
             let may_look = documents.views.get(doc).is_some() || pending.rests_until <= now;
-            if may_look && pending.revision.replace(revision) != Some(revision) {
+            if may_look && pending.revision != Some(revision) {
+                pending.catch_up(documents, doc);
                 pending.rests_until = now + published::rest_after(documents, doc, 0);
                 let is_by_crew = pending.typists.replace(PeerSet::default()).is_some_and(|it| it.iter().all(&is_crew));
-                let follow = |text: Text| pending.seals.iter_mut().for_each(|own| own.follow(text, now, is_by_crew));
-                let _damage_changes_no_seal = look_at(env, documents, doc, follow);
+                let _damage_changes_no_seal =
+                    look_at(env, documents, doc, |text| pending.follow(text, now, is_by_crew));
             }
 
             let newest = documents.progress.newest();
             let is_cut = |ids: Span| newest.cut.covers(documents.renumberings.current(First(ids)));
-            let shown = &documents.shown(doc).cut;
-            let is_prompt = |it: &Own| is_cut(it.seal.edit.into()) && (it.is_live() || shown.contains(it.seal.edit));
+            let shown = documents.shown(doc);
+            let checkpoints = [newest.index, shown.index];
+            let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints;
+            let is_prompt =
+                |it: &Own| is_news && is_cut(it.seal.edit.into()) && (it.is_live() || shown.cut.contains(it.seal.edit));
             let mut late = Vec::new();
-            for own in pending.seals.extract_if(.., |it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
+            for own in pending.take(|_, it| if it.is_late { it.due <= now } else { is_prompt(it) }) {
                 // Only the first of an author's entries in a row can be run into.
                 let Seal { demand, passage, .. } = &own.seal;
                 let is_own_entry = |ids: Span| ids.start.stream == own.seal.edit.stream && !is_cut(ids);
@@ -219,7 +218,7 @@ impl Author {
                 let cut = if own.is_late { UNCUT } else { newest.index };
                 self.kept.keep(env, doc, own.into_wording(), cut);
             }
-            if pending.seals.len() < count || count == 0 {
+            if pending.seals.len() < count {
                 pending.save(&mut env.store, doc);
                 // A rival's seal may have come while these were pending.
                 companion(documents, doc).into_iter().for_each(|_| reviews.note(doc, now));
@@ -227,9 +226,48 @@ impl Author {
             publish(editor, doc, BTreeSet::new(), &late);
             !pending.seals.is_empty()
         });
-        self.last_read.take_if(|((doc, _), _)| !self.pending.contains_key(doc));
+        self.published.retain(|doc, _| self.pending.contains_key(doc));
         self.kept.tidy(editor.env, editor.documents);
     }
+
+    pub fn check_invariants(&self, documents: &Documents) {
+        for (&doc, pending) in
+            self.pending.iter().filter(|(doc, it)| it.revision == Some(documents.catalog[**doc].revision))
+        {
+            let texts = documents.views.get(doc).map(|view| Text::new(&view.document, &documents.renumberings));
+            texts.into_iter().for_each(|text| pending.check_invariants(text));
+        }
+    }
+}
+
+/// The `new` seals of one edit take the place of those that it has `continued`. Returns those that are broken from the start.
+fn add_pending(
+    pending: &mut Pending,
+    new: Vec<Seal>,
+    continued: &[Own],
+    intent: Intent,
+    now: Time,
+    due: Time,
+) -> Vec<Seal> {
+    let is_late = matches!(intent, Intent::Settling | Intent::Undoing) || continued.iter().any(|own| own.is_late);
+    let mut disputed = Vec::new();
+    for mut seal in new {
+        match (&seal.demand, intent) {
+            (Demand::Disputed(_), Intent::Settling) => continue,
+            (Demand::Disputed(_), _) => {
+                disputed.push(seal.brief());
+                continue;
+            }
+            (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
+            (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
+            _ => {}
+        }
+        let mut own = Own::new(seal, now, due, is_late);
+        own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
+        pending.seals.push(own);
+    }
+    pending.seals.iter_mut().rev().skip(MOST_PENDING).for_each(|own| own.is_late = true);
+    disputed
 }
 
 /// A companion that is damaged or full must not hold up its document.

@@ -56,8 +56,8 @@ pub fn carry_over(editor: &mut Editor, doc: DocId, remains: &Document, successor
     let Editor { env, documents, .. } = editor;
     let published = Published::read(env, documents, doc);
     let is_shown = |seal: &&Seal| last_ids(remains).any(|last| last.stream == seal.edit.stream && last >= seal.edit);
-    let seals = Vec::from_iter(published.0.iter().map(|(_, seal)| seal).filter(is_shown));
-    let old = Text { document: remains, renumberings: &documents.renumberings, index: None };
+    let seals = Vec::from_iter(published.seals.iter().map(|(_, seal)| seal).filter(is_shown));
+    let old = Text::new(remains, &documents.renumberings);
     let all =
         Vec::from_iter(conflicts::find(old, &seals).into_iter().map(|clash| (clash.sides(old, &seals), clash.extent)));
     let seen = documents.shown(successor).index;
@@ -85,13 +85,16 @@ pub struct Touched {
 }
 
 impl Touched {
+    /// Those that `matter`, of the conflicts that the seals at the places `among` make.
     pub fn all(
         text: Text,
         seals: &[&Seal],
+        among: &[usize],
         changed: &Changed,
-        matters: impl Fn(&Range<usize>) -> bool,
+        matter: impl Fn(&Range<usize>) -> bool,
     ) -> Vec<Touched> {
-        let touched = conflicts::find(text, seals).into_iter().filter(|it| matters(&it.extent));
+        let seals = &Vec::from_iter(among.iter().map(|&at| seals[at]));
+        let touched = conflicts::find(text, seals).into_iter().filter(|it| matter(&it.extent));
         let describe = |clash: conflicts::Clash| {
             let (Range { start, end }, Stretch { old, new }) =
                 (clash.extent.clone(), changed.around(clash.extent.clone()));
@@ -106,7 +109,7 @@ impl Touched {
                     .touching(&clash.extent)
                     .iter()
                     .any(|it| replaces(it) && text.is_whole_lines(it.old.clone())),
-                seals: clash.seals,
+                seals: clash.seals.iter().map(|&at| among[at]).collect(),
             }
         };
         touched.map(describe).collect()

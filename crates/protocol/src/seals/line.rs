@@ -102,7 +102,7 @@ impl Reader<'_> {
         self.several(|reader| {
             let head = reader.number()?;
             let ids = reader.span(head / 6)?;
-            let text = if head % 2 == 1 { Some(reader.words(ids.len)?) } else { None };
+            let text = if head % 2 == 1 { Some(reader.words(ids.len)?.into()) } else { None };
             Some(Run { ids, origin: ORIGINS[(head / 2 % 3) as usize], text })
         })
     }

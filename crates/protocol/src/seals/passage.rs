@@ -1,6 +1,7 @@
 //! A stretch of text as one author had it, character by character.
 
 use super::text::{Text, hull};
+use compact_str::CompactString;
 use driftline_text::{Span, Version};
 use std::ops::Range;
 
@@ -58,19 +59,25 @@ pub struct Run {
     pub ids: Span,
     pub origin: Origin,
     /// One character for each id.
-    pub text: Option<String>,
+    pub text: Option<CompactString>,
 }
 
 impl Run {
     /// The runs of `range`.
     pub fn all_in(text: Text, range: Range<usize>, origins: &Origins) -> Vec<Run> {
-        let (mut runs, mut at) = (Vec::new(), range.start);
+        let (mut runs, words) = (Vec::new(), text.slice(range.clone()));
+        let mut words = words.as_str();
         for mut rest in text.ids(range) {
             while rest.len > 0 {
                 let (origin, len) = origins.at_start_of(rest);
-                let copy = (len <= LONGEST_COPIED).then(|| text.slice(at..at + len as usize));
-                runs.push(Run { ids: Span { len, ..rest }, origin, text: copy });
-                (rest, at) = (Span { start: rest.start.plus(len), len: rest.len - len }, at + len as usize);
+                let copy;
+                (copy, words) = words.split_at(words.char_indices().nth(len as usize).map_or(words.len(), |it| it.0));
+                runs.push(Run {
+                    ids: Span { len, ..rest },
+                    origin,
+                    text: (len <= LONGEST_COPIED).then(|| copy.into()),
+                });
+                rest = Span { start: rest.start.plus(len), len: rest.len - len };
             }
         }
         runs

@@ -5,16 +5,20 @@
 //!
 //! A brief interruption only puts an edit in doubt. Its author checks the seal itself, until it shows a checkpoint that has the
 //! edit, and publishes it only if it breaks. Otherwise every hub that failed would have the whole fleet publish.
+//!
+//! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
 use super::line;
 use super::passage::Origins;
 use super::seal::{Demand, Seal, Verdict};
-use super::text::Text;
+use super::text::{Text, touch};
 use crate::api::Revision;
-use crate::change::DocId;
+use crate::change::{DocId, Index};
+use crate::documents::Documents;
 use crate::identity::PeerSet;
 use crate::store::{Kind, Store};
 use crate::time::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long after the last key a late edit's seal is published.
@@ -23,6 +27,11 @@ pub const TYPING_PAUSE: Duration = Duration::from_secs(3);
 const CREW_TYPING: Duration = Duration::from_secs(8);
 /// How long a checkpoint may take to have a prompt edit.
 const PROMPT_WITHIN: Duration = Duration::from_secs(120);
+/// Begins a line of the slot that withdraws an earlier one, which it names by its checksum. No seal begins so.
+const WITHDRAWN: char = '-';
+/// The slot is written anew when it has this many lines more than twice those that count.
+const SPARE_LINES: usize = 64;
+const UNKNOWN: usize = usize::MAX;
 
 /// Whether a peer has the prompt edits of others to a document.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +53,14 @@ pub struct Own {
     pub seal: Seal,
     /// As its author left it, if `seal` has changed since.
     meant: Option<Seal>,
+    /// Its line in the slot.
+    saved: Option<String>,
+    /// It has changed since that was written.
+    is_dirty: bool,
+    /// Its [`Seal::place`] in the text of [`Pending::revision`], if that is known.
+    place: Option<Range<usize>>,
+    /// Its [`Seal::reach`] has been edited since it was last held against the text.
+    is_touched: bool,
     last_key: Time,
     prompt_until: Time,
     /// When it is published, if it is late by then.
@@ -55,7 +72,19 @@ pub struct Own {
 
 impl Own {
     pub fn new(seal: Seal, now: Time, due: Time, is_late: bool) -> Own {
-        Own { seal, meant: None, last_key: now, prompt_until: now + PROMPT_WITHIN, due, is_late, is_in_doubt: None }
+        Own {
+            seal,
+            meant: None,
+            saved: None,
+            is_dirty: true,
+            place: None,
+            is_touched: true,
+            last_key: now,
+            prompt_until: now + PROMPT_WITHIN,
+            due,
+            is_late,
+            is_in_doubt: None,
+        }
     }
 
     pub fn into_wording(self) -> Seal {
@@ -79,8 +108,13 @@ impl Own {
         }
     }
 
+    /// Whether an edit to this stretch may go on with its passage.
+    pub fn may_touch(&self, range: &Range<usize>) -> bool {
+        self.place.as_ref().is_none_or(|place| touch(place, range))
+    }
+
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
-    pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
+    fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
         let verdict = self.seal.judge(text);
         let Verdict::Broken(extent) = verdict else { return };
         let Seal { edit, seen, ref passage, .. } = self.seal;
@@ -102,8 +136,13 @@ impl Own {
         !self.is_late && self.is_in_doubt != Some(true)
     }
 
+    fn find_place(&mut self, text: Text) {
+        (self.place, self.is_touched) = (self.seal.place(text).or(self.place.take()), false);
+    }
+
     fn change_to(&mut self, seal: Seal) {
         self.meant.get_or_insert(std::mem::replace(&mut self.seal, seal));
+        self.is_dirty = true;
     }
 }
 
@@ -111,6 +150,12 @@ impl Own {
 #[derive(Default)]
 pub struct Pending {
     pub seals: Vec<Own>,
+    /// How many lines the slot has, or [`UNKNOWN`].
+    lines_saved: usize,
+    /// Those that the next save withdraws.
+    withdrawn: Vec<String>,
+    /// The newest checkpoint and the one that the document showed, when they were last held against those.
+    pub checkpoints: [Index; 2],
     /// The text that they were last held against.
     pub revision: Option<Revision>,
     /// Without a view of the document, that is not done again before this.
@@ -122,18 +167,116 @@ pub struct Pending {
 impl Pending {
     /// Nothing says how long the peer was off, so they are all late.
     pub fn load(store: &mut Store, doc: DocId, now: Time) -> Pending {
-        let _costs_only_seals = store.close_holes(Kind::Seals.slot(doc.0));
-        let lines = store.try_load::<Vec<String>>(Kind::Seals.slot(doc.0)).ok().flatten().unwrap_or_default();
+        let mut lines = Vec::<String>::new();
+        for entry in store.load_each::<Vec<String>>(Kind::Seals.slot(doc.0)) {
+            // What damage has taken may have withdrawn any line before it.
+            let Ok(entry) = entry else {
+                lines.clear();
+                continue;
+            };
+            for line in entry {
+                match line.starts_with(WITHDRAWN) {
+                    true => _ = lines.iter().position(|it| withdrawal(it) == line).map(|at| lines.remove(at)),
+                    false => lines.push(line),
+                }
+            }
+        }
         let seals = lines.iter().filter_map(|it| line::read(it)).map(|seal| Own::new(seal, now, now, true));
-        Pending { seals: seals.collect(), ..Pending::default() }
+        Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() }
     }
 
-    pub fn save(&self, store: &mut Store, doc: DocId) {
-        let lines = Vec::from_iter(self.seals.iter().map(|own| line::write(&own.seal.brief())));
-        if lines.is_empty() {
-            store.delete(Kind::Seals.slot(doc.0))
-        } else {
-            store.save(Kind::Seals.slot(doc.0), &lines)
+    /// Writes what has changed.
+    pub fn save(&mut self, store: &mut Store, doc: DocId) {
+        let slot = Kind::Seals.slot(doc.0);
+        let mut lines = std::mem::take(&mut self.withdrawn);
+        for own in self.seals.iter_mut().filter(|own| own.is_dirty) {
+            lines.extend(own.saved.replace(line::write(&own.seal.brief())).as_deref().map(withdrawal));
+            lines.extend(own.saved.clone());
+            own.is_dirty = false;
+        }
+        self.lines_saved = match self.lines_saved.saturating_add(lines.len()) {
+            0 => 0,
+            _ if self.seals.is_empty() => {
+                store.delete(slot);
+                0
+            }
+            all if all <= 2 * self.seals.len() + SPARE_LINES => {
+                if !lines.is_empty() {
+                    store.push(slot, &lines);
+                }
+                all
+            }
+            _ => {
+                store.save(slot, &Vec::from_iter(self.seals.iter().flat_map(|own| &own.saved)));
+                self.seals.len()
+            }
+        };
+    }
+
+    /// For a slot that is damaged.
+    pub fn save_all(&mut self, store: &mut Store, doc: DocId) {
+        self.lines_saved = UNKNOWN;
+        self.save(store, doc);
+    }
+
+    /// Takes out those that `pick` picks, by their places or otherwise.
+    pub fn take(&mut self, mut pick: impl FnMut(usize, &Own) -> bool) -> Vec<Own> {
+        let mut places = 0..;
+        let taken = Vec::from_iter(self.seals.extract_if(.., |own| places.next().is_some_and(|at| pick(at, own))));
+        self.withdrawn.extend(taken.iter().filter_map(|own| own.saved.as_deref()).map(withdrawal));
+        taken
+    }
+
+    /// Moves on to the document's present revision, and notes which seals the changes since may have affected.
+    pub fn catch_up(&mut self, documents: &Documents, doc: DocId) {
+        let revision = documents.catalog[doc].revision;
+        let since = self.revision.replace(revision).zip(documents.views.get(doc));
+        let shifts = since.and_then(|(since, view)| view.history.shifts_since(since, revision));
+        let Some(shifts) = shifts.filter(|shifts| !shifts.iter().any(|it| it.displaces)) else {
+            return self.seals.iter_mut().for_each(|own| (own.place, own.is_touched) = (None, true));
+        };
+        for shift in shifts {
+            let (start, inserted) = (shift.position as usize, shift.inserted as usize);
+            let old = start..start + shift.deleted as usize;
+            for own in &mut self.seals {
+                own.is_touched |= own.place.as_ref().is_none_or(|place| touch(&own.seal.reach(place), &old));
+                let Some(place) = own.place.as_mut().filter(|place| old.start <= place.end) else { continue };
+                place.start =
+                    if old.end < place.start { place.start + inserted - old.len() } else { place.start.min(start) };
+                place.end = place.end.max(old.end) + inserted - old.len();
+            }
         }
     }
+
+    /// Follows others' changes, which [`Pending::catch_up`] has found.
+    pub fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
+        for own in self.seals.iter_mut().filter(|own| own.is_touched) {
+            let around = own.place.as_ref().map_or(0..0, |it| it.start.saturating_sub(1)..it.end + 1);
+            text.focus(around, |text| {
+                own.follow(text, now, is_by_crew);
+                own.find_place(text);
+            });
+        }
+    }
+
+    /// Follows this peer's own edit in the same way, and places the seals that it has added.
+    pub fn follow_own(&mut self, text: Text) {
+        for own in self.seals.iter_mut().filter(|own| own.is_touched) {
+            own.is_dirty |= own.saved.is_some() && own.seal.allow_repetition(text);
+            own.find_place(text);
+        }
+    }
+
+    /// `text` must be that of [`Pending::revision`].
+    pub fn check_invariants(&self, text: Text) {
+        for own in self.seals.iter().filter(|own| !own.is_touched) {
+            if let (Some(kept), Verdict::Intact(place)) = (&own.place, own.seal.judge(text)) {
+                assert!(kept.start <= place.start && place.end <= kept.end, "a pending seal has left its place");
+            }
+        }
+    }
+}
+
+fn withdrawal(line: &str) -> String {
+    format!("{WITHDRAWN}{:x}", crc32fast::hash(line.as_bytes()))
 }

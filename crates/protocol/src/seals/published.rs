@@ -2,8 +2,8 @@
 
 use super::line;
 use super::seal::Seal;
-use super::text::{LiveIndex, Text};
-use crate::api::Rejection;
+use super::text::Text;
+use crate::api::{Rejection, Revision};
 use crate::change::DocId;
 use crate::documents::{self, Documents, shows};
 use crate::env::Env;
@@ -11,8 +11,8 @@ use crate::first::First;
 use crate::hidden;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
-use driftline_text::Id;
-use std::collections::BTreeSet;
+use driftline_text::{Document, Id};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
@@ -28,22 +28,40 @@ pub struct Editor<'a> {
 
 /// One document's seals, each with the first id of its line.
 #[derive(Default)]
-pub struct Published(pub Vec<(Id, Seal)>);
+pub struct Published {
+    pub seals: Vec<(Id, Seal)>,
+    /// Of the companion, when it was read.
+    revision: Option<Revision>,
+}
 
 impl Published {
     /// A companion that is damaged has none until it is mended.
     pub fn read(env: &mut Env, documents: &mut Documents, doc: DocId) -> Published {
-        // One that is changing will be read again, and a view spares replaying its journal each time.
-        if let Some(busy) = companion(documents, doc).filter(|&it| !documents.catalog[it].journal.is_empty()) {
-            let _damaged = documents.view(env, busy);
+        let mut published = Published::default();
+        published.refresh(env, documents, doc);
+        published
+    }
+
+    /// Reads the companion again if it has changed. A line never changes, so only the new ones are parsed.
+    pub fn refresh(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) {
+        let Some(companion) = companion(documents, doc) else { return };
+        if self.revision == Some(documents.catalog[companion].revision) {
+            return;
         }
-        let lines = companion(documents, doc).and_then(|it| hidden::lines(env, documents, it).ok()).unwrap_or_default();
-        Published(lines.iter().filter_map(|it| Some((it.id, line::read(&it.text)?))).collect())
+        // One that is changing will be read again, and a view spares replaying its journal each time.
+        if !documents.catalog[companion].journal.is_empty() {
+            let _damaged = documents.view(env, companion);
+        }
+        let lines = hidden::lines(env, documents, companion).ok();
+        self.revision = lines.as_ref().map(|_| documents.catalog[companion].revision);
+        let mut known = BTreeMap::from_iter(self.seals.drain(..));
+        let seal = |it: &hidden::Line| Some((it.id, known.remove(&it.id).or_else(|| line::read(&it.text))?));
+        self.seals = lines.iter().flatten().filter_map(seal).collect();
     }
 
     /// The lines and seals whose edits the document shows.
     pub fn counting(&self, documents: &Documents, doc: DocId) -> (Vec<Id>, Vec<&Seal>) {
-        self.0
+        self.seals
             .iter()
             .filter(|(_, seal)| shows(documents, doc, First(seal.edit.into())))
             .map(|(line, seal)| (*line, seal))
@@ -92,8 +110,6 @@ pub fn look_at<T>(
     doc: DocId,
     look: impl FnOnce(Text) -> T,
 ) -> Result<T, Rejection> {
-    let renumberings = documents.renumberings.clone();
-    documents::look_at(env, documents, doc, |document| {
-        look(Text { document, renumberings: &renumberings, index: Some(&LiveIndex::default()) })
-    })
+    let look = |documents: &Documents, document: &Document| look(Text::new(document, &documents.renumberings));
+    documents::with_visible(env, documents, doc, look).ok_or(Rejection::Damaged)
 }

@@ -118,7 +118,7 @@ impl Reader {
                 true => 0,
                 false => look_at(env, documents, doc, |text| conflicts::find(text, &seals).len()).unwrap_or(0),
             };
-            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.0.len());
+            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
             let rests_until = env.now + rest_after(documents, doc, seals.len().saturating_sub(FEW_SEALS));
             self.counted.insert(doc, Counted { revisions, count, rests_until });
             self.last_counted = Some(doc);
@@ -145,7 +145,7 @@ impl Reader {
                 }
             };
             let ids = BTreeSet::from_iter(conflicts.iter().map(|(conflict, _)| conflict.id));
-            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.0.len());
+            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
             let earlier =
                 self.found.insert(doc, Found { revisions, conflicts }).into_iter().flat_map(|it| it.conflicts);
             let gone = earlier.filter(|(it, _)| !ids.contains(&it.id));

@@ -84,7 +84,7 @@ impl Reviews {
         }
         if let Some((&doc, review)) = self.docs.iter_mut().find(|(_, review)| review.due <= now) {
             let published = Published::read(editor.env, editor.documents, doc);
-            let rests_until = now + published::rest_after(editor.documents, doc, published.0.len());
+            let rests_until = now + published::rest_after(editor.documents, doc, published.seals.len());
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
             let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
@@ -117,13 +117,13 @@ impl Review {
         let concerns_us = |seal: &Seal| is_own(seal) || kept.has_after(doc, seal.seen);
 
         let cut = &documents.progress.newest().cut;
-        let own = Vec::from_iter(published.0.iter().filter(|(_, seal)| is_own(seal)));
+        let own = Vec::from_iter(published.seals.iter().filter(|(_, seal)| is_own(seal)));
         let in_cut = own
             .iter()
             .filter(|(_, seal)| is_fresh && cut.covers(documents.renumberings.current(First(seal.edit.into()))));
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
         let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
-        let mut next = match self.cut.len() < own.len() || published.0.iter().any(is_awaited) {
+        let mut next = match self.cut.len() < own.len() || published.seals.iter().any(is_awaited) {
             true => now + (now - self.changed).clamp(SOON, LATER),
             false => Time::NEVER,
         };

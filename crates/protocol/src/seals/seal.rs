@@ -5,7 +5,7 @@ use super::text::{Text, hull};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::Id;
+use driftline_text::{Id, Span};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -13,6 +13,8 @@ use std::ops::Range;
 const LONGEST_REPEATED: u64 = 8;
 /// How many runs of its context, on each side, the published seal of a deletion names.
 const MOST_BEARINGS: usize = 1;
+/// How many runs of its line a seal has on each side.
+const MOST_CONTEXT_RUNS: usize = 8;
 const SHORTEST_PARAGRAPH: usize = 80;
 const LONGEST_COMPARED: usize = 20_000;
 
@@ -76,7 +78,12 @@ impl Seal {
     pub fn new(text: Text, range: Range<usize>, origins: &Origins, demand: Demand, edit: Id, seen: Index) -> Seal {
         let outer = range.start.saturating_sub(1)..(range.end + 1).min(text.len());
         let line = text.line_around(outer.clone());
-        let context = [line.start.saturating_sub(1)..outer.start, outer.end..(line.end + 2).min(text.len())];
+        let len = |runs: &mut dyn Iterator<Item = &Span>| {
+            runs.take(MOST_CONTEXT_RUNS).map(|it| it.len as usize).sum::<usize>()
+        };
+        let before = len(&mut text.ids(line.start.saturating_sub(1)..outer.start).iter().rev());
+        let after = len(&mut text.ids(outer.end..line.end + 2).iter());
+        let context = [outer.start - before..outer.start, outer.end..outer.end + after];
         let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
         let passage = Passage::of(text, range, origins);
         let mut seal = Seal { demand, edit, seen, passage, context, is_answer: false, was_unique: false };
@@ -138,9 +145,27 @@ impl Seal {
         }
     }
 
-    /// Its own author has edited the text, so any repetition beside the passage is meant.
-    pub fn allow_repetition(&mut self, text: Text) {
-        self.was_unique = self.was_unique && self.repetition(text).is_none();
+    /// Where its passage stands, with all that lies between its neighbours. None if nothing holds its place.
+    pub fn place(&self, text: Text) -> Option<Range<usize>> {
+        let between = self.passage.start(text).zip(self.passage.end(text)).map(|(start, end)| start..end);
+        between.filter(|_| !self.demand.is_of_lines()).or_else(|| self.passage.place(text))
+    }
+
+    /// The stretch outside which no edit can change the verdict on it, while it is intact in this `place`.
+    pub fn reach(&self, place: &Range<usize>) -> Range<usize> {
+        let margin = match self.demand {
+            Demand::FirstText => return 0..usize::MAX,
+            // That is as far as a second copy is looked for.
+            _ => place.len() + SHORTEST_PARAGRAPH + 1,
+        };
+        place.start.saturating_sub(margin)..place.end + margin
+    }
+
+    /// Its own author has edited the text, so any repetition beside the passage is meant. Returns whether there is a new one.
+    pub fn allow_repetition(&mut self, text: Text) -> bool {
+        let is_repeated = self.was_unique && self.repetition(text).is_some();
+        self.was_unique &= !is_repeated;
+        is_repeated
     }
 
     /// Where what was added stands twice, with only white space between. Two people who add the same words at one place may

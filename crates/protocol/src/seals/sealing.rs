@@ -9,7 +9,7 @@ use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, hull};
 use crate::change::Index;
-use driftline_text::{Id, Span, Splice, Version};
+use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
 /// A passage with more runs is divided, so that a keystroke costs the same however long its author has been typing.
@@ -60,10 +60,11 @@ pub struct Sealed {
 }
 
 impl Sealing {
-    /// The `pending` seals are all intact.
-    pub fn before(text: Text, splices: &[Splice], pending: &[&Seal], published: &[&Seal]) -> Sealing {
-        let changed = Changed::by(splices);
-        let around = changed.0.iter().flat_map(|it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR));
+    /// `pending` must have those of the pending seals that are near the edit.
+    pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal]) -> Sealing {
+        // Most edits have no published seal to look for.
+        let places = changed.0.iter().filter(|_| !published.is_empty());
+        let around = places.flat_map(|it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR));
         let around = Version::from(Vec::from_iter(around));
         let may_affect = |seal: &Seal| {
             seal.demand == Demand::FirstText
@@ -71,7 +72,7 @@ impl Sealing {
                 || seal.all_runs().any(|run| around.touches(run.ids))
         };
         let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
-            let Verdict::Intact(range) = may_affect(seal).then(|| seal.judge(text))? else {
+            let Verdict::Intact(range) = seal.judge(text) else {
                 return None;
             };
             let is_inside_a_paste = |old: &Range<usize>| {
@@ -108,7 +109,13 @@ impl Sealing {
         };
         let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && extent.len() <= longest;
         let is_near_a_conflict = near.iter().any(|(_, verdict)| matches!(verdict, Verdict::Broken(it) if matters(it)));
-        let conflicts = if is_near_a_conflict { Touched::all(text, published, &changed, matters) } else { Vec::new() };
+        // A conflict that is short enough for a key has all of its seals near that key.
+        let among = match is_near_a_conflict {
+            false => Vec::new(),
+            true if is_key => near.iter().map(|&(at, _)| at).collect(),
+            true => (0..published.len()).collect(),
+        };
+        let conflicts = Touched::all(text, published, &among, &changed, matters);
         Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }
     }
 

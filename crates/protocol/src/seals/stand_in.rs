@@ -66,7 +66,7 @@ impl StandIn {
 /// Seals the changes of one stream that end with `last`, and follow the last one that is sealed.
 fn seal_for_author(editor: &mut Editor, doc: DocId, last: Id) {
     let Editor { env, documents, .. } = editor;
-    let sealed = Published::read(env, documents, doc).0.into_iter().map(|(_, seal)| seal.edit);
+    let sealed = Published::read(env, documents, doc).seals.into_iter().map(|(_, seal)| seal.edit);
     let sealed = sealed.filter(|edit| edit.stream == last.stream).max();
     if sealed >= Some(last) || !shows(documents, doc, First(last.into())) {
         return;

@@ -1,5 +1,6 @@
 //! The rules, on two copies of a text and with no peer around them.
 
+use super::changed::Changed;
 use super::line;
 use super::seal::{Seal, Verdict};
 use super::sealing::{Sealed, Sealing};
@@ -41,7 +42,7 @@ fn apart(text: &str) -> [Desk; 2] {
 
 impl Desk {
     fn text(&self) -> Text<'_> {
-        Text { document: &self.document, renumberings: &self.renumberings, index: None }
+        Text::new(&self.document, &self.renumberings)
     }
 
     fn edit(&mut self, patches: &[(usize, usize, &str)]) {
@@ -49,7 +50,7 @@ impl Desk {
         let (published, first) = (self.published.clone(), self.next);
         let published = Vec::from_iter(&published);
         let splices = Vec::from_iter(patches.iter().map(splice));
-        let sealing = Sealing::before(self.text(), &splices, &Vec::from_iter(&self.pending), &published);
+        let sealing = Sealing::before(self.text(), Changed::by(&splices), &Vec::from_iter(&self.pending), &published);
         for &(position, deleted, inserted) in patches {
             self.edits.push(self.document.delete(self.next, position, deleted).unwrap());
             self.edits.extend(self.document.insert(self.next.plus(1), position, inserted));
@@ -59,8 +60,8 @@ impl Desk {
         let Sealed { new, continued, removed } = sealing.after(self.text(), ids, Index(0), &published, &[]);
         continued.iter().rev().for_each(|&at| drop(self.pending.remove(at)));
         BTreeSet::from_iter(removed).iter().rev().for_each(|&at| drop(self.published.remove(at)));
-        let text = Text { document: &self.document, renumberings: &self.renumberings, index: None };
-        self.pending.iter_mut().for_each(|seal| seal.allow_repetition(text));
+        let text = Text::new(&self.document, &self.renumberings);
+        self.pending.iter_mut().for_each(|seal| _ = seal.allow_repetition(text));
         self.pending.extend(new);
     }
 

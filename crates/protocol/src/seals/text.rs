@@ -4,64 +4,51 @@ use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
 use driftline_text::{Document, Id, Span};
-use std::cell::{Cell, OnceCell};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// How far a word or a line is followed in each direction.
 const WORD_REACH: usize = 64;
 const LINE_REACH: usize = 200;
-/// About how much text can be indexed in the time that the document takes to find one id.
-const CHARACTERS_FOR_A_LOOKUP: usize = 200;
+const WIDEST_WINDOW: usize = 2000;
 
 /// A visible copy. It shows no markers, so previews, net changes and cleanup cannot change what a seal finds.
 #[derive(Clone, Copy)]
 pub struct Text<'a> {
     pub document: &'a Document,
-    pub renumberings: &'a Renumberings,
-    /// Of this document as it is now.
-    pub index: Option<&'a LiveIndex>,
+    renumberings: &'a Renumberings,
+    /// The live runs of the part that is being looked at, each with its position, in the order of their ids.
+    window: &'a [(Span, usize)],
 }
 
-/// Where each live run stands, in the order of their ids. It is made only once enough lookups have come to pay for it.
-#[derive(Default)]
-pub struct LiveIndex {
-    lookups: Cell<usize>,
-    runs: OnceCell<Vec<(Span, usize)>>,
-}
-
-impl LiveIndex {
-    fn runs(&self, document: &Document) -> Option<&[(Span, usize)]> {
-        let make = || {
-            let runs = document.runs(0..document.len()).into_iter();
-            let mut runs =
-                Vec::from_iter(runs.scan(0, |at, ids| Some((ids, std::mem::replace(at, *at + ids.len as usize)))));
-            runs.sort_unstable();
-            runs
-        };
-        self.lookups.update(|lookups| lookups + 1);
-        (self.lookups.get() * CHARACTERS_FOR_A_LOOKUP > document.len()).then(|| &self.runs.get_or_init(make)[..])
+impl<'a> Text<'a> {
+    pub fn new(document: &'a Document, renumberings: &'a Renumberings) -> Text<'a> {
+        Text { document, renumberings, window: &[] }
     }
-}
 
-impl Text<'_> {
+    /// The same text, in which the characters of `range` are found many times faster.
+    pub fn focus<T>(self, range: Range<usize>, look: impl FnOnce(Text) -> T) -> T {
+        let runs = if range.len() <= WIDEST_WINDOW { self.document.runs(range.clone()) } else { Vec::new() };
+        let place = |at: &mut usize, ids: Span| Some((ids, std::mem::replace(at, *at + ids.len as usize)));
+        let mut window = Vec::from_iter(runs.into_iter().scan(range.start, place));
+        window.sort_unstable();
+        look(Text { window: &window, ..self })
+    }
+
     pub fn len(self) -> usize {
         self.document.len()
     }
 
     /// Where the live characters among `ids` stand, in the order of their ids.
-    pub fn stretches(self, ids: Span) -> Vec<Range<usize>> {
+    pub fn stretches(self, ids: Span) -> SmallVec<[Range<usize>; 1]> {
         let ids = self.renumberings.current(First(ids));
-        let Some(runs) = self.index.and_then(|index| index.runs(self.document)) else {
-            return self.document.stretches_of(ids);
-        };
-        let met = runs[runs.partition_point(|(run, _)| run.end() <= ids.start)..]
-            .iter()
-            .take_while(|(run, _)| run.start < ids.end());
-        let stretch = |&(run, at): &(Span, usize)| {
-            let position = |id: Id| at + (id.counter - run.start.counter) as usize;
-            position(run.start.max(ids.start))..position(run.end().min(ids.end()))
-        };
-        met.map(stretch).collect()
+        match self.window.get(self.window.partition_point(|(run, _)| run.end() <= ids.start)) {
+            Some(&(run, at)) if run.start <= ids.start && ids.end() <= run.end() => {
+                let start = at + (ids.start.counter - run.start.counter) as usize;
+                std::iter::once(start..start + ids.len as usize).collect()
+            }
+            _ => self.document.stretches_of(ids).into(),
+        }
     }
 
     /// None unless it is live.

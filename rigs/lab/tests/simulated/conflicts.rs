@@ -1,6 +1,6 @@
 //! Passages that people changed while they were apart are shown to every reader, until one settles them.
 
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::fuzz;
 use driftline_lab::host::Order;
 use driftline_protocol::api::Rejection;
@@ -87,6 +87,26 @@ fn a_keystroke_is_sealed_after_a_restart() {
     fleet.start(SHIP);
     meet(&mut fleet);
     assert_eq!(shown(&mut fleet, READER), [["148", "145", "48"]]);
+}
+
+#[test]
+fn a_power_cut_leaves_the_last_seal_of_each_passage_and_no_other() {
+    const WORDS: usize = 40;
+    let mut fleet = fleet(&"45 psi; ".repeat(WORDS));
+    fleet.isolate(&[SHIP]);
+    for key in ["1", "2", "3"] {
+        for word in (0..WORDS).rev() {
+            let at = fleet.text(SHIP).match_indices(" psi").nth(word).unwrap().0;
+            fleet.splice(SHIP, at..at, key);
+        }
+    }
+    fleet.run_for(SECOND / 10);
+    fleet.crash(SHIP, Crash::PowerLoss);
+    (0..WORDS).step_by(2).for_each(|word| fleet.splice(SHORE, 8 * word..8 * word + 1, "6"));
+    fleet.run_for(HOUR);
+    fleet.start(SHIP);
+    meet(&mut fleet);
+    assert_eq!(shown(&mut fleet, READER), [["65123", "45123", "65"]; WORDS / 2]);
 }
 
 #[test]

@@ -181,6 +181,7 @@ impl Pending {
                 }
             }
         }
+        let _costs_only_seals = store.close_holes(Kind::Seals.slot(doc.0));
         let seals = lines.iter().filter_map(|it| line::read(it)).map(|seal| Own::new(seal, now, now, true));
         Pending { seals: seals.collect(), lines_saved: UNKNOWN, ..Pending::default() }
     }

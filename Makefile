@@ -7,6 +7,11 @@ demo: toolchain page
 	cargo build --release --locked --bin driftline
 	@$(TARGET)/release/driftline demo
 
+# Every download, in target/dist: see docs/install.md. ONLY names some of the targets.
+.PHONY: release
+release: toolchain page
+	packaging/release $(ONLY)
+
 # Runs the named targets side by side, and prints each one's output in one piece.
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --output-sync=target --keep-going --jobs=$$(($$(nproc) / 3 + 2))
 # Real peers run on scaled clocks, where every wait for a core counts many times over. So all else yields to them.
@@ -156,7 +161,7 @@ cases: toolchain page chromium liar
 .PHONY: liar
 liar: toolchain
 	rm -rf $(TARGET)/liar/tree && mkdir -p $(TARGET)/liar/tree
-	git ls-files -z | xargs -0 cp --parents --preserve=timestamps -t $(TARGET)/liar/tree
+	git ls-files -z | xargs -0 cp --no-dereference --parents --preserve=timestamps -t $(TARGET)/liar/tree
 	patch --quiet --fuzz=0 --strip=1 --directory=$(TARGET)/liar/tree <rigs/cases/council-liar.patch
 	cd $(TARGET)/liar/tree && CARGO_TARGET_DIR=.. cargo build --release --locked -p driftline
 

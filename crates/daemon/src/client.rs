@@ -138,7 +138,7 @@ impl Client {
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum NoPeer {
     /// Nothing listens there.
-    #[error("no peer answers at {0}; start it with `driftline run`")]
+    #[error("no peer answers at {0}; start it with `driftline run`, or in the background with `driftline start`")]
     Silence(SocketAddr),
     #[error(
         "what answers at {0} is not this folder's peer, so nothing was sent; \

@@ -583,6 +583,8 @@ export interface Warning {
   topic: Topic;
 }
 
+export interface Stopping {}
+
 export interface TakeBack {
   id: string | null;
 }

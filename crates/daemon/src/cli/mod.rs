@@ -1,4 +1,4 @@
-//! The command line. `init`, `join`, `run` and `doctor` work on a peer's folder; the rest are clients of its API.
+//! The command line. `init`, `join`, `run`, `start`, `service` and `doctor` work on a peer's folder; the rest are clients of its API.
 
 mod append;
 mod conflicts;
@@ -8,10 +8,12 @@ mod documents;
 mod files;
 mod fleet;
 mod losses;
+mod manuals;
 mod names;
 mod open;
 mod reports;
 mod run;
+pub(crate) mod service;
 mod setup;
 mod status;
 pub(crate) mod words;
@@ -20,7 +22,7 @@ use crate::demo::Demo;
 use crate::http::search;
 use crate::{Client, platform};
 use anyhow::{Context, Result};
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftline_node::Folder;
 use serde::Serialize;
 use std::io::{ErrorKind, Write};
@@ -51,12 +53,17 @@ enum Command {
     Join(setup::Join),
     /// Run the peer, in the foreground
     Run(run::Run),
-    /// Open the peer's page in a browser, signed in
-    Open {
-        /// Only print the link
-        #[arg(long)]
-        print: bool,
-    },
+    /// Run the peer in the background, by its service if it has one
+    Start,
+    /// Stop the running peer
+    Stop,
+    /// Stop it and start it, as after an upgrade or a change to config.toml
+    Restart,
+    /// Have the peer start with the machine, or no longer
+    #[command(subcommand)]
+    Service(service::Service),
+    /// Open the peer's page in a browser, signed in; starts the peer if need be
+    Open(open::Open),
     /// Say whether edits are safe, who has them, and who holds up cleanup
     Status(status::Ask),
     /// List the documents
@@ -120,6 +127,11 @@ enum Command {
     Doctor(doctor::Doctor),
     /// Run a small fleet on this machine, with satellite links that can be cut
     Demo(Demo),
+    /// Print a script with which a shell completes these commands
+    Completions { shell: clap_complete::Shell },
+    /// Write the manual pages to a folder
+    #[command(hide = true)]
+    Man { folder: PathBuf },
 }
 
 #[derive(Args, Clone, Copy)]
@@ -151,9 +163,11 @@ pub fn main() -> ExitCode {
 
 async fn execute(Line { dir, command }: Line) -> Result<()> {
     let is_default = dir.is_none();
-    let dir = dir.or_else(|| Some(dirs::data_local_dir()?.join("driftline"))).context("name a folder with --dir")?;
+    let dir = dir.or_else(usual_folder).context("name a folder with --dir")?;
     let folder = Folder::new(&dir);
-    let run_line = if is_default { "driftline run".into() } else { format!("driftline run --dir {}", dir.display()) };
+    let at = if is_default { String::new() } else { format!(" --dir {}", dir.display()) };
+    let run_line =
+        format!("driftline run{at}\nOr, to have it start now and with this machine: driftline service install{at}");
     let peer = connect(&folder);
     if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
         platform::make_new_files_private();
@@ -162,7 +176,14 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Init(place) => setup::init(&folder, place, &run_line),
         Command::Join(join) => setup::join(&folder, join, &run_line),
         Command::Run(run) => run::run(&folder, run).await,
-        Command::Open { print } => open::open(&folder, &peer.await?, print).await,
+        Command::Start => service::start(&folder).await,
+        Command::Stop => service::stop(&folder).await,
+        Command::Restart => {
+            service::stop(&folder).await?;
+            service::start(&folder).await
+        }
+        Command::Service(service) => service.run(&folder).await,
+        Command::Open(open) => open.run(&folder).await,
         Command::Status(ask) => status::status(&peer.await?, ask).await,
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
@@ -190,7 +211,14 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,
         Command::Doctor(doctor) => doctor.run(&folder),
         Command::Demo(demo) => demo.run(platform::stop_signal()?).await,
+        Command::Completions { shell } => manuals::completions(Line::command(), shell),
+        Command::Man { folder } => manuals::man(Line::command(), &folder),
     }
+}
+
+/// On Windows it is not in the part of a profile that roams, since a peer must not be copied.
+fn usual_folder() -> Option<PathBuf> {
+    Some(dirs::data_local_dir()?.join("driftline"))
 }
 
 async fn connect(folder: &Folder) -> Result<Client> {

@@ -67,6 +67,13 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         () = &mut stop => return Ok(()),
     };
     let guard = Guard::new(token, &settings)?;
+    let asked = guard.stop.clone();
+    let stop = Box::pin(async move {
+        tokio::select! {
+            () = stop => {}
+            () = asked.notified() => {}
+        }
+    });
     if let Err(error) = folder.save_metrics_token(&guard.metrics_token) {
         tracing::warn!("{error:#}");
     }

@@ -14,6 +14,7 @@ use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
+use tokio::sync::Notify;
 
 /// Only a signed-in client may send more.
 const MAX_ANONYMOUS_BYTES: usize = 1024;
@@ -26,6 +27,8 @@ pub struct Guard {
     pub(crate) metrics_token: String,
     pub(super) codes: Codes,
     pub(super) run: Run,
+    /// A client has asked the peer to stop.
+    pub(crate) stop: Arc<Notify>,
     allowed_hosts: Vec<String>,
     allowed_origins: Vec<String>,
     page_policy: HeaderValue,
@@ -43,6 +46,7 @@ impl Guard {
             metrics_token: hex(&blake3::derive_key("Driftline 2027 token for metrics", token.as_bytes())),
             token,
             codes: Codes::default(),
+            stop: Arc::default(),
             allowed_hosts: settings.allowed_hosts.clone(),
             allowed_origins: settings.allowed_origins.clone(),
             page_policy: page_policy.trim_end().try_into()?,

@@ -20,6 +20,7 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
+mod stop;
 pub mod waits;
 pub mod warnings;
 mod websocket;
@@ -117,6 +118,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(operate::restore))
         .routes(routes!(sign_in::issue_code))
         .routes(routes!(sign_in::sign_in))
+        .routes(routes!(stop::stop))
 }
 
 /// Adds what is true of every request.

@@ -1,11 +1,11 @@
-//! The page's files, which are built into the binary if `web/dist` was there.
+//! The page's files, which `build.rs` finds or makes, and which are built into the binary.
 
 use axum::http::{Method, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
 use driftline_node::problem::Code;
 
 #[derive(rust_embed::Embed)]
-#[folder = "../../web/dist"]
+#[folder = "$DRIFTLINE_PAGE"]
 #[allow_missing = true]
 struct Files;
 

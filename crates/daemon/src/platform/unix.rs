@@ -1,10 +1,12 @@
 //! Linux and macOS.
 
+use crate::cli::service::Manager;
 use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use driftline_node::Folder;
 use rustix::fs::{Mode, RenameFlags, renameat_with};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::{MetadataExt as _, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -46,6 +48,26 @@ pub fn make_new_files_private() {
 /// Ctrl-C does not reach a child in a group of its own, and the kernel ends it if it is orphaned while frozen.
 pub fn in_its_own_group(command: &mut Command) -> &mut Command {
     command.process_group(0)
+}
+
+/// For a child that outlives this process and its terminal.
+pub fn detached(command: &mut Command) -> &mut Command {
+    in_its_own_group(command)
+}
+
+pub fn service_manager(folder: &Folder) -> Manager {
+    let user = rustix::process::geteuid();
+    if cfg!(target_os = "macos") {
+        Manager::Launchd { user: user.as_raw() }
+    } else if user.is_root() {
+        Manager::Systemd { owner: folder.path().join("key").metadata().map_or(0, |it| it.uid()) }
+    } else {
+        Manager::SystemdOfTheUser
+    }
+}
+
+pub fn make_runnable(file: &Path) -> io::Result<()> {
+    std::fs::set_permissions(file, std::fs::Permissions::from_mode(0o755))
 }
 
 pub fn editor(file: &Path) -> Command {

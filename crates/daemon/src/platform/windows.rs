@@ -1,16 +1,19 @@
 //! Windows. Each function does what its namesake in `unix.rs` says, unless it says otherwise.
 
+use crate::cli::service::Manager;
 use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use driftline_node::Folder;
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
+use std::os::windows::io::AsRawHandle;
 use std::os::windows::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
+use windows_sys::Win32::Foundation::{HANDLE_FLAG_INHERIT, SetHandleInformation};
 use windows_sys::Win32::Storage::FileSystem::FILE_FLAG_BACKUP_SEMANTICS;
-use windows_sys::Win32::System::Threading::CREATE_NEW_PROCESS_GROUP;
+use windows_sys::Win32::System::Threading::{CREATE_NEW_PROCESS_GROUP, CREATE_NO_WINDOW};
 
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + use<>> {
     let (mut interrupt, other) = (ctrl_c()?, stop_signal_beside_an_editor()?);
@@ -44,6 +47,24 @@ pub fn make_new_files_private() {}
 
 pub fn in_its_own_group(command: &mut Command) -> &mut Command {
     command.creation_flags(CREATE_NEW_PROCESS_GROUP)
+}
+
+#[allow(unsafe_code, reason = "the standard library lacks this call")]
+pub fn detached(command: &mut Command) -> &mut Command {
+    // The child would inherit these besides its own, and whoever reads our output would wait until it had ended.
+    for handle in [io::stdin().as_raw_handle(), io::stdout().as_raw_handle(), io::stderr().as_raw_handle()] {
+        // SAFETY: it only clears a flag, and fails for a handle that is not open.
+        unsafe { SetHandleInformation(handle, HANDLE_FLAG_INHERIT, 0) };
+    }
+    command.creation_flags(CREATE_NEW_PROCESS_GROUP | CREATE_NO_WINDOW)
+}
+
+pub fn service_manager(_: &Folder) -> Manager {
+    Manager::StartupFolder
+}
+
+pub fn make_runnable(_: &Path) -> io::Result<()> {
+    Ok(())
 }
 
 pub fn editor(file: &Path) -> Command {

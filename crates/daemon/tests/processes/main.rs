@@ -24,4 +24,5 @@ mod privacy;
 mod retries;
 mod saved_files;
 mod search;
+mod service;
 mod station;

@@ -20,6 +20,7 @@
 
 #![deny(missing_docs)]
 
+pub mod chronicle;
 pub mod disk;
 pub mod engine;
 pub mod folder;

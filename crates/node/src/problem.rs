@@ -32,6 +32,8 @@ pub enum Code {
     NoSuchEdit,
     /// The conflict is settled, or its passage has changed.
     NoSuchConflict,
+    /// This peer's history of the document has no such version.
+    NoSuchVersion,
     /// The roster has no such member or site.
     NoSuchMember,
     /// The API has no such path.
@@ -75,7 +77,9 @@ impl Code {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
             BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
-            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
+            NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchMember | NotFound => {
+                StatusCode::NOT_FOUND
+            }
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BaseTooOld | RunEnded | EditLost | NameTaken | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -66,6 +66,22 @@ pub enum Request {
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
     },
+    /// An `Edit` that brings back an earlier text. If another user does the same unseen, the two end with one copy of it.
+    Restore {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// The revision that the patches refer to.
+        base: Revision,
+        /// Each refers to the text that the one before it left.
+        patches: Vec<Splice>,
+    },
+    /// Operators only: has every peer forget the document's earlier texts, and answers `Done`.
+    EraseHistory {
+        /// The document's name.
+        doc: Arc<str>,
+    },
     /// An `Edit` whose author worked on an older text, as in a file or a draft. Its client has placed it by ids.
     LateEdit {
         /// The document's name.

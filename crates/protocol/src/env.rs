@@ -5,6 +5,7 @@
 
 use crate::api::{Cause, Observation, Output, Revision};
 use crate::change::{Change, DocId};
+use crate::chronicle::Chronicler;
 use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
 use crate::disk_age::DiskAge;
@@ -46,6 +47,8 @@ pub struct Env {
     pub counts: Counts,
     /// What the peer has yet to pass on.
     pub effects: Effects,
+    /// Tells the driver what it needs to keep the documents' history.
+    pub(crate) chronicler: Chronicler,
     started: Time,
 }
 
@@ -64,6 +67,7 @@ impl Env {
             thresholds,
             counts: Counts::default(),
             effects,
+            chronicler: Chronicler::default(),
             started: now,
         }
     }

@@ -15,7 +15,9 @@ const MARK: char = '\u{1f}';
 const SEALS: &str = "\u{1f}seals/";
 /// The first name of the hidden document that has the names.
 pub(crate) const NAMES: &str = "\u{1f}names";
-/// What people see that document called, if it is damaged or an edit to it is refused. No new document can have this name.
+/// That of the hidden document which has the orders to erase histories.
+pub(crate) const ERASURES: &str = "\u{1f}erasures";
+/// What people see the names called, if they are damaged or an edit to them is refused. No new document can have this name.
 pub const NAMES_LABEL: &str = "/names";
 
 /// Generations below this count how often a name has been used. The rest are of documents that a give-up has made.

@@ -53,6 +53,7 @@ mod best_effort;
 mod bytes;
 pub mod coding;
 mod compare;
+mod deleters;
 mod delta;
 mod document;
 mod edit;
@@ -80,6 +81,7 @@ mod version;
 mod wire;
 mod withdraw;
 
+pub use deleters::deleters;
 pub use delta::ids_in;
 pub use document::Document;
 pub use edit::{Edit, Splice};

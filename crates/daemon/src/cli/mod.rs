@@ -7,11 +7,13 @@ mod doctor;
 mod documents;
 mod files;
 mod fleet;
+mod history;
 mod losses;
 mod manuals;
 mod names;
 mod open;
 mod reports;
+mod restore;
 mod run;
 pub(crate) mod service;
 mod setup;
@@ -76,6 +78,12 @@ enum Command {
         #[command(flatten)]
         decoding: decoding::Decoding,
     },
+    /// List a document's earlier versions, with who changed it and when
+    History(history::History),
+    /// Show who wrote and deleted what between two versions
+    Diff(history::Diff),
+    /// Bring back an earlier version or one deletion, or take every document back to a moment
+    Restore(restore::Restore),
     /// Rename a document or a folder, or move it to another folder
     Mv(names::Move),
     /// Move documents to the trash
@@ -188,6 +196,9 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
         Command::Append { doc, decoding } => append::append(&folder, peer.await?, &doc, decoding).await,
+        Command::History(history) => history.run(&peer.await?).await,
+        Command::Diff(diff) => diff.run(&peer.await?).await,
+        Command::Restore(restore) => restore.run(&peer.await?).await,
         Command::Mv(rename) => names::rename(&peer.await?, rename).await,
         Command::Rm(remove) => names::remove(&peer.await?, remove).await,
         Command::Trash(trash) => names::trash(&peer.await?, trash).await,

@@ -267,7 +267,7 @@ pub(super) async fn recall(
     save(app, it.run, Request::Recall { doc: named.name, id: it.id }).await
 }
 
-async fn save(app: App, run: Option<RunTag>, request: Request) -> Answer<Saved> {
+pub(super) async fn save(app: App, run: Option<RunTag>, request: Request) -> Answer<Saved> {
     match app.engine.request(request.in_run(run.map(|run| run.0))).await? {
         Reply::Saved { revision, ids, maybe_saved_before } => {
             Ok(Json(Saved { version: RevisionTag(revision), ids: Ids(ids), maybe_saved_before }))

@@ -7,6 +7,7 @@ pub mod documents;
 pub mod fleet;
 mod give_up;
 mod guard;
+pub mod history;
 pub mod losses;
 mod metrics;
 pub mod names;
@@ -15,6 +16,7 @@ pub mod page;
 pub(crate) mod proof;
 pub mod reorderings;
 pub mod reports;
+pub mod restore;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -88,6 +90,12 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::reach))
         .routes(routes!(reports::reports))
         .routes(routes!(reorderings::reorderings))
+        .routes(routes!(history::versions, history::erase))
+        .routes(routes!(history::version))
+        .routes(routes!(history::changes))
+        .routes(routes!(history::look))
+        .routes(routes!(restore::restore_one))
+        .routes(routes!(restore::restore_all))
         .routes(routes!(names::rename))
         .routes(routes!(names::rename_folder))
         .routes(routes!(names::discard_folder))

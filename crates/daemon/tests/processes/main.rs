@@ -14,6 +14,7 @@ mod editors;
 mod files;
 mod fleet;
 mod guide;
+mod history;
 mod hostile;
 mod import_conflicts;
 mod losses;

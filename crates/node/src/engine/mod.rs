@@ -21,6 +21,7 @@ pub use handle::Handle;
 pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
+use crate::chronicle::{Chronicle, Keeper};
 use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
@@ -64,6 +65,7 @@ pub struct Engine {
     clients: Clients,
     directory: Directory,
     history: History,
+    keeper: Keeper,
     commands: mpsc::Receiver<Command>,
     inspections: Vec<Inspection>,
     /// The state and epoch that were last logged.
@@ -89,6 +91,8 @@ pub struct NodeView<'a> {
     pub clock: &'a Clock,
     /// What it has seen of itself since its start.
     pub history: &'a History,
+    /// Its documents' earlier versions.
+    pub chronicle: &'a Chronicle,
     /// Whom it would ask if it lost its disk.
     pub contacts: &'a Contacts,
     /// To and from other sites, since its start.
@@ -183,12 +187,20 @@ impl Engine {
             is_observed: observation.is_some(),
             ..Config::new(profile)
         };
+        let keeper = Keeper::start(folder.history(), u64::from(settings.history_mib) << 20)?;
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
             folder: folder.clone(),
             settings: settings.clone(),
             profile: config.profile.clone(),
-            supervisor: Supervisor::open(folder.clone(), config, observation.clone(), &clock)?,
+            supervisor: Supervisor::open(
+                folder.clone(),
+                config,
+                observation.clone(),
+                keeper.chronicle.clone(),
+                &clock,
+            )?,
+            keeper,
             wire,
             history: History::new(clock.started, clock_scale),
             clock,
@@ -332,6 +344,7 @@ impl Engine {
             }
             Command::SetWallOffset(seconds, answer) => {
                 self.clock.wall_offset_seconds = seconds;
+                self.keeper.chronicle.set_wall_offset(seconds);
                 let _ = answer.send(Ok(()));
             }
         }
@@ -437,6 +450,7 @@ impl Engine {
             guesses_address,
             clock: &self.clock,
             history: &self.history,
+            chronicle: &self.keeper.chronicle,
             contacts: &self.directory.contacts,
             traffic: self.wire.transport.traffic(),
             trouble,

@@ -5,6 +5,7 @@
 
 use super::clock::Clock;
 use super::rationing::Rationing;
+use crate::chronicle::Chronicle;
 use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
@@ -26,6 +27,7 @@ pub struct Supervisor {
     folder: Folder,
     pub config: Config,
     observation: Option<Writer>,
+    chronicle: Chronicle,
     mode: Mode,
     backoff: Duration,
     opened: Instant,
@@ -49,7 +51,13 @@ enum Mode {
 }
 
 impl Supervisor {
-    pub fn open(folder: Folder, config: Config, observation: Option<Writer>, clock: &Clock) -> Result<Supervisor> {
+    pub fn open(
+        folder: Folder,
+        config: Config,
+        observation: Option<Writer>,
+        chronicle: Chronicle,
+        clock: &Clock,
+    ) -> Result<Supervisor> {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
@@ -57,6 +65,7 @@ impl Supervisor {
             folder,
             config,
             observation,
+            chronicle,
             mode,
             backoff,
             opened,
@@ -85,6 +94,7 @@ impl Supervisor {
             request.without_run(),
             Request::Edit { .. }
                 | Request::Undo { .. }
+                | Request::Restore { .. }
                 | Request::LateEdit { .. }
                 | Request::Append { .. }
                 | Request::AppendLines { .. }
@@ -259,6 +269,7 @@ impl Supervisor {
         self.config.storage_id = disk.storage_id();
         let mut peer = self.open_on(disk, clock)?;
         (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
+        driftline_protocol::keep_history(&mut peer, self.chronicle.sink());
         if let Some(writer) = self.observation.clone() {
             peer.observe_with(Box::new(move |observation| writer.observe(observation)));
         }

@@ -76,6 +76,11 @@ impl Folder {
         self.path.join("data")
     }
 
+    /// Where the documents' earlier versions are. Nothing else depends on it.
+    pub fn history(&self) -> PathBuf {
+        self.path.join("history")
+    }
+
     /// Whether it has settings or a key, and whatever made those has finished.
     pub fn holds_a_peer(&self) -> bool {
         self.has_settings_or_key() && !self.is_unfinished()
@@ -185,7 +190,7 @@ impl Folder {
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
         let files = [KEY, TOKEN, CONTACTS, SETTINGS, LINK].map(String::from).into_iter().chain(spares::spares());
-        for path in files.map(|file| self.path.join(file)).chain([self.data()]) {
+        for path in files.map(|file| self.path.join(file)).chain([self.data(), self.history()]) {
             if platform::is_open_to_others(&path) {
                 tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
                 platform::make_private(&path).with_context(|| format!("make {} private", path.display()))?;

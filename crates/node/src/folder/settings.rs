@@ -39,6 +39,8 @@ pub struct Settings {
     pub down_kbit: u32,
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_mib: u32,
+    /// What the documents' earlier versions may take on disk.
+    pub history_mib: u32,
     /// Host names by which the API may be reached, besides localhost and IP addresses.
     // Empty, since whoever owns a name can point it at this machine. Add one to serve the page by name, as behind a TLS
     // proxy. There is no gain to measure, and no journal entry.
@@ -65,6 +67,7 @@ impl Default for Settings {
             up_kbit: 0,
             down_kbit: 0,
             memory_budget_mib: (Config::DEFAULT_MEMORY_BUDGET_BYTES >> 20) as u32,
+            history_mib: 1024,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
             addresses: BTreeMap::new(),
@@ -93,6 +96,7 @@ impl Settings {
             let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
             ensure!(fits, "a {what} has 1 to {MAX_NAME_BYTES} bytes and no control characters");
         }
+        ensure!(self.history_mib > 0, "history_mib is at least 1");
         ensure!(!looks_like_a_key(&self.name), "a name must not look like a key");
         for address in self.advertise.iter().filter(|address| *address != Settings::NONE).chain(self.addresses.values())
         {
@@ -159,6 +163,7 @@ impl Settings {
             up_kbit = self.up_kbit,
             down_kbit = self.down_kbit,
             memory_budget_mib = self.memory_budget_mib,
+            history_mib = self.history_mib,
             allowed_hosts = Value::from(self.allowed_hosts.clone()),
             allowed_origins = Value::from(self.allowed_origins.clone()),
             addresses = toml::to_string(&self.addresses).expect("strings are TOML"),

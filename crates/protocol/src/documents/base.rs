@@ -1,10 +1,12 @@
 //! Writing bases: compacting a journal into one, or replacing one. A base only ever holds what a cut covers.
 
 use super::catalog::BaseInfo;
+use super::chapters;
 use super::journal::{self, Journal};
 use super::state::Documents;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
+use crate::chronicle::Note;
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::naming::Identity;
@@ -18,11 +20,17 @@ impl Documents {
     /// That changes no meaning, so it bypasses the store's log. A crash before the next flush undoes all of it.
     pub fn compact(&mut self, env: &mut Env, doc: DocId, mut base: Document) {
         let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.parts.catalog[doc].base);
-        let mut changed = old.changed;
+        let (mut changed, mut chapter) = (old.changed, chapters::begin(env, self, doc, &base));
         let (entries, journal) = journal::split(&mut env.store, doc, self.parts.me, &at.cut, |change| {
-            change.apply_to(&mut base);
+            match &mut chapter {
+                Some(chapter) => chapter.apply(&change, &mut base),
+                None => change.apply_to(&mut base),
+            }
             changed = at.index;
         });
+        if let Some(chapter) = chapter.filter(|chapter| !chapter.steps.is_empty()) {
+            env.chronicler.tell(Note::Chapter(chapter.end(&base, at.index, journal.is_empty())));
+        }
         let purges = old.purged < purge.index && old.purged < changed;
         if changed == old.changed && !purges {
             return;
@@ -44,6 +52,7 @@ impl Documents {
 
     /// Saves a base of checkpoint `at`, and drops what it covers from the journal. The document is sound afterwards.
     pub(super) fn replace_base(&mut self, env: &mut Env, doc: DocId, base: &Document, at: &Checkpoint, purged: Index) {
+        chapters::tell_of_new_base(env, self, doc, base, at);
         let (entries, journal) = journal::split(&mut env.store, doc, self.parts.me, &at.cut, drop);
         if base.markers() > env.thresholds.many_markers {
             self.shed_views(env);

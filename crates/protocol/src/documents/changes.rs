@@ -170,6 +170,7 @@ impl Documents {
             Block::Shared => env.store.append_packed(slot, &entry),
         }
         self.index_change(env.now, doc, change, &record);
+        env.chronicler.note_change(env.now, doc, self.identity(doc), change);
         self.observe_growth(env, doc);
         if entry.capacity() < KEPT_BUFFER_BYTES {
             self.buffers = [edits, entry];

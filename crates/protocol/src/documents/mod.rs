@@ -29,6 +29,7 @@
 //! | `state`, `visible` | Questions, such as which copy a user sees |
 //! | `notes` | What others may write down, since it changes no text |
 //! | `copies`, `display`, `upkeep` | Loading a copy, keeping its view in step, and evicting or purging that |
+//! | `chapters` | What a compaction or a new base does to the text, for its history |
 //! | `changes`, `base` | Journalling and compacting |
 //! | `transition`, `replace`, `replacements` | The ways in which one copy takes another's place, the one function that does it, and its uses |
 //! | `checkpoints`, `loading` | Following the ledger, and the steps of a start |
@@ -36,6 +37,7 @@
 mod base;
 mod catalog;
 mod changes;
+mod chapters;
 mod checkpoints;
 mod copies;
 mod dates;
@@ -66,6 +68,7 @@ mod visible;
 
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::{Arrival, Patches};
+pub use chapters::open_chapter;
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
 pub use display::{look_at, renew_revisions, shows, with_visible};
 pub use history::Shift;

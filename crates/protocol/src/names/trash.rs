@@ -15,7 +15,7 @@ use crate::hidden::{self, Line};
 use crate::ledger::Ledger;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
-use driftline_text::{Document, Splice};
+use driftline_text::{Document, Id, Splice};
 use rustc_hash::FxHashSet;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -47,6 +47,17 @@ pub fn list(
 pub(super) fn edited(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<DocId> {
     let all = names.not_live(&documents.catalog);
     all.iter().filter(|(doc, entry)| is_edited(env, documents, names, *doc, entry)).map(|&(doc, _)| doc).collect()
+}
+
+/// The documents of which emptying has left nothing here, each with the id of the line that says so.
+pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(DocId, Id)> {
+    let is_bare = |doc: DocId| {
+        let meta = &documents.catalog[doc];
+        meta.base.live_bytes == 0 && meta.journal.is_empty() && !documents.visible(doc).covers_the_base()
+    };
+    let all = names.not_live(&documents.catalog);
+    let all = all.iter().filter(|(doc, entry)| entry.state == State::Emptying && is_bare(*doc));
+    all.filter_map(|&(doc, _)| Some((doc, names.place(documents.identity(doc))?.entries[0].0))).collect()
 }
 
 fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId, entry: &Entry) -> bool {

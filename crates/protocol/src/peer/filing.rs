@@ -15,7 +15,7 @@ use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
 
-fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> {
+pub(super) fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> {
     match peer.me() {
         Some(me) if me.standing.is_final() => Err(Rejection::Revoked),
         Some(me) if needs_operator && !me.operator => Err(Rejection::NotOperator),

@@ -10,6 +10,7 @@ use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
 use crate::documents::{Documents, Fetch, Loading};
 use crate::env::Env;
+use crate::erasures::Eraser;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
@@ -34,6 +35,7 @@ pub(super) struct Replica {
     pub(super) seals: Seals,
     pub(super) names: Names,
     pub(super) sweeper: Sweeper,
+    pub(super) eraser: Eraser,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
 }
@@ -51,8 +53,18 @@ impl Replica {
                 documents.read_base(env, doc, |_| Some(()));
             }
         }
-        let (seals, names, sweeper) = Default::default();
-        Replica { documents, reports, recovery, seals, names, sweeper, cleanup: Cleanup::new(env.now), net_changes }
+        let (seals, names, sweeper, eraser) = Default::default();
+        Replica {
+            documents,
+            reports,
+            recovery,
+            seals,
+            names,
+            sweeper,
+            eraser,
+            cleanup: Cleanup::new(env.now),
+            net_changes,
+        }
     }
 
     /// As much of it as a link may touch.

@@ -35,6 +35,8 @@ pub enum Intent<'a> {
     Settling,
     /// It puts deleted text back. So may anyone else who deleted it, and two such lines are never two entries.
     Undoing,
+    /// It brings back an earlier text. If another reader does the same, one copy goes, as after two settlements.
+    Restoring,
 }
 
 /// What makes a client's change, and seals it.
@@ -249,7 +251,8 @@ fn add_pending(
     now: Time,
     due: Time,
 ) -> Vec<Seal> {
-    let is_late = matches!(intent, Intent::Settling | Intent::Undoing) || continued.iter().any(|own| own.is_late);
+    let is_late = matches!(intent, Intent::Settling | Intent::Undoing | Intent::Restoring)
+        || continued.iter().any(|own| own.is_late);
     let mut disputed = Vec::new();
     for mut seal in new {
         match (&seal.demand, intent) {
@@ -259,6 +262,7 @@ fn add_pending(
                 continue;
             }
             (Demand::Words | Demand::Inserted | Demand::Lines, Intent::Settling) => seal.demand = Demand::Settled,
+            (_, Intent::Restoring) => seal.demand = Demand::Settled,
             (Demand::Appended | Demand::FirstText, Intent::Undoing) => seal.demand = Demand::Lines,
             _ => {}
         }

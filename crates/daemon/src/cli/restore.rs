@@ -1,0 +1,79 @@
+//! `restore`.
+
+use super::words::{count, harmless, table};
+use super::{Format, say};
+use crate::client::{Client, document_path};
+use crate::http::documents::Saved;
+use crate::http::restore::{Restoral, RestoreAll, RestoreOne, RestoredAll, RestoredDocument};
+use anyhow::{Result, ensure};
+use clap::Args;
+use driftline_node::{hex, random};
+
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("what").required(true))]
+pub struct Restore {
+    #[arg(required_unless_present = "all")]
+    doc: Option<String>,
+    /// Give the document the text of this version, as `history` lists it
+    #[arg(long, value_name = "ID", group = "what")]
+    version: Option<String>,
+    /// Put back one deletion, as `diff` names it, and keep all later work
+    #[arg(long, value_name = "ID", group = "what")]
+    deletion: Option<String>,
+    /// Go back to the text that this peer had at a time, such as 2027-01-04T10:30:00Z
+    #[arg(long, value_name = "TIME", group = "what")]
+    before: Option<String>,
+    /// Every document, with those that have been put in the trash since; shows what it would do, unless given --yes
+    #[arg(long, requires = "before", conflicts_with_all = ["doc", "version", "deletion"])]
+    all: bool,
+    /// Go ahead with --all
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Restore {
+    pub async fn run(self, peer: &Client) -> Result<()> {
+        let Restore { doc, version, deletion, before, yes, format, .. } = self;
+        let Some(doc) = doc else {
+            let request = RestoreAll { before: before.unwrap_or_default(), apply: yes };
+            let all: RestoredAll = peer.post("/v1/restore", &request).await?;
+            format.print(&all, |all| in_words(all, yes))?;
+            let failed = all.docs.iter().filter(|it| it.outcome == Restoral::Failed).count();
+            ensure!(failed == 0, "{} could not be restored; it is safe to run this again", count(failed, "document"));
+            return Ok(());
+        };
+        let done = if deletion.is_some() { "has that text again" } else { "is restored" };
+        let request = RestoreOne { id: format!("restore-{}", hex(&random::<12>())), version, before, deletion };
+        let saved: Saved = peer.post(&format!("{}/restore", document_path(&doc)), &request).await?;
+        match format.json {
+            true => format.print(&saved, |_| String::new()),
+            false => say(harmless(&format!("{doc} {done}. What it said before is in its history."))),
+        }
+    }
+}
+
+fn in_words(RestoredAll { docs, unchanged }: &RestoredAll, is_done: bool) -> String {
+    let rows = docs.iter().map(|RestoredDocument { name, outcome, from_trash, added, deleted, detail, .. }| {
+        let what = match outcome {
+            Restoral::Restored | Restoral::Unchanged => {
+                let place = if *from_trash { "out of the trash; " } else { "" };
+                format!("{place}{} back, {} out", count(*added, "character"), count(*deleted, "character"))
+            }
+            Restoral::Newer => "left alone: it had no text here at that time".into(),
+            Restoral::Unknown => "left alone: this peer's history of it begins later".into(),
+            Restoral::Failed => format!("failed: {}", detail.as_deref().unwrap_or_default()),
+        };
+        [name.clone(), what]
+    });
+    let listed = if docs.is_empty() { String::new() } else { table(["document", "what"], rows) };
+    let restored = docs.iter().filter(|it| it.outcome == Restoral::Restored).count();
+    let (restored, same) = (count(restored, "document"), format!("Unchanged since then: {unchanged}."));
+    match is_done {
+        true => format!("{listed}Restored {restored}. {same} What they said before is in their history."),
+        false => {
+            format!("{listed}This would restore {restored}. {same} Nothing has been changed; add `--yes` to go ahead.")
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A history file is a row of frames: four magic bytes, a checksum, a length, a document's key, and the contents.
+//!
+//! A reader that meets damage or a torn write looks for the next frame, so it loses only those that were hit.
+
+use super::record::DocKey;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+const MAGIC: [u8; 4] = *b"\xffDH1";
+const HEADER_BYTES: usize = 20;
+
+/// Where a frame is.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub offset: u64,
+    /// With its header.
+    pub len: u32,
+}
+
+pub fn push(out: &mut Vec<u8>, key: DocKey, contents: &[u8]) {
+    let start = out.len();
+    let len = u32::try_from(contents.len()).unwrap_or(u32::MAX);
+    for field in [&MAGIC[..], &[0; 4], &len.to_le_bytes(), &key.to_le_bytes(), contents] {
+        out.extend_from_slice(field);
+    }
+    let checksum = crc32fast::hash(&out[start + 8..]);
+    out[start + 4..start + 8].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The key and the contents of a whole frame, if it is sound.
+pub fn parse(frame: &[u8]) -> Option<(DocKey, &[u8])> {
+    let (header, contents) = frame.split_first_chunk::<HEADER_BYTES>()?;
+    let is_sound = header[..4] == MAGIC && header[4..8] == crc32fast::hash(&frame[8..]).to_le_bytes();
+    is_sound.then_some((u64::from_le_bytes(*header.last_chunk()?), contents))
+}
+
+/// The bytes of one frame, unchecked.
+pub fn read(mut file: &File, place: Place) -> io::Result<Vec<u8>> {
+    let mut frame = vec![0; place.len as usize];
+    file.seek(SeekFrom::Start(place.offset))?;
+    file.read_exact(&mut frame).map(|()| frame)
+}
+
+/// Visits the sound frames within the first `len` bytes.
+pub fn scan(file: &File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
+    let (mut reader, mut offset, mut frame) = (BufReader::with_capacity(64 << 10, file), 0, Vec::new());
+    reader.rewind()?;
+    while offset + HEADER_BYTES as u64 <= len {
+        frame.resize(HEADER_BYTES, 0);
+        reader.read_exact(&mut frame)?;
+        let whole = HEADER_BYTES as u64 + u64::from(u32::from_le_bytes([8, 9, 10, 11].map(|at| frame[at])));
+        if frame[..4] == MAGIC && offset + whole <= len {
+            frame.resize(whole as usize, 0);
+            reader.read_exact(&mut frame[HEADER_BYTES..])?;
+            if let Some((key, contents)) = parse(&frame) {
+                visit(key, Place { offset, len: whole as u32 }, contents);
+                offset += whole;
+                continue;
+            }
+        }
+        reader.seek_relative(1 - frame.len() as i64)?;
+        offset += 1;
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! The one file to which every record is appended, until there are enough to be worth [shelving](super::shelves).
+
+use super::frames::{self, Place};
+use super::record::{DocKey, Progress, Record};
+use crate::{disk, platform, random};
+use rustc_hash::FxHashMap;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+/// The first frame has this key. It holds the batch, and when the history began.
+const HEAD: DocKey = 0;
+
+pub struct Intake {
+    path: PathBuf,
+    /// None until it could be opened or made.
+    file: Option<File>,
+    written: u64,
+    /// The frames that follow those in the file.
+    unwritten: Vec<u8>,
+    places: FxHashMap<DocKey, Vec<Place>>,
+    /// Differs each time that it is begun anew. A crash can have one batch shelved twice, and this shows it.
+    pub batch: u64,
+    /// When this peer's history began, in milliseconds since 1970.
+    pub begun_ms: u64,
+    /// What has been added since it was begun.
+    pub new_bytes: u64,
+}
+
+impl Intake {
+    /// Hands `visit` each record that can be read.
+    pub fn open(folder: &Path, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> Intake {
+        let mut intake = Intake::empty(folder.join("intake"), now_ms);
+        intake.file = File::options().read(true).write(true).open(&intake.path).ok();
+        let mut has_head = false;
+        if let Some(file) = &intake.file {
+            intake.written = file.metadata().map_or(0, |metadata| metadata.len());
+            let scanned = frames::scan(file, intake.written, |key, place, contents| {
+                if let Some(Ok(head)) = (key == HEAD).then(|| postcard::from_bytes(contents)) {
+                    ((intake.batch, intake.begun_ms), has_head) = (head, true);
+                } else if let Ok(record) = postcard::from_bytes(contents) {
+                    visit(key, &record);
+                    intake.places.entry(key).or_default().push(place);
+                    intake.new_bytes += if matches!(record, Record::Progress(_)) { 0 } else { place.len.into() };
+                }
+            });
+            scanned.unwrap_or_else(|error| tracing::warn!(%error, "some of the history cannot be read"));
+        }
+        if !has_head {
+            intake.push_head();
+        }
+        intake
+    }
+
+    fn empty(path: PathBuf, begun_ms: u64) -> Intake {
+        let (batch, (file, written, unwritten, places, new_bytes)) = (u64::from_le_bytes(random()), Default::default());
+        Intake { path, file, written, unwritten, places, batch, begun_ms, new_bytes }
+    }
+
+    fn push_head(&mut self) {
+        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms)));
+    }
+
+    pub fn push(&mut self, key: DocKey, record: &Record) {
+        let start = self.unwritten.len();
+        frames::push(&mut self.unwritten, key, &encode(record));
+        let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
+        self.places.entry(key).or_default().push(place);
+        self.new_bytes += u64::from(place.len);
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten.len()
+    }
+
+    /// The documents that have a record here.
+    pub fn keys(&self) -> impl Iterator<Item = DocKey> {
+        self.places.keys().copied()
+    }
+
+    /// Those that can be read, oldest first.
+    pub fn records(&self, key: DocKey) -> Vec<Record> {
+        let decode = |frame: &[u8]| postcard::from_bytes(frames::parse(frame)?.1).ok();
+        let read = |&place: &Place| match place.offset.checked_sub(self.written) {
+            Some(start) => decode(&self.unwritten[start as usize..][..place.len as usize]),
+            None => decode(&frames::read(self.file.as_ref()?, place).ok()?),
+        };
+        self.places.get(&key).into_iter().flatten().filter_map(read).collect()
+    }
+
+    /// After a failure, the next call writes the same bytes to the same place.
+    pub fn write(&mut self) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => self.file.insert(create(&self.path)?),
+        };
+        file.seek(SeekFrom::Start(self.written))?;
+        file.write_all(&self.unwritten)?;
+        self.written += std::mem::take(&mut self.unwritten).len() as u64;
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.iter().try_for_each(File::sync_data)
+    }
+
+    /// Drops all its records, which are on the shelves, and keeps what they added up to.
+    pub fn begin_anew(&mut self, documents: &FxHashMap<DocKey, Progress>) -> io::Result<()> {
+        let mut next = Intake::empty(self.path.with_extension("new"), self.begun_ms);
+        next.push_head();
+        documents.iter().for_each(|(&key, progress)| next.push(key, &Record::Progress(Box::new(progress.clone()))));
+        next.write()?;
+        next.sync()?;
+        disk::rename(&next.path, &self.path)?;
+        *self = Intake { path: self.path.clone(), new_bytes: 0, ..next };
+        Ok(())
+    }
+}
+
+pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("it has no maps, and memory does not run out")
+}
+
+/// Empty, and in a folder that only this user can enter.
+pub fn create(path: &Path) -> io::Result<File> {
+    if let Some(folder) = path.parent().filter(|folder| !folder.exists()) {
+        platform::create_private_folder(folder)?;
+    }
+    File::options().read(true).write(true).create(true).truncate(true).open(path)
+}

@@ -1,0 +1,196 @@
+//! The documents' history: who wrote or deleted what, and when. `docs/history.md` is its manual.
+//!
+//! The peer [tells](driftline_protocol::chronicle) what each compaction does to a text. A thread of its own dates that, and
+//! writes it to files beside the peer's data. The peer never waits for that thread or reads those files, so a slow disk, a
+//! full one or damage can cost some history, and never a save.
+//!
+//! A *chapter* has both what was deleted and what was inserted, so it can be played either way. A reader begins with the
+//! present text and goes back. Only where a chapter is missing does it need one of the full texts that are kept now and then.
+//!
+//! | File | Has |
+//! |---|---|
+//! | `record`, `frames` | What is written, and how it is told from damage |
+//! | `progress` | What stays in memory about one document, and the dating of its chapters |
+//! | `intake`, `shelves` | The one file to which all is appended, and the compressed ones to which that is moved |
+//! | `recorder` | What the thread does with each note |
+//! | `backwards`, `past` | Reading a document's chapters, and listing its versions |
+//! | `weave`, `difference` | Comparing two versions, and the patches that bring one back |
+
+mod backwards;
+mod difference;
+mod frames;
+mod intake;
+mod past;
+mod progress;
+mod record;
+mod recorder;
+mod shelves;
+#[cfg(test)]
+mod tests;
+mod weave;
+
+pub use difference::{Difference, Part};
+pub use past::{Past, Version, VersionId};
+pub use weave::{Deed, Kind, Point};
+
+use crate::problem::{Code, Problem};
+use crate::since_1970;
+use driftline_protocol::Recent;
+use driftline_protocol::chronicle::{Note, Sink};
+use recorder::Recorder;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
+
+/// If the thread is this far behind, chapters and times are dropped.
+const MOST_QUEUED_BYTES: usize = 32 << 20;
+/// Under load, times gather this long, so that they share a write.
+const LINGER: Duration = Duration::from_secs(2);
+
+enum Job {
+    Note(Note),
+    Read(Recent, oneshot::Sender<Past>),
+    Look(Arc<str>, oneshot::Sender<Option<VersionId>>),
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the time at which it came, in milliseconds since 1970.
+    jobs: Vec<(u64, Job)>,
+    bytes: usize,
+    is_urgent: bool,
+    is_closed: bool,
+    wall_offset_seconds: i64,
+}
+
+impl Queue {
+    fn now_ms(&self) -> u64 {
+        (since_1970().as_millis() as u64).saturating_add_signed(self.wall_offset_seconds.saturating_mul(1000))
+    }
+}
+
+/// The way to a peer's history.
+#[derive(Clone, Default)]
+pub struct Chronicle(Arc<(Mutex<Queue>, Condvar)>);
+
+/// The thread that keeps it. Dropping this waits until all is written.
+pub(crate) struct Keeper {
+    pub chronicle: Chronicle,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Keeper {
+    /// Whatever is wrong with `folder` costs only history.
+    pub fn start(folder: PathBuf, cap_bytes: u64) -> std::io::Result<Keeper> {
+        let chronicle = Chronicle::default();
+        let (theirs, started_ms) = (chronicle.clone(), chronicle.queue().now_ms());
+        let keep = move || {
+            let work = || theirs.work(Recorder::open(&folder, cap_bytes, started_ms));
+            while catch_unwind(AssertUnwindSafe(work)).is_err() && !theirs.queue().is_closed {
+                thread::sleep(LINGER);
+            }
+        };
+        Ok(Keeper { chronicle, thread: Some(thread::Builder::new().name("history".into()).spawn(keep)?) })
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.chronicle.queue().is_closed = true;
+        self.chronicle.0.1.notify_one();
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Chronicle {
+    pub(crate) fn sink(&self) -> Sink {
+        let chronicle = self.clone();
+        Box::new(move |note| chronicle.push(Job::Note(note)))
+    }
+
+    pub(crate) fn set_wall_offset(&self, seconds: i64) {
+        self.queue().wall_offset_seconds = seconds;
+    }
+
+    /// Call it in the inspection that gave `recent`, so that no compaction comes between.
+    pub fn read(&self, recent: Recent) -> Answer<Past> {
+        self.ask(|answer| Job::Read(recent, answer))
+    }
+
+    /// Notes that this peer's user has seen the document with this identity as it is now. Gives the moment of their last look.
+    pub fn look(&self, identity: Arc<str>) -> Answer<Option<VersionId>> {
+        self.ask(|answer| Job::Look(identity, answer))
+    }
+
+    fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> Answer<T> {
+        let (answer, answered) = oneshot::channel();
+        self.push(job(answer));
+        Answer(answered)
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn push(&self, job: Job) {
+        let (bytes, is_urgent) = match &job {
+            Job::Note(Note::Arrived { begins_version, .. }) => (size_of::<Job>(), *begins_version),
+            Job::Note(Note::Chapter(it)) => (it.text.len() + it.words.len() + size_of_val(&*it.steps), true),
+            _ => (0, true),
+        };
+        let mut queue = self.queue();
+        if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
+            return;
+        }
+        let (now_ms, wakes) = (queue.now_ms(), queue.jobs.is_empty() || is_urgent && !queue.is_urgent);
+        queue.jobs.push((now_ms, job));
+        (queue.bytes, queue.is_urgent) = (queue.bytes + bytes, queue.is_urgent || is_urgent);
+        drop(queue);
+        if wakes {
+            self.0.1.notify_one();
+        }
+    }
+
+    fn work(&self, mut recorder: Recorder) {
+        let mut lingers_until = Instant::now();
+        loop {
+            let mut queue = self.queue();
+            while !queue.is_urgent && !queue.is_closed {
+                let due = recorder.deadline().into_iter().chain((!queue.jobs.is_empty()).then_some(lingers_until));
+                queue = match due.min().map(|due| due.saturating_duration_since(Instant::now())) {
+                    Some(Duration::ZERO) => break,
+                    Some(wait) => self.0.1.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
+                    None => self.0.1.wait(queue).unwrap_or_else(PoisonError::into_inner),
+                };
+            }
+            let (jobs, is_closed) = (std::mem::take(&mut queue.jobs), queue.is_closed);
+            (queue.bytes, queue.is_urgent) = (0, false);
+            drop(queue);
+            for (now_ms, job) in jobs {
+                match job {
+                    Job::Note(note) => recorder.take(now_ms, note),
+                    Job::Read(recent, answer) => drop(answer.send(recorder.read(now_ms, recent))),
+                    Job::Look(doc, answer) => drop(answer.send(recorder.look(now_ms, &doc))),
+                }
+            }
+            recorder.write(is_closed);
+            if is_closed {
+                return;
+            }
+            lingers_until = Instant::now() + LINGER;
+        }
+    }
+}
+
+/// What the thread will say.
+pub struct Answer<T>(oneshot::Receiver<T>);
+
+impl<T> Answer<T> {
+    /// Waits for it.
+    pub async fn get(self) -> Result<T, Problem> {
+        self.0.await.map_err(|_| Code::Busy.because("the history could not be read just now; ask again"))
+    }
+}

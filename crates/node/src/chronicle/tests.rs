@@ -1,0 +1,278 @@
+//! The recorder and its readers on real files, against a list of every text.
+
+use super::recorder::Recorder;
+use super::{Kind, Past, Point, VersionId};
+use driftline_protocol::Recent;
+use driftline_protocol::api::Revision;
+use driftline_protocol::change::Index;
+use driftline_protocol::chronicle::{Chapter, Checksum, Note, Step};
+use driftline_protocol::identity::PeerId;
+use driftline_text::{Id, Splice};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::fs;
+use std::path::PathBuf;
+
+const MINUTE: u64 = 60_000;
+
+fn spliced(text: &str, Splice { position, deleted, inserted }: &Splice) -> String {
+    let chars = Vec::from_iter(text.chars());
+    [String::from_iter(&chars[..*position]), inserted.to_string(), String::from_iter(&chars[position + deleted..])]
+        .concat()
+}
+
+/// A peer with one document.
+struct Desk {
+    home: tempfile::TempDir,
+    recorder: Recorder,
+    cap_bytes: u64,
+    rng: SmallRng,
+    now: u64,
+    base: (String, Index),
+    journal: Vec<(Id, Splice)>,
+    text: String,
+    /// Each with the time at which it came.
+    texts: Vec<(u64, String)>,
+}
+
+impl Desk {
+    fn new(seed: u64, text: &str, cap_bytes: u64) -> Desk {
+        let (home, now) = (tempfile::tempdir().unwrap(), 1_800_000_000_000);
+        let recorder = Recorder::open(&home.path().join("history"), cap_bytes, now);
+        let (base, texts, rng) = ((text.into(), Index(1)), vec![(now, text.into())], SmallRng::seed_from_u64(seed));
+        Desk { home, recorder, cap_bytes, rng, now, base, journal: Vec::new(), text: text.into(), texts }
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        fs::read_dir(self.home.path().join("history")).unwrap().map(|file| file.unwrap().path()).collect()
+    }
+
+    fn edit(&mut self, author: u16, position: usize, deleted: usize, inserted: &str) {
+        let change = Id { stream: PeerId(author).stream(1), counter: self.texts.len() as u64 };
+        let splice = Splice { position, deleted, inserted: inserted.into() };
+        (self.now, self.text) = (self.now + 1000, spliced(&self.text, &splice));
+        self.journal.push((change, splice));
+        self.texts.push((self.now, self.text.clone()));
+        self.recorder.take(self.now, Note::Arrived { doc: "log".into(), change, begins_version: deleted > 1 });
+    }
+
+    fn edit_at_random(&mut self) {
+        let len = self.text.chars().count();
+        let position = self.rng.random_range(0..=len);
+        let most = if self.rng.random_ratio(1, 30) { len - position } else { (len - position).min(6) };
+        let (deleted, author) = (self.rng.random_range(0..=most), self.rng.random_range(0..3));
+        let word = ["is ", "Øst ", "🐧", "\n", "fog and "][self.rng.random_range(0..5)];
+        let inserted = format!("{word}{:x} ", self.rng.random::<u32>());
+        self.now += self.rng.random_range(0..2 * MINUTE);
+        self.edit(author, position, deleted, &inserted);
+    }
+
+    fn chapter(&self, changes: usize) -> Chapter {
+        let (mut text, mut steps, mut words) = (self.base.0.clone(), Vec::new(), String::new());
+        for (id, splice) in &self.journal[..changes] {
+            let deleted = String::from_iter(text.chars().skip(splice.position).take(splice.deleted));
+            words.extend([&*deleted, &splice.inserted]);
+            let [position, deleted, inserted] =
+                [splice.position, deleted.len(), splice.inserted.len()].map(|it| it as u32);
+            steps.push(Step {
+                change: Some(*id),
+                author: Some(PeerId::author_of(id.stream)),
+                position,
+                deleted,
+                inserted,
+            });
+            text = spliced(&text, splice);
+        }
+        let (before, to, is_last) =
+            (Checksum::of(&self.base.0), Index(self.base.1.0 + 1), changes == self.journal.len());
+        Chapter { doc: "log".into(), before, steps, words, text, to, is_last }
+    }
+
+    /// Returns what the recorder should be told.
+    fn compact_untold(&mut self, changes: usize) -> Chapter {
+        let chapter = self.chapter(changes);
+        self.base = (chapter.text.clone(), chapter.to);
+        self.journal.drain(..changes);
+        chapter
+    }
+
+    fn compact(&mut self, changes: usize) {
+        let chapter = self.compact_untold(changes);
+        self.recorder.take(self.now, Note::Chapter(chapter));
+        self.recorder.write(false);
+    }
+
+    fn work(&mut self, rounds: usize) {
+        for _ in 0..rounds {
+            (0..5).for_each(|_| self.edit_at_random());
+            let changes = self.rng.random_range(1..=self.journal.len());
+            self.compact(changes);
+        }
+    }
+
+    fn restart(&mut self) {
+        self.recorder.write(false);
+        self.recorder = Recorder::open(&self.home.path().join("history"), self.cap_bytes, self.now);
+        self.recorder.take(self.now, Note::Opened { bases: vec![("log".into(), self.base.1)], may_be_old: false });
+    }
+
+    fn past(&mut self) -> Past {
+        let chapter = self.chapter(self.journal.len());
+        self.recorder.read(self.now, Recent { chapter, revision: Revision(0), is_being_erased: false })
+    }
+
+    /// Each version that is listed has a text that the document had, and its patches lead back to that. Returns their times.
+    #[track_caller]
+    fn check(&mut self) -> Vec<u64> {
+        let mut past = self.past();
+        let versions = Vec::from_iter(past.versions());
+        assert!(versions.is_sorted_by(|later, earlier| later.id > earlier.id));
+        for version in &versions {
+            let difference = past.compare(Point::At(version.id), Point::Now).expect("it is listed");
+            let (_, expected) = self.texts.iter().rfind(|(at, _)| *at <= version.at_ms).unwrap();
+            let is_exact = !version.authors.is_empty() && !version.authors.contains(&None);
+            let text = difference.old_text();
+            assert!(text == *expected || !is_exact && self.texts.iter().any(|it| it.1 == text), "{version:?}");
+            for most in [1, 3, 1000] {
+                let patches = difference.back(most);
+                assert!(patches.len() <= most);
+                assert_eq!(patches.iter().fold(self.text.clone(), |text, it| spliced(&text, it)), text);
+            }
+        }
+        versions.iter().map(|version| version.at_ms).collect()
+    }
+
+    #[track_caller]
+    fn assert_has_every_text(&mut self) {
+        self.check();
+        let mut past = self.past();
+        for (at, text) in &self.texts {
+            let difference = past.compare(Point::Before(at + 1), Point::Now).unwrap();
+            assert_eq!((&difference.old_text(), difference.reaches), (text, true));
+        }
+    }
+}
+
+#[test]
+fn every_text_can_be_read_again_after_restarts_and_undone_compactions() {
+    for seed in 0..6 {
+        let mut desk = Desk::new(seed, ["", "Day 1. Calm.\n"][seed as usize % 2], 1 << 30);
+        for _ in 0..8 {
+            desk.work(1);
+            let (base, journal) = (desk.base.clone(), desk.journal.clone());
+            if desk.rng.random() && !journal.is_empty() {
+                desk.compact(journal.len());
+                (desk.base, desk.journal) = (base, journal);
+            }
+            desk.restart();
+            desk.work(1);
+        }
+        desk.assert_has_every_text();
+    }
+}
+
+#[test]
+fn shelving_loses_nothing() {
+    let mut desk = Desk::new(1, "Day 1. Calm.\n", 32 << 10);
+    desk.work(25);
+    desk.restart();
+    desk.work(5);
+    assert_eq!(desk.files().len(), 2, "one shelf has been begun");
+    desk.assert_has_every_text();
+}
+
+#[test]
+fn at_the_cap_the_oldest_goes() {
+    let mut desk = Desk::new(2, "", 8 << 10);
+    desk.work(150);
+    let times = desk.check();
+    assert!(times.len() > 20 && times[0] == desk.now && *times.last().unwrap() > desk.texts[100].0);
+    assert!(desk.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() <= 8 << 10);
+    assert!(!desk.past().compare(Point::Before(desk.texts[1].0), Point::Now).unwrap().reaches);
+}
+
+#[test]
+fn a_lost_chapter_costs_only_its_own_versions() {
+    let mut desk = Desk::new(3, "Day 1. Calm.\n", 1 << 30);
+    desk.work(20);
+    desk.edit_at_random();
+    desk.compact_untold(desk.journal.len());
+    desk.work(3);
+    let times = desk.check();
+    assert_eq!(*times.last().unwrap(), desk.texts[0].0);
+}
+
+#[test]
+fn damage_anywhere_never_gives_a_text_that_the_document_did_not_have() {
+    for seed in 0..12 {
+        let mut desk = Desk::new(seed, "Day 1. Calm.\n", 32 << 10);
+        desk.work(20);
+        desk.compact(desk.journal.len());
+        for file in desk.files() {
+            let mut bytes = fs::read(&file).unwrap();
+            let at = desk.rng.random_range(0..bytes.len());
+            if seed % 3 == 0 {
+                bytes.truncate(at)
+            } else {
+                bytes[at] ^= 0x40
+            }
+            fs::write(file, bytes).unwrap();
+        }
+        desk.restart();
+        let repaired = desk.now;
+        desk.work(3);
+        assert!(desk.check().iter().filter(|&&at| at > repaired).count() > 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_erasure_leaves_nothing_in_any_file_and_happens_once() {
+    let mut desk = Desk::new(4, "", 32 << 10);
+    desk.work(25);
+    desk.edit(1, 0, 0, "hunter2 ");
+    desk.edit(1, 0, 8, "");
+    desk.compact(desk.journal.len());
+    let old = desk.past().versions().next().unwrap().id;
+    let forget = |desk: &Desk| Note::Forget { doc: "log".into(), order: 7, base: desk.base.1 };
+    desk.recorder.take(desk.now, forget(&desk));
+    assert_eq!((desk.check().len(), desk.past().compare(Point::At(old), Point::Now).is_none()), (1, true));
+    desk.recorder.write(false);
+    assert!(desk.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 200);
+    desk.work(3);
+    desk.restart();
+    desk.recorder.take(desk.now, forget(&desk));
+    assert!(desk.check().len() > 3);
+}
+
+#[test]
+fn a_deletion_is_put_back_among_later_work_and_only_once() {
+    let mut desk = Desk::new(5, "Do not open valve 3.\n", 1 << 30);
+    desk.edit(1, 3, 4, "");
+    desk.compact(1);
+    desk.edit(2, 0, 0, "Note: ");
+    let origin = Point::At(desk.past().versions().last().unwrap().id);
+    let difference = desk.past().compare(origin, Point::Now).unwrap();
+    let deleters = difference.parts.iter().filter_map(|it| match it.kind {
+        Kind::Deleted(deed) => Some((deed.author, it.text.as_str())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(deleters), [(Some(PeerId(1)), "not ")]);
+    let [patch] = &difference.put_back(3..7)[..] else { panic!("one patch") };
+    desk.edit(0, patch.position, patch.deleted, &patch.inserted);
+    assert_eq!(desk.text, "Note: Do not open valve 3.\n");
+    assert_eq!(desk.past().compare(origin, Point::Now).unwrap().put_back(3..7), []);
+    assert!(desk.past().compare(Point::At(VersionId(12345)), Point::Now).is_none());
+}
+
+#[test]
+fn a_clock_that_is_set_back_keeps_the_versions_in_order() {
+    let mut desk = Desk::new(6, "", 1 << 30);
+    desk.edit(1, 0, 0, "first ");
+    desk.now -= 600 * MINUTE;
+    desk.edit(2, 6, 0, "second");
+    let mut past = desk.past();
+    let ids = Vec::from_iter(past.versions().map(|it| Point::At(it.id)));
+    assert_eq!(
+        Vec::from_iter(ids.iter().map(|&id| past.compare(id, id).unwrap().old_text())),
+        ["first second", "first "]
+    );
+}

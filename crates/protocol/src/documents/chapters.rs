@@ -1,0 +1,46 @@
+//! What the [chronicle](crate::chronicle) needs of a document's copies. None of it changes one.
+
+use super::journal;
+use super::state::Documents;
+use crate::change::DocId;
+use crate::chronicle::{Chapter, Note};
+use crate::env::Env;
+use crate::ledger::Checkpoint;
+use driftline_text::Document;
+
+/// For a compaction of this `base`. None if nobody would read it.
+pub(super) fn begin(env: &Env, documents: &Documents, doc: DocId, base: &Document) -> Option<Chapter> {
+    let identity = documents.identity(doc);
+    (env.chronicler.follows(identity) && !documents.catalog[doc].journal.is_empty())
+        .then(|| Chapter::begin(identity, base))
+}
+
+/// Must come before `new`, which holds checkpoint `at`, takes the place of the base.
+pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: DocId, new: &Document, at: &Checkpoint) {
+    if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() {
+        return;
+    }
+    let Some(mut old) = documents.load_base(env, doc) else { return };
+    let mut chapter = Chapter::begin(documents.identity(doc), &old);
+    journal::for_each(&mut env.store, doc, |ids| at.cut.covers(ids), |change| chapter.apply(&change, &mut old));
+    chapter.replace(&old, new);
+    let is_last = !documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip));
+    env.chronicler.tell(Note::Chapter(chapter.end(new, at.index, is_last)));
+}
+
+/// From the base to the text that the user sees. None if that cannot be read.
+pub fn open_chapter(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Chapter> {
+    let (identity, at) = (documents.identity(doc).clone(), documents.catalog[doc].base.at);
+    let Some(mut copy) = documents.load_base(env, doc) else {
+        let visible = &documents.view_to_read(env, doc).ok()?.document;
+        return Some(Chapter::begin(&identity, visible).end(visible, at, true));
+    };
+    let mut chapter = Chapter::begin(&identity, &copy);
+    journal::for_each(&mut env.store, doc, |_| true, |change| chapter.apply(&change, &mut copy));
+    if documents.visible(doc).covers_the_base() {
+        let visible = &documents.view_to_read(env, doc).ok()?.document;
+        chapter.replace(&copy, visible);
+        return Some(chapter.end(visible, at, true));
+    }
+    Some(chapter.end(&copy, at, true))
+}

@@ -6,6 +6,8 @@ export type Carrier = "udp" | "tcp";
 
 export type Version = string;
 
+export type PartKind = "same" | "added" | "deleted";
+
 export type Code =
   | "malformed"
   | "bad-name"
@@ -18,6 +20,7 @@ export type Code =
   | "no-such-document"
   | "no-such-edit"
   | "no-such-conflict"
+  | "no-such-version"
   | "no-such-member"
   | "not-found"
   | "method-not-allowed"
@@ -100,6 +103,8 @@ export type LossKind =
 
 export type ReorderingKind = "swapped" | "guessed";
 
+export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "failed";
+
 export type Topic =
   "problem" | "losses" | "damaged" | "last-copy" | "carried" | "reads-wait" | "conflicts" | "reports" | "collisions";
 
@@ -145,6 +150,18 @@ export interface CatchUp {
   left: number;
   seconds_left: number | null;
   total: number;
+}
+
+export interface Changes {
+  parts: Part[];
+}
+
+export interface Part {
+  at: number | null;
+  author: string | null;
+  deletion: string | null;
+  kind: PartKind;
+  text: string;
 }
 
 export interface Collision {
@@ -237,6 +254,18 @@ export interface DocumentMemory {
   name: string;
 }
 
+export interface EarlierText {
+  text: string;
+}
+
+export interface EarlierVersion {
+  added: number;
+  at: number;
+  authors: string[];
+  deleted: number;
+  id: string;
+}
+
 export interface Edit {
   base: Version | null;
   id: string;
@@ -262,6 +291,8 @@ export interface Epoch {
   names: string[];
   reason: string;
 }
+
+export interface Erased {}
 
 export interface Expel {
   names?: string[];
@@ -394,6 +425,10 @@ export interface Listed {
   version: Version;
 }
 
+export interface Look {
+  before: string | null;
+}
+
 export interface Loss {
   at: number;
   detail: string;
@@ -476,6 +511,33 @@ export interface Report {
 
 export interface Restore {
   reason: string;
+}
+
+export interface RestoreAll {
+  apply?: boolean;
+  before: string;
+}
+
+export interface RestoreOne {
+  before?: string;
+  deletion?: string;
+  id: string;
+  version?: string;
+}
+
+export interface RestoredAll {
+  docs: RestoredDocument[];
+  unchanged: number;
+}
+
+export interface RestoredDocument {
+  added: number;
+  deleted: number;
+  detail: string | null;
+  from_trash: boolean;
+  identity: string;
+  name: string;
+  outcome: Restoral;
 }
 
 export interface Sample {

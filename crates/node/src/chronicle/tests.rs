@@ -235,7 +235,7 @@ fn an_erasure_leaves_nothing_in_any_file_and_happens_once() {
     let forget = |desk: &Desk| Note::Forget { doc: "log".into(), order: 7, base: desk.base.1 };
     desk.recorder.take(desk.now, forget(&desk));
     assert_eq!((desk.check().len(), desk.past().compare(Point::At(old), Point::Now).is_none()), (1, true));
-    desk.recorder.write(false);
+    desk.recorder.write(true);
     assert!(desk.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 200);
     desk.work(3);
     desk.restart();

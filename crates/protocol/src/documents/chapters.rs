@@ -2,7 +2,7 @@
 
 use super::journal;
 use super::state::Documents;
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::chronicle::{Chapter, Note};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
@@ -17,7 +17,9 @@ pub(super) fn begin(env: &Env, documents: &Documents, doc: DocId, base: &Documen
 
 /// Must come before `new`, which holds checkpoint `at`, takes the place of the base.
 pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: DocId, new: &Document, at: &Checkpoint) {
-    if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() {
+    // A newcomer's history begins with the texts that it is sent, and needs no copy of them.
+    let is_newcomer = documents.progress.held().index == Index(0) && documents.catalog[doc].base.at == Index(0);
+    if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() || is_newcomer {
         return;
     }
     let Some(mut old) = documents.load_base(env, doc) else { return };

@@ -6,6 +6,7 @@ import { ConflictsPage } from "./conflicts/conflicts-page";
 import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
+import { HistoryPage } from "./history/history-page";
 import { CollisionsPage } from "./names/collisions-page";
 import { editorKey } from "./names/open-document";
 import { TrashPage } from "./names/trash-page";
@@ -64,7 +65,7 @@ function TopBar() {
       {peer && (
         <>
           <nav aria-label="Pages">
-            {tab("/", "Documents", ["/", "/doc", "/trash", "/collisions"].includes(path))}
+            {tab("/", "Documents", ["/", "/doc", "/history", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
             {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
             {peer.reports + peer.reorderings > 0 && tab("/report", "Report", path === "/report")}
@@ -101,6 +102,7 @@ function Page() {
   }
   const name = query.get("name");
   if (path === "/doc" && name !== null) return <EditorPage key={editorKey(name)} name={name} />;
+  if (path === "/history" && name !== null) return <HistoryPage key={name} name={name} />;
   if (path === "/trash") return <TrashPage />;
   if (path === "/collisions") return <CollisionsPage />;
   if (path === "/conflicts") return <ConflictsPage />;

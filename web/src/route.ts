@@ -31,6 +31,11 @@ export function previewLink(name: string, anchor = ""): string {
   return `${docLink(name)}&preview=${encodeURIComponent(anchor)}`;
 }
 
+/** `more` may choose a `version`, another to compare it `with`, or the look since which nothing was `seen`. */
+export function historyLink(name: string, more: Record<string, string> = {}): string {
+  return `#/history?${new URLSearchParams({ name, ...more })}`;
+}
+
 export function folderLink(path: string): string {
   return path ? `#/?folder=${encodeURIComponent(path)}` : "#/";
 }

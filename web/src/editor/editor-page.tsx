@@ -4,11 +4,12 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ConflictPanel } from "../conflicts/panel";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
+import { Unseen } from "../history/unseen";
 import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
 import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
 import { contact, isFinal, isCutOff, status } from "../peer/status";
-import { docLink, folderLink, previewLink, replaceRoute, route } from "../route";
+import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
@@ -105,6 +106,7 @@ export function EditorPage(props: { name: string }) {
         {session.isGuarded.value && <span class="tag stale">No selecting or deleting until your typing is back</span>}
         {view && isReadOnly && <span class="tag">Read only</span>}
         {session.isTrashed.value && <span class="tag stale">In the trash</span>}
+        {view && session.identity && <Unseen view={view} identity={session.identity} />}
         <PrintedWhen />
         {view && (
           <Tools>
@@ -122,6 +124,9 @@ export function EditorPage(props: { name: string }) {
               title={`${MODIFIER} E`}
             >
               Preview
+            </button>
+            <button class="quiet" onClick={() => (location.hash = historyLink(query.get("name")!))}>
+              History
             </button>
             <button class="quiet" onClick={() => download(file, view.state.doc.toString())}>
               Download

@@ -16,6 +16,7 @@ import { conflictMarks } from "../conflicts/marks";
 import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
+import { colleaguesCarets } from "./carets";
 import { HeldChanges } from "./composition";
 import { controlCharacters } from "./control-characters";
 import { dragging } from "./dragging";
@@ -71,6 +72,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       severalSelections,
       markdown,
       authorColours,
+      colleaguesCarets,
       conflictMarks,
       search({ top: true }),
       placeholder("Start writing. Markdown works here."),

@@ -1,14 +1,15 @@
-// What the list of documents offers besides opening them: the chosen folder's name, and the way to the trash.
+// What the list of documents offers besides opening them: the chosen folder's name, the trash, and a way back in time.
 
 import { useState } from "preact/hooks";
 import { count, splitName } from "../format";
+import { GoBackDialog } from "../history/dialogs";
 import { pollAgain } from "../peer/polling";
 import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
 import "./names.css";
 
 export function ListTools({ folder, size }: { folder: string; size: number }) {
-  const [asking, setAsking] = useState<"rename" | "delete">();
+  const [asking, setAsking] = useState<"rename" | "delete" | "go-back">();
   const shared = { path: `/folders/${encodeURIComponent(`${folder}/`)}`, onClose: () => setAsking(undefined) };
   function goTo(folder: string) {
     pollAgain();
@@ -27,6 +28,12 @@ export function ListTools({ folder, size }: { folder: string; size: number }) {
         </>
       )}
       <a href="#/trash">Trash</a>
+      {!folder && (
+        <button class="quiet" onClick={() => setAsking("go-back")}>
+          Go back in time
+        </button>
+      )}
+      {asking === "go-back" && <GoBackDialog onClose={shared.onClose} />}
       {asking === "rename" && <RenameDialog name={folder} onDone={goTo} {...shared} />}
       {asking === "delete" && (
         <DeleteDialog

@@ -9,7 +9,7 @@ export function useSome<T>(all: T[], first: number, name?: string): { shown: T[]
   const [limit, setLimit] = useRemembered(name ?? id, first);
   const left = all.length - limit;
   const more = left > 0 && (
-    <button class="quiet more" onClick={() => setLimit(limit * 4)}>
+    <button type="button" class="quiet more" onClick={() => setLimit(limit * 4)}>
       Show more ({number(left)} left)
     </button>
   );

@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 const DISCARDED: &str = "plans/cargo-draft.md";
+const TRAVEL: &str = "manuals/field/sea-ice-travel.md";
+const TRAVEL_TEXT: &str = include_str!("logs/sea-ice-travel.md");
 const WEATHER: &str = "weather/cape-petrel.md";
 const WEATHER_HEADING: &str = "# Weather at Cape Petrel\n\nThe mast adds a reading every few seconds.\n\n";
 const WEATHER_PERIOD: Duration = Duration::from_secs(4);
@@ -21,7 +23,7 @@ pub fn documents() -> Vec<(String, String)> {
         ("science/ice-core.md", include_str!("logs/ice-core.md")),
         ("plans/cargo.md", include_str!("logs/cargo.md")),
         ("manuals/power/generator.md", include_str!("logs/generator.md")),
-        ("manuals/field/sea-ice-travel.md", include_str!("logs/sea-ice-travel.md")),
+        (TRAVEL, TRAVEL_TEXT),
         (DISCARDED, "# Cargo, first draft\n\nSomeone deleted this. **Restore** brings it back on every laptop.\n"),
         (WEATHER, WEATHER_HEADING),
     ];
@@ -31,6 +33,16 @@ pub fn documents() -> Vec<(String, String)> {
 /// So that the trash has something to show.
 pub async fn discard_a_draft(peer: &Client) {
     let _ = peer.delete::<Value>(&document_path(DISCARDED)).await;
+}
+
+/// So that the history has something to show: one laptop deletes a warning by mistake, and adds a line.
+pub async fn make_a_mistake(peer: &Client) {
+    const WARNING: &str = ", and turn back if the ice is grey or wet";
+    let at = TRAVEL_TEXT.find(WARNING).map_or(0, |byte| TRAVEL_TEXT[..byte].chars().count());
+    let (path, patches) = (document_path(TRAVEL), json!([[at, WARNING.len(), ""]]));
+    let _ = peer.post::<Value>(&format!("{path}/edits"), &json!({"id": "mistake", "patches": patches})).await;
+    let line = json!({"id": "later", "text": "\nA warning is missing above. **History** shows who deleted it, and puts it back.\n"});
+    let _ = peer.post::<Value>(&format!("{path}/append"), &line).await;
 }
 
 /// A script that uses the API, as a station's would. It never returns.

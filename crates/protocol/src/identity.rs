@@ -76,6 +76,7 @@ impl PeerId {
 
 /// What a peer says about itself. The roster holds one for each peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedProfile", into = "EncodedProfile")]
 pub struct Profile {
     /// What it proves itself by.
     pub key: Key,
@@ -93,8 +94,45 @@ pub struct Profile {
     pub down_kbit: u32,
     /// What its uplink was found to carry, if that is far less than is configured, or if nothing is, far more than usual.
     pub found_kbit: Option<u32>,
+    /// Its site's link is paid for by the byte, or is silent at times. One member's word counts for its whole site.
+    pub metered: bool,
     /// Which copy of its folder acknowledges for it. The peer keeps this up to date itself.
     pub instance: Instance,
+}
+
+/// A [`Profile`] as it is signed and stored.
+#[derive(Serialize, Deserialize)]
+struct EncodedProfile(Key, String, String, [Option<String>; 2], [u32; 2], EncodedLink, Instance);
+
+/// The first two variants have the bytes of an `Option<u32>`, on which the signatures of earlier builds rest.
+#[derive(Serialize, Deserialize)]
+enum EncodedLink {
+    AsConfigured,
+    Found(u32),
+    Metered(Option<u32>),
+}
+
+impl From<Profile> for EncodedProfile {
+    fn from(it: Profile) -> EncodedProfile {
+        let link = match it.found_kbit {
+            found_kbit if it.metered => EncodedLink::Metered(found_kbit),
+            found_kbit => found_kbit.map_or(EncodedLink::AsConfigured, EncodedLink::Found),
+        };
+        let (addresses, kbit) = ([it.address, it.local_address], [it.up_kbit, it.down_kbit]);
+        EncodedProfile(it.key, it.name, it.site, addresses, kbit, link, it.instance)
+    }
+}
+
+impl From<EncodedProfile> for Profile {
+    fn from(encoded: EncodedProfile) -> Profile {
+        let EncodedProfile(key, name, site, [address, local_address], [up_kbit, down_kbit], link, instance) = encoded;
+        let (found_kbit, metered) = match link {
+            EncodedLink::AsConfigured => (None, false),
+            EncodedLink::Found(kbit) => (Some(kbit), false),
+            EncodedLink::Metered(found_kbit) => (found_kbit, true),
+        };
+        Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance }
+    }
 }
 
 /// Tells the copies of one peer's folder apart, since they share its key.

@@ -60,6 +60,7 @@ pub fn profile(number: u8) -> Profile {
         up_kbit: 352,
         down_kbit: 352,
         found_kbit: None,
+        metered: false,
         instance: Default::default(),
     }
 }

@@ -1,7 +1,7 @@
 //! What a run found: a JSON report for scripts, and a summary for people.
 
 use crate::delay::Cause;
-use crate::scenario::{Bounds, Scenario, show_seconds};
+use crate::scenario::{Bounds, Layout, Scenario, show_seconds};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -37,6 +37,8 @@ pub struct Figures {
     pub blockers_not_named: Option<u64>,
     pub return_to_reported: Option<f64>,
     pub site_bytes_per_day: Option<f64>,
+    pub dearest_metered_bytes_per_day: Option<f64>,
+    pub most_documents_behind: Option<u64>,
     pub stability_bytes_per_s: Option<f64>,
 }
 
@@ -52,6 +54,14 @@ impl Figures {
     pub fn set_bytes_per_edit(&mut self, bytes: u64, sites: usize) {
         let crossings = self.saved * (sites as u64 - 1);
         self.bytes_per_edit = (crossings > 0).then(|| bytes as f64 / crossings as f64);
+    }
+
+    /// `both_ways` has the bytes on each site's link during `seconds` of load.
+    pub fn set_site_bytes(&mut self, layout: &Layout, both_ways: impl Iterator<Item = u64>, seconds: f64) {
+        let mut per_day = Vec::from_iter(both_ways.map(|bytes| bytes as f64 * 86_400.0 / seconds));
+        let metered = per_day.iter().zip(&layout.sites).filter(|(_, site)| site.group.metered);
+        self.dearest_metered_bytes_per_day = metered.map(|(&bytes, _)| bytes).reduce(f64::max);
+        self.site_bytes_per_day = percentile(&mut per_day, 0.5);
     }
 }
 
@@ -133,6 +143,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let figures = &self.figures;
         let mebibytes = |bytes: Option<u64>| bytes.map(|bytes| format!("{:.1} MiB", bytes as f64 / 1_048_576.0));
+        let megabytes = |bytes: Option<f64>| bytes.map(|bytes| format!("{:.2} MB", bytes / 1e6));
         let count = |count: u64| Some(count.to_string());
         let number = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
         let rows = [
@@ -142,7 +153,9 @@ impl fmt::Display for Report {
             ("all_p99", show_time(figures.all_p99)),
             ("save_p99", show_time(figures.save_p99)),
             ("bytes_per_edit", number(figures.bytes_per_edit)),
-            ("site_bytes_per_day", figures.site_bytes_per_day.map(|bytes| format!("{:.2} MB", bytes / 1e6))),
+            ("site_bytes_per_day", megabytes(figures.site_bytes_per_day)),
+            ("dearest_metered_bytes_per_day", megabytes(figures.dearest_metered_bytes_per_day)),
+            ("most_documents_behind", figures.most_documents_behind.and_then(count)),
             ("stability_bytes_per_s", number(figures.stability_bytes_per_s)),
             ("memory_multiple", number(figures.memory_multiple)),
             ("peak_memory", mebibytes(figures.peak_memory)),

@@ -40,6 +40,10 @@ pub struct Place {
     /// The most that may be received [default: whatever it carries]
     #[arg(long, value_name = "KBIT")]
     down_kbit: Option<u32>,
+    /// The site's link is paid for by the byte: use far fewer, and let edits take up to ten seconds
+    #[arg(long)]
+    // Why it is off, and when to turn it on: see `Settings::metered` and journal/metered-links.md.
+    metered: bool,
 }
 
 #[derive(Args)]
@@ -71,6 +75,7 @@ impl Place {
             http: self.http.unwrap_or(base.http),
             up_kbit: self.up_kbit.unwrap_or(base.up_kbit),
             down_kbit: self.down_kbit.unwrap_or(base.down_kbit),
+            metered: self.metered || base.metered,
             ..base
         }
     }

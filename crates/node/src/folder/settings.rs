@@ -37,6 +37,10 @@ pub struct Settings {
     pub up_kbit: u32,
     /// The rate at which it receives.
     pub down_kbit: u32,
+    /// Whether the site's link is paid for by the byte.
+    // Off, since open documents then take up to ten seconds to show, and not one. Turn it on where a megabyte costs money:
+    // a quiet site then moves a tenth of the bytes. See journal/metered-links.md.
+    pub metered: bool,
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_mib: u32,
     /// What the documents' earlier versions may take on disk.
@@ -66,6 +70,7 @@ impl Default for Settings {
             http: (Ipv4Addr::LOCALHOST, 7700).into(),
             up_kbit: 0,
             down_kbit: 0,
+            metered: false,
             memory_budget_mib: (Config::DEFAULT_MEMORY_BUDGET_BYTES >> 20) as u32,
             history_mib: 1024,
             allowed_hosts: Vec::new(),
@@ -130,6 +135,7 @@ impl Settings {
             up_kbit: self.up_kbit,
             down_kbit: self.down_kbit,
             found_kbit: None,
+            metered: self.metered,
             instance: Default::default(),
         }
     }
@@ -162,6 +168,7 @@ impl Settings {
             http = quoted(&self.http),
             up_kbit = self.up_kbit,
             down_kbit = self.down_kbit,
+            metered = self.metered,
             memory_budget_mib = self.memory_budget_mib,
             history_mib = self.history_mib,
             allowed_hosts = Value::from(self.allowed_hosts.clone()),

@@ -55,6 +55,11 @@ pub(super) enum Message {
     Superseded(u64),
 }
 
+/// Whether what a [`Mailbox`] has sent is worth no packet of its own on a metered link. That is rows, the first variant.
+pub(crate) fn can_wait(bytes: &[u8]) -> bool {
+    matches!(postcard::take_from_bytes::<Index>(bytes), Ok((_, [0, ..])))
+}
+
 impl Message {
     /// The term that it could take its receiver to.
     pub fn term(&self) -> Option<u64> {

@@ -2,9 +2,10 @@
 
 use super::position::Age;
 use crate::change::Index;
-use crate::identity::{Key, PeerId, Profile};
+use crate::identity::{Key, PeerId, PeerSet, Profile};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A peer that has had more names than this, or more sites, may have had any.
 const MAX_ALIASES: usize = 128;
@@ -109,9 +110,11 @@ impl Member {
     }
 
     pub(super) fn withhold(&mut self) {
-        let (name, site, address, local_address, up_kbit, down_kbit, found_kbit, instance) = Default::default();
+        let (name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance) =
+            Default::default();
         let key = self.profile.key;
-        self.profile = Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, instance };
+        self.profile =
+            Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance };
         (self.former_names, self.former_sites) = Default::default();
     }
 
@@ -173,6 +176,12 @@ impl Roster {
     /// Whether this peer is a member now.
     pub fn is_member(&self, peer: PeerId) -> bool {
         self.get(peer).is_some_and(Member::is_member)
+    }
+
+    /// The peers whose sites are metered, by their own word or by that of any member there.
+    pub fn metered(&self) -> PeerSet {
+        let sites = BTreeSet::from_iter(self.members().filter(|it| it.profile.metered).map(|it| &it.profile.site));
+        self.iter().filter(|it| it.profile.metered || sites.contains(&it.profile.site)).map(|it| it.id).collect()
     }
 
     /// Counts former members too.

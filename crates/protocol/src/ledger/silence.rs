@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// A member is named as holding up cleanup once it has had this long to acknowledge.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
+/// At a metered site, the checkpoint and the row each wait for a keepalive.
+const METERED_TIME_TO_ANSWER: Duration = Duration::from_secs(120);
 
 /// A removal counts towards the policy's limit for this many times the silence that leads to one.
 const REMOVAL_COUNTS_FOR: u32 = 4;
@@ -52,7 +54,8 @@ impl Ledger {
 impl<'a> Silence<'a> {
     /// The longest silent first.
     pub fn blockers(self) -> Vec<Blocker> {
-        let late = self.behind().filter(|&(_, since)| self.ledger.table.age.since(since) >= TIME_TO_ANSWER);
+        let time_to_answer = self.time_to_answer();
+        let late = self.behind().filter(|&(peer, since)| self.ledger.table.age.since(since) >= time_to_answer(peer));
         let blockers = late.map(|(peer, since)| {
             let silent_for = self.ledger.age().since(since);
             let since = Wall { unix_seconds: self.ledger.wall().unix_seconds.saturating_sub(silent_for.as_secs()) };
@@ -82,8 +85,14 @@ impl<'a> Silence<'a> {
 
     /// Whether the table shows a member that has had time to answer by `age`, and that `blockers` does not name yet.
     pub(crate) fn hides_blockers(self, age: Age) -> bool {
-        let unnamed = |since| self.ledger.table.age.since(since) < TIME_TO_ANSWER && age.since(since) >= TIME_TO_ANSWER;
-        self.behind().any(|(_, since)| unnamed(since))
+        let unnamed = |since, time| self.ledger.table.age.since(since) < time && age.since(since) >= time;
+        let time_to_answer = self.time_to_answer();
+        self.behind().any(|(peer, since)| unnamed(since, time_to_answer(peer)))
+    }
+
+    fn time_to_answer(self) -> impl Fn(PeerId) -> Duration {
+        let metered = self.ledger.roster.metered();
+        move |peer| if metered.contains(peer) { METERED_TIME_TO_ANSWER } else { TIME_TO_ANSWER }
     }
 
     /// The members that have news to acknowledge, and since when.

@@ -37,6 +37,7 @@ pub(crate) fn profile(number: u16) -> Profile {
         up_kbit: kbit,
         down_kbit: kbit,
         found_kbit: None,
+        metered: false,
         instance: Default::default(),
     }
 }

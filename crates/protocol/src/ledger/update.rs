@@ -101,6 +101,13 @@ impl Ledger {
         Some(update_with(self, &rest))
     }
 
+    /// Whether all that has been recorded after `since` is checkpoints, which nobody is waiting for.
+    pub(crate) fn has_only_checkpoints_since(&self, since: Index) -> bool {
+        let epoch = self.history.last().map_or(Index(0), |epoch| epoch.index);
+        let changes = [self.decisions.changed, self.voters.changed, self.settings.changed];
+        [epoch, self.roster_index(), self.newest_claim()].into_iter().chain(changes).all(|index| index <= since)
+    }
+
     /// A ledger from an update since zero.
     pub fn from_update(update: &Update) -> Result<Ledger, BadUpdate> {
         let mut ledger = Ledger::default();

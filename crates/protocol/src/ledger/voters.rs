@@ -12,6 +12,9 @@ use std::collections::BTreeSet;
 
 pub(crate) const COUNCIL_SIZE: usize = 5;
 
+/// Metered sites get seats only to make up so many, which is the least that can spare one.
+const SEATS_BEFORE_METERED: usize = 3;
+
 /// A voter keeps its seat against a link up to this many times faster.
 const INCUMBENCY: u64 = 8;
 
@@ -41,6 +44,8 @@ struct Candidate<'a> {
     band: usize,
     /// Its link is faster than at least half of the sites'.
     is_fast: bool,
+    /// Its site pays for each message of the council's, and may fall silent.
+    is_metered: bool,
 }
 
 /// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
@@ -57,6 +62,7 @@ pub(crate) fn choose_voters(
     let named_seats = (!chosen.is_empty()).then_some(ledger.pinned_voters().len());
     while chosen.len() < named_seats.unwrap_or(COUNCIL_SIZE)
         && let Some(best) = (0..rest.len()).max_by_key(|&at| rest[at].merit(&chosen, ledger.voters()))
+        && !(rest[best].is_metered && named_seats.is_none() && chosen.len() >= SEATS_BEFORE_METERED)
     {
         chosen.push(rest.swap_remove(best));
     }
@@ -70,10 +76,16 @@ pub(crate) fn choose_voters(
 fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
     let mut members: Vec<&Member> = ledger.roster.members().collect();
     members.sort_by_key(|member| Reverse(kbit(member)));
-    let usual_kbit = median_kbit(ledger);
+    let (usual_kbit, metered) = (median_kbit(ledger), ledger.roster.metered());
     let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
         let (band, is_fast) = (place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
-        Some(Candidate { member, attendance: attendance(member.id)?, band, is_fast })
+        Some(Candidate {
+            member,
+            attendance: attendance(member.id)?,
+            band,
+            is_fast,
+            is_metered: metered.contains(member.id),
+        })
     });
     candidates.collect()
 }
@@ -104,7 +116,7 @@ impl Candidate<'_> {
         ));
         let is_incumbent = incumbents.contains(id);
         let speed = kbit(self.member) * if is_incumbent { INCUMBENCY } else { 1 };
-        (Reverse(site_mates), spread, speed, is_incumbent, profile.address.is_some(), Reverse(*id))
+        (!self.is_metered, Reverse(site_mates), spread, speed, is_incumbent, profile.address.is_some(), Reverse(*id))
     }
 }
 

@@ -127,9 +127,9 @@ impl Train {
     }
 }
 
-/// One peer of each other site that is in contact and can be dialled.
+/// One peer of each other site that is in contact, can be dialled, and does not pay for the filler.
 fn other_sites(topology: &Topology, contact: &PeerSet, is_best_first: bool) -> Vec<Key> {
-    let others = topology.members().iter().filter(|it| it.has_address && !topology.is_mate(it));
+    let others = topology.members().iter().filter(|it| it.has_address && !it.is_metered && !topology.is_mate(it));
     let mut others = Vec::from_iter(others.filter(|it| contact.contains(it.id)));
     others.dedup_by_key(|it| it.site);
     others.sort_by_key(|it| !is_best_first && it.rank < topology.rank());
@@ -187,7 +187,9 @@ impl Gauge {
     /// Reads the last train and sends the next, if it is time. Returns when to call again, unless the tree changes before.
     pub fn run(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
         let can_relay = neighbours.topology.me().is_some() && neighbours.topology.has_address();
-        let Some(belief) = Belief::of(neighbours).filter(|_| can_relay) else { return Time::NEVER };
+        let Some(belief) = Belief::of(neighbours).filter(|_| can_relay && !neighbours.topology.is_metered()) else {
+            return Time::NEVER;
+        };
         if now < self.next_at {
             return self.next_at;
         }

@@ -33,6 +33,8 @@ pub struct Link {
     pub nonce: u32,
     /// What a child has reported.
     pub beneath: PeerSet,
+    /// Some of those are at another site than the child's.
+    pub relays: bool,
     /// The neighbour's last [`News::WayOut`].
     pub has_way_out: bool,
     pub news_sent: NewsSent,
@@ -70,7 +72,11 @@ impl Link {
     }
 
     pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {
-        self.session.send(Lane::Tree, &postcard::to_allocvec(news).expect("news can be coded"), traffic);
+        self.tell_by(Time::default(), news, traffic);
+    }
+
+    pub fn tell_by(&mut self, until: Time, news: &News, traffic: &mut Traffic) {
+        self.session.send_by(until, Lane::Tree, &postcard::to_allocvec(news).expect("news can be coded"), traffic);
     }
 
     pub fn ask_for_news(&mut self, traffic: &mut Traffic) {

@@ -261,8 +261,41 @@ impl Network {
     /// [`Self::room`] or [`Self::is_congested`]. A link that is down swallows it.
     pub fn send(&mut self, link: LinkId, channel: Channel, bytes: Vec<u8>) {
         if let Some(link) = self.neighbours.links.get_mut(link) {
-            link.session.send(Lane::Payload(channel), &bytes, &mut self.neighbours.traffic);
+            let until = self.neighbours.may_wait_until;
+            link.session.send_by(until, Lane::Payload(channel), &bytes, &mut self.neighbours.traffic);
         }
+    }
+
+    /// On a metered link, whatever `send` sends or routes may wait until then for a packet to ride on. With
+    /// [`Time::NEVER`] it leaves with the next keepalive at the latest.
+    pub fn unhurried<T>(&mut self, until: Time, send: impl FnOnce(&mut Network) -> T) -> T {
+        let outer = std::mem::replace(&mut self.neighbours.may_wait_until, until);
+        let sent = send(self);
+        self.neighbours.may_wait_until = outer;
+        sent
+    }
+
+    /// Whether a packet is about to leave on this link, so that more can go at no cost in headers.
+    pub fn is_sending(&self, now: Time, link: LinkId) -> bool {
+        self.neighbours.links.get(link).is_some_and(|link| link.session.is_sending(now))
+    }
+
+    /// Whether it is a metered link between members, with only one site beneath it. A relay's link would hold up others.
+    pub fn is_metered_leaf(&self, link: LinkId) -> bool {
+        self.neighbours.links.get(link).is_some_and(|link| {
+            let relays = if link.upward { self.neighbours.branch.spans_sites() } else { link.relays };
+            link.session.is_metered() && !relays && link.peer.is_some() && self.neighbours.topology.me().is_some()
+        })
+    }
+
+    /// When its last packet came.
+    pub fn heard_at(&self, link: LinkId) -> Time {
+        self.neighbours.links.get(link).map_or(Time::default(), |link| link.session.heard_at())
+    }
+
+    /// Pings the other end, whose answer brings all that it has held back.
+    pub fn ping(&mut self, now: Time, link: LinkId) {
+        self.neighbours.links.get_mut(link).into_iter().for_each(|link| link.session.doubt(now));
     }
 
     /// Bytes worth queueing now: none while a fifth of a second's worth is waiting, or the other end is silent.

@@ -57,6 +57,8 @@ pub struct Neighbours {
     own_lag: Duration,
     /// The greatest [`Link::lateness`].
     worst_lag: Duration,
+    /// Until when what is sent just now may wait on a metered link. Zero, except within [`Network::unhurried`](super::Network::unhurried).
+    pub may_wait_until: Time,
     pub events: VecDeque<Event>,
     pub controls: Vec<(Key, Vec<u8>)>,
     pub traffic: Traffic,
@@ -81,6 +83,7 @@ impl Neighbours {
             untrusted_bytes: config.thresholds.limits.untrusted_bytes,
             own_lag: Duration::ZERO,
             worst_lag: Duration::ZERO,
+            may_wait_until: Time::default(),
             events: VecDeque::new(),
             controls: Vec::new(),
             traffic: Traffic::default(),
@@ -164,6 +167,7 @@ impl Neighbours {
         let (id, upward) = (self.links.next_id(), role == Role::Parent);
         let (access, mut session) = (self.access_of(&key), Session::new(now, terms));
         session.set_access(access);
+        session.set_metered(self.topology.is_metered_link(&key));
         self.links.add(Link {
             id,
             key,
@@ -174,6 +178,7 @@ impl Neighbours {
             session,
             nonce,
             beneath: PeerSet::default(),
+            relays: false,
             has_way_out: false,
             news_sent: NewsSent::default(),
             news_heard: NewsHeard::default(),

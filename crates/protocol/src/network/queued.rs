@@ -7,6 +7,7 @@
 use super::session::{Channel, Lane, Session};
 use super::traffic::Traffic;
 use crate::identity::PeerId;
+use crate::time::Time;
 use std::collections::VecDeque;
 
 /// For all senders together.
@@ -30,6 +31,7 @@ impl QueuedMail {
         &mut self,
         session: &mut Session,
         route: (PeerId, PeerId),
+        until: Time,
         message: &[u8],
         traffic: &mut Traffic,
     ) -> bool {
@@ -40,7 +42,7 @@ impl QueuedMail {
             && same_route.clone().map(|queued| queued.bytes).sum::<u64>() <= session.congestion_bytes();
         let is_taken = has_room && !same_route.any(|queued| queued.hash == hash);
         if is_taken {
-            session.send(Lane::Routed, message, traffic);
+            session.send_by(until, Lane::Routed, message, traffic);
             self.0.push_back(Queued {
                 route,
                 hash,

@@ -79,6 +79,13 @@ pub struct Ack {
     pub reordered: bool,
 }
 
+impl Ack {
+    /// Its field holds a second at most.
+    pub fn is_delay_exact(&self) -> bool {
+        self.delay_micros < u64::from(u8::MAX) * ACK_DELAY_UNIT_MICROS
+    }
+}
+
 /// What has arrived of one stream.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Held {
@@ -170,6 +177,8 @@ pub enum Urgency {
     Probe,
     /// The sender hears no acknowledgements. The receiver should find out whether it is heard itself.
     Stalled,
+    /// The acknowledgement is not worth a packet. It goes with the next, whenever that is.
+    Unhurried,
 }
 
 /// Stands in for any one packet of a stretch of the live stream. Its header is shorter than theirs, so it always fits.
@@ -326,7 +335,7 @@ impl Data<'_> {
     }
 
     fn decode(kind: u8, mut bytes: &[u8]) -> Option<Data<'_>> {
-        let urgency = *[Urgency::Ordinary, Urgency::Probe, Urgency::Stalled].get(usize::from(kind % 4))?;
+        let urgency = [Urgency::Ordinary, Urgency::Probe, Urgency::Stalled, Urgency::Unhurried][usize::from(kind % 4)];
         let (number, offset) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
         let content = match kind - kind % 4 {
             LIVE => Content::Live,

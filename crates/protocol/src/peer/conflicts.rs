@@ -32,7 +32,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         _ if is_certain => Contact::Certain,
         _ if is_away => Contact::Away,
         _ if is_cut_off => Contact::Interrupted,
-        Some(freshness) if freshness.is_fresh(doc) => Contact::Fresh,
+        Some(freshness) if freshness.is_fresh(doc) && !links.holds_back(doc) => Contact::Fresh,
         _ => Contact::Behind,
     };
     let mut editor = Editor { env, documents, recovery };

@@ -76,6 +76,7 @@ impl Examination {
             up_kbit: 1,
             down_kbit: 1,
             found_kbit: None,
+            metered: false,
             instance: Default::default(),
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());

@@ -314,7 +314,7 @@ impl Inspector<'_> {
         let (peer, documents) = (&*self.0, &self.0.replica.documents);
         let shows_all = |doc| !documents.shows_old_copy(doc) && !documents.previews.hiding().any(|it| it == doc);
         let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.demand.is_wanted(doc), &peer.network);
-        let is_withheld = |doc| peer.links.withhold(Some(doc), &peer.network);
+        let is_withheld = |doc| peer.links.withhold(Some(doc), &peer.network) || peer.links.holds_back(doc);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc) && !is_withheld(doc);
         self.1.find(self.0, doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }

@@ -18,6 +18,7 @@ mod lookup;
 mod poll;
 mod profile;
 mod readiness;
+mod recent_reads;
 mod registry;
 mod replica;
 mod requests;
@@ -85,6 +86,7 @@ pub struct Peer {
     forgers: PeerSet,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
+    recent_reads: recent_reads::RecentReads,
     last_poll: LastPoll,
     links_deadline: Time,
     /// Released by the next poll.

@@ -19,6 +19,8 @@ pub struct Backlog {
     pub has_wanted: bool,
     /// The sender is itself waiting for a backlog from another branch of the tree.
     pub elsewhere: bool,
+    /// The site's metered link may be [holding back](super::held_back) edits. They are no backlog: none is on its way.
+    pub held_back: bool,
 }
 
 /// The sending end.

@@ -36,6 +36,10 @@ const SLOWEST_PACE: Duration = Duration::from_secs(1);
 const LOCAL_PACE: Duration = Duration::from_millis(250);
 /// Where bytes are cheap, someone who is waiting waits no longer than this.
 const HURRIED_PACE: Duration = Duration::from_millis(40);
+/// How long the first change of a batch waits for others on a metered leaf's link: on its way to someone who has it open,
+/// and from its author. With two crossings and a lost packet, that is under ten seconds.
+const METERED_WAIT: Duration = Duration::from_millis(4500);
+const METERED_UPWARD_WAIT: Duration = Duration::from_secs(1);
 /// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
 const FAST_LINK_BATCHES: usize = 32;
 /// The rate that carries a thin link's full batch in a second.
@@ -75,6 +79,15 @@ impl Medium {
     }
 }
 
+/// Who may have a change's document open, beyond this link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    /// Anyone, since a parent never says.
+    Above,
+    Below,
+    Nobody,
+}
+
 pub struct Batcher {
     pub link: LinkId,
     pub medium: Medium,
@@ -99,6 +112,8 @@ pub struct Batcher {
     last_batch: Time,
     /// Someone is likely to be waiting for what has gathered.
     is_hurried: bool,
+    /// What has gathered leaves no sooner, unless another packet does. Zero except on a metered leaf's link.
+    held_until: Time,
 }
 
 impl Batcher {
@@ -120,6 +135,7 @@ impl Batcher {
             batch_began: Place::default(),
             last_batch: Time::default(),
             is_hurried: false,
+            held_until: Time::default(),
         }
     }
 
@@ -134,8 +150,11 @@ impl Batcher {
 
     /// On a busy link it leaves with the next batch, since a packet of its own would cost thirty times as much.
     pub fn relay(&mut self, now: Time, backlog: Backlog, network: &mut Network) {
-        self.warning.relayed = backlog;
-        if now - self.last_batch > IDLE_AFTER {
+        let has_turned = std::mem::replace(&mut self.warning.relayed, backlog).held_back != backlog.held_back;
+        // A mate hears that nothing is held back any longer only after the changes that were.
+        if has_turned {
+            self.send_batch(now, network);
+        } else if now - self.last_batch > IDLE_AFTER {
             self.warn(network);
         }
     }
@@ -168,6 +187,7 @@ impl Batcher {
             self.batch_began = self.low_priority.end();
         }
         self.live.push(doc, change, cx);
+        self.held_until = Time::default();
         if self.is_thin() {
             self.live.cut_at(self.thresholds.piece_bytes);
         }
@@ -224,11 +244,26 @@ impl Batcher {
         if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
+    /// Adds a change that has just been made, or has just arrived, to the live batch.
+    pub fn push_news(&mut self, doc: DocId, change: &Change, reader: Reader, cx: &mut LinkContext) {
+        let until = match reader {
+            _ if !cx.network.is_metered_leaf(self.link) => Time::default(),
+            Reader::Above => cx.now + METERED_UPWARD_WAIT,
+            Reader::Below => cx.now + METERED_WAIT,
+            Reader::Nobody => Time::NEVER,
+        };
+        let held_until = if self.batch_bytes() == 0 { until } else { self.held_until.min(until) };
+        self.push(doc, change, cx);
+        self.held_until = held_until;
+        self.is_hurried |= reader != Reader::Nobody;
     }
 
-    pub fn batch_due(&self, network: &Network) -> Time {
+    pub fn batch_due(&self, now: Time, network: &Network) -> Time {
+        let is_held = now < self.held_until && !network.is_sending(now, self.link);
+        if is_held { self.paced_until(network).max(self.held_until) } else { self.paced_until(network) }
+    }
+
+    fn paced_until(&self, network: &Network) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match self.medium {
             _ if self.batch_bytes() == 0 => Time::NEVER,
@@ -247,7 +282,7 @@ impl Batcher {
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
         self.warn_if_behind(network);
         if self.batch_bytes() > 0 {
-            self.live.flush(network);
+            network.unhurried(self.held_until, |network| self.live.flush(network));
             (self.last_batch, self.is_hurried) = (now, false);
         }
         self.end_warning(network);
@@ -291,6 +326,12 @@ impl Batcher {
     pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
         self.send_batch(now, network);
         self.live.send(message, network)
+    }
+
+    /// The same for what nobody is waiting for. On a metered link it takes no packet of its own.
+    pub fn send_unhurried(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
+        self.send_batch(now, network);
+        network.unhurried(Time::NEVER, |network| self.live.send(message, network))
     }
 
     /// Must come before a base of this document, on the same channel.
@@ -490,7 +531,7 @@ impl Batcher {
         }
         while let Some((_, checkpoint)) = self.holds.pop_front_if(|(place, _)| self.low_priority.has_arrived(*place)) {
             let message = Message::Holds(self.mention(&checkpoint));
-            self.send(now, network, &message);
+            self.send_unhurried(now, network, &message);
         }
         if self.warning.queued > 0 {
             self.end_warning(network);

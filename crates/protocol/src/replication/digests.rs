@@ -15,5 +15,5 @@ pub fn fellow_member(link: &Link, network: &Network) -> Option<PeerId> {
 
 /// They go live, whatever the feed is doing.
 pub fn tell_digests(link: &mut Link, digests: Vec<Digest>, cx: &mut LinkContext) {
-    link.send(&Message::Digests(digests), cx);
+    link.batcher.send_unhurried(cx.now, cx.network, &Message::Digests(digests));
 }

@@ -8,6 +8,7 @@ use super::context::LinkContext;
 use super::custody::Custody;
 use super::feed::Feed;
 use super::freshness::Freshness;
+use super::held_back::HeldBack;
 use super::intake::Intake;
 use super::long_messages::LongMessages;
 use super::message::{Message, Wish};
@@ -99,6 +100,9 @@ pub struct Link {
     pub(super) common_cuts: CommonCuts,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
+    pub(super) held_back: HeldBack,
+    /// The neighbour has come to want a document, since [`Replication`](super::Replication) last looked.
+    pub(super) has_new_wish: bool,
 }
 
 impl Link {
@@ -137,6 +141,8 @@ impl Link {
             presumption: Presumption::default(),
             common_cuts: CommonCuts::default(),
             backlog: Backlog::default(),
+            held_back: HeldBack::default(),
+            has_new_wish: false,
         };
         link.send(&Message::Hello { read, sample }, cx);
         link
@@ -225,7 +231,7 @@ impl Link {
         if self.backlog == Backlog::default() || self.freshness(network).is_none() {
             Backlog::default()
         } else {
-            self.backlog
+            Backlog { held_back: false, ..self.backlog }
         }
     }
 
@@ -282,6 +288,10 @@ impl Link {
     /// Returns whether that is news.
     pub(super) fn heed(&mut self, doc: DocId, wish: Wish) -> bool {
         let is_news = if wish == Wish::Wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
+        if is_news && wish == Wish::Wanted {
+            self.held_back.note_wanted(doc);
+            self.has_new_wish = true;
+        }
         match (&mut self.feed, wish) {
             (Some(feed), Wish::Wanted) if is_news => feed.promote(doc),
             (Some(feed), Wish::Unwanted) if is_news => feed.demote(doc),

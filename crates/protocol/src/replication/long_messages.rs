@@ -77,11 +77,20 @@ impl LongMessages {
     }
 
     /// Every message of these kinds must go this way, however short. Returns how many bytes it took.
-    pub fn send(&mut self, kind: LongKind, message: &Message, batcher: &mut Batcher, cx: &mut LinkContext) -> usize {
+    /// A short one that `can_wait` goes [unhurried](Batcher::send_unhurried).
+    pub fn send(
+        &mut self,
+        kind: LongKind,
+        message: &Message,
+        can_wait: bool,
+        batcher: &mut Batcher,
+        cx: &mut LinkContext,
+    ) -> usize {
         let theirs = self.0[kind as usize].theirs.replace(Vec::new()).unwrap_or_default();
         let if_long = |short_bytes| Some(store::encode(message)).filter(|bytes| bytes.len() > short_bytes);
         let Some(bytes) = short_bytes(batcher, &cx.docs).and_then(if_long) else {
-            return batcher.send(cx.now, cx.network, message);
+            let send = if can_wait { Batcher::send_unhurried } else { Batcher::send };
+            return send(batcher, cx.now, cx.network, message);
         };
         let (mut numbers, mut names, mut sent) = (BTreeMap::from_iter(theirs.into_iter().zip(0..)), Vec::new(), 0);
         for chunk in cut_into_chunks(&bytes, cx.docs.thresholds().piece_bytes) {

@@ -126,6 +126,7 @@ impl Fleet {
                     up_kbit: site.configured_kbit,
                     down_kbit: site.configured_kbit,
                     found_kbit: None,
+                    metered: false,
                     instance: Default::default(),
                 }));
             }

@@ -59,6 +59,7 @@ pub struct Plan {
     /// The rate that each site's peers keep to, the fastest first. The last also stands for all further sites.
     /// Zero tells them nothing.
     pub site_kbit: Vec<u32>,
+    pub metered_sites: Vec<usize>,
     /// How many of the peers are members from the start. The others wait for [`Fleet::join`].
     pub founders: usize,
     /// Names and first texts.
@@ -87,6 +88,7 @@ impl Plan {
             seed: 1,
             sites,
             site_kbit: Plan::USUAL_KBIT.into(),
+            metered_sites: Vec::new(),
             founders,
             documents,
             memory_budget_bytes: Config::DEFAULT_MEMORY_BUDGET_BYTES,
@@ -171,8 +173,14 @@ impl Fleet {
 
     /// Founds the fleet and starts its members. No time passes.
     pub fn new(plan: Plan) -> Fleet {
-        let introduce =
-            |(peer, &site): (usize, &usize)| (format!("peer-{peer}"), format!("site-{site}"), [plan.kbit_of(site); 2]);
+        let introduce = |(peer, &site): (usize, &usize)| {
+            (
+                format!("peer-{peer}"),
+                format!("site-{site}"),
+                [plan.kbit_of(site); 2],
+                plan.metered_sites.contains(&site),
+            )
+        };
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
         let setup = Arc::new(FleetSetup::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
         let machine = |peer| {

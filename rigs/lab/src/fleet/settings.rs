@@ -32,6 +32,7 @@ impl Fleet {
         let (host, kbit) = (&mut self.machines[peer].host, self.plan.kbit_of(site));
         let profile = &mut host.config.profile;
         (profile.site, profile.up_kbit, profile.down_kbit) = (format!("site-{site}"), kbit, kbit);
+        profile.metered = self.plan.metered_sites.contains(&site);
         profile.address = Some(format!("{peer}.site-{site}:7420"));
         host.record.moved(self.now);
         self.plan.sites[peer] = site;

@@ -8,6 +8,8 @@ mod storm;
 mod voyages;
 mod writing;
 
+use crate::chance::generator;
+use rand::Rng;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -57,6 +59,13 @@ pub fn run_backups(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for people who correct one text while they are apart.
 pub fn run_corrections(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || corrections::run(seed, trace))
+}
+
+/// Most fleets have none, and some have no other.
+fn draw_metered_sites(seed: u64, sites: usize) -> Vec<usize> {
+    let mut rng = generator(seed, "metered", 0);
+    let chance = [0.0, 0.0, 0.0, 0.0, 0.5, 1.0][rng.random_range(0..6)];
+    (0..sites).filter(|_| rng.random_bool(chance)).collect()
 }
 
 fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str, u64>) + UnwindSafe) -> Tally {

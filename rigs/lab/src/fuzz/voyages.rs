@@ -88,6 +88,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     let plan = Plan {
         seed,
         site_kbit: if rng.random_bool(0.75) { Plan::USUAL_KBIT.into() } else { vec![10_000, 9_999, 9_998, 12] },
+        metered_sites: super::draw_metered_sites(seed, 6),
         founders: sites.len(),
         sites,
         documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),

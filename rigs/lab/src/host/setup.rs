@@ -37,8 +37,8 @@ fn secret_in(seed: u64, peer: usize) -> Secret {
     secret(peer, generator(seed, "key", peer).random_range(0..KEYS_PER_PEER))
 }
 
-/// A peer's name, its site's name, and that site's link in kbit/s, up and down.
-pub type Introduction = (String, String, [u32; 2]);
+/// A peer's name, its site's name, that site's link in kbit/s, up and down, and whether that is metered.
+pub type Introduction = (String, String, [u32; 2], bool);
 
 pub struct FleetSetup {
     pub profiles: Vec<Profile>,
@@ -58,7 +58,7 @@ impl FleetSetup {
         documents: Vec<(String, String)>,
         policy: Policy,
     ) -> FleetSetup {
-        let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| Profile {
+        let profile = |(peer, (name, site, [up_kbit, down_kbit], metered)): (usize, Introduction)| Profile {
             key: secret_in(seed, peer).key(),
             address: Some(format!("{name}:7420")),
             local_address: None,
@@ -67,6 +67,7 @@ impl FleetSetup {
             up_kbit,
             down_kbit,
             found_kbit: None,
+            metered,
             instance: Default::default(),
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();

@@ -177,6 +177,7 @@ fn public_settings(layout: &Layout, peer: usize) -> Settings {
         advertise: Some(ADVERTISED.into()),
         up_kbit,
         down_kbit,
+        metered: layout.group_of(peer).metered,
         ..Settings::new(&runner.name, &layout.sites[runner.site].name)
     }
 }

@@ -75,6 +75,7 @@ pub struct Group {
     /// None is the truth, and zero is nothing.
     pub told_kbit: Option<f64>,
     pub activity: f64,
+    pub metered: bool,
 }
 
 impl Group {
@@ -105,6 +106,7 @@ impl Default for Group {
             queue: USUAL_QUEUE,
             told_kbit: None,
             activity: 1.0,
+            metered: false,
         }
     }
 }

@@ -71,7 +71,7 @@ impl World {
         let (layout, load) = (&timeline.layout, Load::new(scenario, &timeline));
         let introduce = |spec: &PeerSpec| {
             let site = &layout.sites[spec.site];
-            (spec.name.clone(), site.name.clone(), site.group.configured_kbit())
+            (spec.name.clone(), site.name.clone(), site.group.configured_kbit(), site.group.metered)
         };
         let founders = layout.peers.iter().filter(|spec| spec.joins.is_none()).count();
         let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();

@@ -42,6 +42,7 @@ pub enum Event {
     },
     Sample,
     Weigh,
+    LoadEnds,
     AskReach,
     FollowReturn {
         peer: usize,

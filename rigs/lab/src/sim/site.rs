@@ -42,6 +42,8 @@ pub struct Site<'w> {
     link_control: LinkControl,
     pub events: u64,
     pub series: Vec<Sample>,
+    /// Both ways on its link, until the load ended.
+    pub bytes_under_load: u64,
     /// The worst memory multiple, and where and when it was.
     pub heaviest: Option<(f64, String)>,
     /// For each removal that was asked for here, by its cue: whether status named the peers as blockers.
@@ -75,6 +77,7 @@ impl<'w> Site<'w> {
             link_control: LinkControl::default(),
             events: 0,
             series: Vec::new(),
+            bytes_under_load: 0,
             heaviest: None,
             named_blockers: Vec::new(),
             returns: Vec::new(),
@@ -91,6 +94,8 @@ impl<'w> Site<'w> {
         self.schedule_cue(0);
         self.schedule_run(0);
         self.network.schedule(START, Event::Sample);
+        // The run may end at that very moment, and then takes no event.
+        self.network.schedule(Time { micros: world.scenario.load_ends().micros.saturating_sub(1) }, Event::LoadEnds);
         self.network.schedule(START + WEIGH_EVERY, Event::Weigh);
         self.network.schedule(START + world.ask_reach_every, Event::AskReach);
         for &peer in &world.timeline.layout.sites[self.number].peers {
@@ -222,6 +227,10 @@ impl<'w> Site<'w> {
             Event::Sample => {
                 self.sample(now);
                 self.network.schedule(now + self.world.sample_every, Event::Sample);
+            }
+            Event::LoadEnds => {
+                let traffic = self.network.fabric.site_traffic(self.number);
+                self.bytes_under_load = traffic.sent_bytes + traffic.received_bytes;
             }
             Event::Weigh => {
                 if self.world.paths_without_stalls.is_calm(now, self.world.scenario.settle) {

@@ -3,7 +3,7 @@
 use super::World;
 use super::gauges::{ReturnGauge, Sample};
 use super::site::{Machine, Site};
-use crate::report::{Report, percentile};
+use crate::report::Report;
 use crate::scenario::START;
 use crate::timeline::Action;
 use driftline_protocol::network::Traffic;
@@ -38,6 +38,7 @@ pub fn measure(world: &World, sites: &mut [Site], report: &mut Report) {
 
     let mut series = vec![Sample::default(); sites[0].series.len()];
     sites.iter().for_each(|site| series.iter_mut().zip(&site.series).for_each(|(all, here)| all.join(here)));
+    report.figures.most_documents_behind = series.last().map(|last| last.documents_behind as u64);
     report.note("series", series);
     traffic(world, sites, report);
     removals(world, sites, report);
@@ -60,13 +61,12 @@ fn save_p99(sites: &[Site]) -> Option<f64> {
 /// An ordinary site is the median one.
 fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     let run_seconds = (world.timeline.ends - START).as_secs_f64();
-    let (mut sent, mut packets, mut both_ways, mut overflows) = (0, 0, Vec::new(), 0);
+    let (mut sent, mut packets, mut overflows) = (0, 0, 0);
     let (mut counts, mut by_purpose) = (BTreeMap::<&str, u64>::new(), BTreeMap::<&str, u64>::new());
     for (number, site) in sites.iter_mut().enumerate() {
         let traffic = site.network.fabric.site_traffic(number);
         (sent, packets) = (sent + traffic.sent_bytes, packets + traffic.sent_packets);
         overflows += traffic.overflows;
-        both_ways.push((traffic.sent_bytes + traffic.received_bytes) as f64);
         let hosts = site.machines.iter_mut().map(|machine| &mut machine.host);
         for sent in hosts.filter_map(|host| host.inspect(|inspector| inspector.network().traffic())) {
             let Traffic { keepalive, tree, routed, payload, resent, redundant, headers } = sent;
@@ -86,7 +86,8 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     }
     let (figures, links) = (&mut report.figures, sites.len() as f64 - 1.0);
     figures.set_bytes_per_edit(sent, sites.len());
-    figures.site_bytes_per_day = percentile(&mut both_ways, 0.5).map(|bytes| bytes / run_seconds * 86_400.0);
+    let under_load = sites.iter().map(|site| site.bytes_under_load);
+    figures.set_site_bytes(&world.timeline.layout, under_load, world.scenario.duration.as_secs_f64());
     // Rows, votes and all else that the council sends or is sent.
     let routed = by_purpose.get("routed").copied().unwrap_or_default();
     let stability = counts.get(STABILITY_BYTES).filter(|_| links > 0.0);

@@ -38,6 +38,7 @@ fn profile(end: usize) -> Profile {
         up_kbit: kbit,
         down_kbit: kbit,
         found_kbit: None,
+        metered: false,
         instance: Default::default(),
     }
 }

@@ -108,6 +108,7 @@ pub fn profile(number: usize, site: usize) -> Profile {
         up_kbit: 352,
         down_kbit: 352,
         found_kbit: None,
+        metered: false,
         instance: Default::default(),
     }
 }

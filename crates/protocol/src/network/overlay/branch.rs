@@ -146,6 +146,7 @@ pub struct Listener {
     pub is_local: bool,
     /// Packets pass so often that news costs none of its own.
     pub is_busy: bool,
+    pub is_metered: bool,
 }
 
 /// This peer's part of the tree: who is beneath it, and what its parent has said of the rest.
@@ -301,6 +302,12 @@ impl Branch {
         now - self.returned_at >= takes && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
     }
 
+    /// Whether the news for a neighbour is worth a packet of its own on any link.
+    pub fn is_pressing(&self, news_sent: &NewsSent, listener: Listener) -> bool {
+        let news_count = if listener.is_parent { self.upward } else { self.downward };
+        news_sent.told.is_none_or(|told| told.pressing != news_count.pressing)
+    }
+
     /// When a neighbour should next be told.
     pub fn news_at(&self, news_sent: &NewsSent, listener: Listener) -> Time {
         let news_count = if listener.is_parent { self.upward } else { self.downward };
@@ -309,6 +316,7 @@ impl Branch {
             None => Time::default(),
             Some(_) if listener.is_local => Time::default(),
             Some(told) if told.pressing != news_count.pressing => news_sent.told_at + BUSY_NEWS_GAP / 4,
+            Some(_) if listener.is_metered => news_sent.told_at + IDLE_NEWS_GAP,
             Some(_) if listener.is_busy => news_sent.told_at + BUSY_NEWS_GAP,
             Some(_) => {
                 let burst_micros = (IDLE_NEWS_GAP * IDLE_NEWS_BURST).as_micros() as u64;

@@ -17,6 +17,7 @@ const MATES_FIRST_MILLIS: u64 = 50;
 const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
+const METERED_SEARCH_SLOWER: u32 = 20;
 const SECOND_TRY: Duration = Duration::from_millis(100);
 const ROLL_CALL_SITES: usize = 3;
 const HUB_ANSWERS_IN: Duration = Duration::from_millis(850);
@@ -44,6 +45,13 @@ struct Backoff {
 fn backoff(since: Time, delay_millis: u64, shortest_millis: u64, longest_millis: u64) -> Backoff {
     let [delay, shortest, longest] = [delay_millis, shortest_millis, longest_millis].map(Duration::from_millis);
     Backoff { since, delay, shortest, longest }
+}
+
+impl Backoff {
+    /// For a search that others can make for nothing.
+    fn metered(self) -> Backoff {
+        Backoff { longest: self.longest * METERED_SEARCH_SLOWER, ..self }
+    }
 }
 
 impl Retry {
@@ -254,6 +262,9 @@ impl Discovery {
             // The place in the plan may be free in a moment, and is worth more than a lesser one.
             let delay = if topology.is_planned_parent(spare) { 0 } else { self.spare_delay_millis };
             backoff(self.sought_since.max(self.placed_at), delay, 2000, SPARE_GAP_MILLIS / 4)
+        } else if topology.is_metered() {
+            // A failover takes a handshake more.
+            return;
         } else {
             backoff(self.placed_at, self.spare_delay_millis, SPARE_GAP_MILLIS, SPARE_GAP_MILLIS)
         };
@@ -305,8 +316,7 @@ impl Discovery {
         } else {
             backoff(since, 10_000, 4000, 15_000)
         };
-        let is_absent =
-            |member: &&RankedMember| !place.branch.contact().contains(member.id) && topology.can_dial(member);
+        let backoff = if topology.is_metered() && place.parent.is_some() { backoff.metered() } else { backoff };
         let (members, removed) = (topology.members(), topology.removed());
         let is_anyone_absent = place.branch.contact().len() != members.len()
             || topology.strange_contacts().next().is_some()
@@ -314,6 +324,13 @@ impl Discovery {
         if !is_anyone_absent || !round.is_due(&mut self.search, backoff) {
             return;
         }
+        // A metered site pays for being called, and may be silent on purpose. If it can call this tree, it is left to.
+        let is_called = (place.branch.minority_since().is_none() || !topology.is_metered())
+            && members.iter().any(|member| member.has_address && place.branch.contact().contains(member.id));
+        let is_absent = |member: &&RankedMember| {
+            let is_spared = is_called && member.is_metered && !topology.is_mate(member);
+            !place.branch.contact().contains(member.id) && topology.can_dial(member) && !is_spared
+        };
         // A contact that the roster lacks is a sign that the roster is old.
         round.solicit_in_turn(topology.strange_contacts(), 1, self.search.turn);
         // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.

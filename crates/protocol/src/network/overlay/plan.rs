@@ -29,6 +29,7 @@ const ALTERNATIVES: usize = 3;
 #[derive(Clone, Copy)]
 pub struct Site {
     pub can_relay: bool,
+    pub is_metered: bool,
     pub up: u64,
     pub down: u64,
 }
@@ -56,6 +57,14 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Metered sites relay only if the others cannot carry the load.
+    pub fn sparing_the_metered(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+        let spared = Vec::from_iter(sites.iter().map(|&it| Site { can_relay: it.can_relay && !it.is_metered, ..it }));
+        let is_worth_trying = sites.iter().any(|site| site.is_metered) && spared.iter().any(|site| site.can_relay);
+        let plan = is_worth_trying.then(|| Plan::new(&spared, root, load));
+        plan.filter(|plan| plan.share >= plan.need.min(load + load / 4)).unwrap_or_else(|| Plan::new(sites, root, load))
+    }
+
     /// There must be a site. `root` comes first of those as fast as itself, and `load` is what each child must be sent.
     pub fn new(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
         let up = |site: usize| if sites[site].can_relay { sites[site].up.max(1) } else { 0 };

@@ -9,7 +9,7 @@ use crate::config::Config;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
 use crate::network::offer::Rank;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
 /// How many peers of another site are tried by name. The rest are left to the search for absent members.
@@ -30,6 +30,8 @@ pub struct RankedMember {
     has_local_address: bool,
     /// What its site's uplink was found to carry, if that is far less than is configured.
     pub found_kbit: Option<u32>,
+    /// Its site is.
+    pub is_metered: bool,
 }
 
 pub struct Topology {
@@ -50,6 +52,8 @@ pub struct Topology {
     by_key: FxHashMap<Key, Option<usize>>,
     /// Removed and not revoked, so they may have returned since this roster was read.
     removed: Vec<Key>,
+    /// The keys at metered sites, in any standing.
+    metered: FxHashSet<Key>,
     voters: Vec<PeerId>,
     site: usize,
     /// Best first, each with its name: the first peer that it ever had.
@@ -67,6 +71,7 @@ pub struct Topology {
 struct SiteMembers<'a> {
     first: PeerId,
     can_be_dialled: bool,
+    is_metered: bool,
     /// Up, then down.
     kbit: [u32; 2],
     found_kbit: Option<u32>,
@@ -87,6 +92,7 @@ impl Topology {
             members: Vec::new(),
             by_key: FxHashMap::default(),
             removed: Vec::new(),
+            metered: FxHashSet::default(),
             voters: Vec::new(),
             site: 0,
             sites: Vec::new(),
@@ -102,6 +108,7 @@ impl Topology {
         let group = |first, profile: &Profile| SiteMembers {
             first,
             can_be_dialled: false,
+            is_metered: false,
             kbit: profile.planned_kbit(),
             found_kbit: None,
             members: Vec::new(),
@@ -120,6 +127,7 @@ impl Topology {
                     group.found_kbit = profile.found_kbit.filter(|_| profile.caps()[0].is_some());
                 }
                 group.members.push((peer.id, profile));
+                group.is_metered |= profile.metered;
             }
             group.can_be_dialled |= has_address(profile);
         }
@@ -144,6 +152,7 @@ impl Topology {
                     has_address,
                     has_local_address,
                     found_kbit: group.found_kbit,
+                    is_metered: group.is_metered,
                 }
             }));
         }
@@ -155,6 +164,7 @@ impl Topology {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
+        self.metered = roster.metered().iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
         self.mates = mates.copied().collect();
@@ -178,7 +188,11 @@ impl Topology {
         let present =
             |&(name, site): &(PeerId, Site)| Site { can_relay: site.can_relay && !survey.away.contains(name), ..site };
         let root = self.sites.iter().position(|&(name, _)| Some(name) == survey.root);
-        Plan::new(&Vec::from_iter(self.sites.iter().map(present)), root, u64::from(survey.load_kbit) * 1000)
+        Plan::sparing_the_metered(
+            &Vec::from_iter(self.sites.iter().map(present)),
+            root,
+            u64::from(survey.load_kbit) * 1000,
+        )
     }
 
     /// The plan's own candidates come first. Then come those for when all the fast sites have failed, and those for when the
@@ -198,6 +212,9 @@ impl Topology {
             all.extend(without_fast.candidates(self.site));
             all.extend(with_all.candidates(self.site));
         }
+        // A metered site that relays for nobody calls such a site as this one, and pays for being called.
+        let is_called = self.me.is_some_and(|me| me.has_address && !me.is_metered);
+        all.retain(|&site| !(is_called && self.sites[site].1.is_metered && self.plan.planned_children(site) == 0));
         let is_new = |&(at, site): &(usize, &usize)| *site != self.site && !all[..at].contains(site);
         all.iter().enumerate().filter(is_new).map(|(_, &site)| site).collect()
     }
@@ -240,6 +257,22 @@ impl Topology {
 
     pub fn has_address(&self) -> bool {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
+    }
+
+    /// Whether this peer's site is.
+    pub fn is_metered(&self) -> bool {
+        self.profile.metered || self.metered.contains(&self.profile.key)
+    }
+
+    /// Whether that key's site is, or this peer's.
+    pub fn is_metered_link(&self, key: &Key) -> bool {
+        self.is_metered() || self.metered.contains(key)
+    }
+
+    /// Whether any of these peers is at another site than that member.
+    pub fn has_another_site_than(&self, key: &Key, peers: &PeerSet) -> bool {
+        let site = self.member(key).map(|member| member.site);
+        self.members.iter().any(|member| Some(member.site) != site && peers.contains(member.id))
     }
 
     /// What this peer's uplink is configured to carry.
@@ -432,11 +465,14 @@ impl Topology {
 impl SiteMembers<'_> {
     fn link(&self) -> Site {
         let [up, down] = self.kbit.map(|kbit| u64::from(kbit) * 1000);
-        Site { can_relay: self.can_be_dialled, up, down }
+        Site { can_relay: self.can_be_dialled, is_metered: self.is_metered, up, down }
     }
 
     fn rank(&self) -> u64 {
         let slowness = FASTEST_KBIT - self.kbit[0].min(FASTEST_KBIT);
-        u64::from(!self.can_be_dialled) << 44 | u64::from(slowness) << 16 | u64::from(self.first.0)
+        u64::from(!self.can_be_dialled) << 45
+            | u64::from(self.is_metered) << 44
+            | u64::from(slowness) << 16
+            | u64::from(self.first.0)
     }
 }

@@ -73,12 +73,14 @@ impl Inbox {
 
         self.unacknowledged_bytes += data.bytes.len();
         let has_gap = self.live.has_gap() || self.bulk.has_gap();
-        let is_pressing =
-            (skipped && has_gap) || data.urgency != Urgency::Ordinary || self.unacknowledged_bytes >= ACK_EVERY_BYTES;
+        let is_pressing = (skipped && has_gap)
+            || matches!(data.urgency, Urgency::Probe | Urgency::Stalled)
+            || self.unacknowledged_bytes >= ACK_EVERY_BYTES;
         self.ack_at = self.ack_at.min(match (is_pressing, has_gap) {
             (true, _) => now,
             // The report of the gap may itself be lost.
             (false, true) => now + self.ack_delay / 4,
+            (false, false) if data.urgency == Urgency::Unhurried => Time::NEVER,
             (false, false) => now + self.ack_delay,
         });
         Ok(())

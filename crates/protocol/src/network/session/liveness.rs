@@ -25,6 +25,8 @@ const PROBE_AT_ONE_KBIT: Duration = Duration::from_secs(30);
 const PROBES_PER_ROUND_TRIP: u32 = 10;
 const BRISK_FOR: Duration = Duration::from_secs(3600);
 const STEADY_PROBE: Duration = Duration::from_secs(1);
+/// After an outage, open documents still show within ten seconds.
+const METERED_PROBE: Duration = Duration::from_secs(3);
 /// The end that did not dial joins in, so that the other need not wait a round trip to send its own backlog: on a busy
 /// link for as long as probes are brisk, and otherwise for a stall's length. Then it only checks that it is still wanted.
 const ACCEPTOR_PROBES_FOR: Duration = Duration::from_secs(90);
@@ -56,6 +58,8 @@ pub struct Liveness {
     state: State,
     /// This end has to notice a failure, and get through again afterwards.
     dials: bool,
+    /// It pings only to keep alive, and soon probes far less.
+    pub is_metered: bool,
     keepalive: Duration,
     brisk_probe: Duration,
     /// How much later than between sound peers an answer may be heard.
@@ -78,6 +82,7 @@ impl Liveness {
         Liveness {
             state: State::Alive,
             dials,
+            is_metered: false,
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
             brisk_probe: BRISK_PROBE,
             lag: Duration::ZERO,
@@ -105,7 +110,17 @@ impl Liveness {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.mean_gap_micros < BUSY_GAP_MICROS
+        self.mean_gap_micros < BUSY_GAP_MICROS && !self.is_metered
+    }
+
+    /// Whether a timer is running for an acknowledgement.
+    pub fn is_expecting(&self) -> bool {
+        self.awaited_since != Time::NEVER
+    }
+
+    /// Packets come so steadily that a short silence is a sign of failure.
+    fn is_streaming(&self) -> bool {
+        self.dials && !self.is_metered && self.mean_gap_micros < STREAMING_GAP_MICROS
     }
 
     pub fn allow_for(&mut self, lag: Duration) {
@@ -142,7 +157,11 @@ impl Liveness {
             (self.mean_gap_micros, self.probe_at) = (2 * self.mean_gap_micros, Time::NEVER);
         }
         self.is_hushed = false;
-        let longest_between_probes = if self.dials { RARE_PROBE } else { STEADY_PROBE };
+        let longest_between_probes = match (self.dials, self.is_metered) {
+            (true, _) => RARE_PROBE,
+            (false, true) => METERED_PROBE,
+            (false, false) => STEADY_PROBE,
+        };
         let resumes = self.is_stalled() && (self.may_resume_on_trust || gap > 3 * longest_between_probes);
         if resumes {
             self.confirm(now, Time::NEVER);
@@ -179,13 +198,13 @@ impl Liveness {
     }
 
     fn quiet_at(&self) -> Time {
-        let is_streaming = self.dials && self.mean_gap_micros < STREAMING_GAP_MICROS;
+        let is_streaming = self.is_streaming();
         let is_asking = self.overdue_at != Time::NEVER || self.probe_at != Time::NEVER;
         if self.is_suspect() || (is_asking && !is_streaming) {
             return Time::NEVER;
         }
         let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(SHORTEST_SILENCE_MICROS));
-        let silence = if self.dials { silence.min(self.keepalive) } else { self.keepalive };
+        let silence = if self.dials && !self.is_metered { silence.min(self.keepalive) } else { self.keepalive };
         self.heard_at + if is_streaming { silence + self.lag } else { silence }
     }
 
@@ -214,7 +233,7 @@ impl Liveness {
 
     pub fn advance(&mut self, now: Time, rtt: &Rtt) -> Lateness {
         if now >= self.quiet_at() {
-            self.is_hushed = self.dials && self.mean_gap_micros < STREAMING_GAP_MICROS;
+            self.is_hushed = self.is_streaming();
             self.probe_at = now;
         }
         match self.state {
@@ -247,7 +266,9 @@ impl Liveness {
             if self.dials { self.brisk_probe } else { (2 * self.brisk_probe).min(STEADY_PROBE) }
         } else if !self.dials && stalled_for > ACCEPTOR_PROBES_FOR {
             RARE_PROBE
-        } else if self.is_stalled() {
+        } else if self.is_metered && stalled_for > ACCEPTOR_PROBES_FOR {
+            METERED_PROBE
+        } else if self.is_stalled() || self.is_metered {
             STEADY_PROBE
         } else {
             STEADY_PROBE / 2
@@ -260,6 +281,9 @@ impl Liveness {
             return Urgency::Ordinary;
         }
         let keeps_probing = self.is_hushed || self.is_overdue();
+        // A metered site may be silent on purpose, and pays for what is sent to it. It calls when it is back.
+        let is_long_stalled = matches!(self.state, State::Stalled { since } if now - since > ACCEPTOR_PROBES_FOR);
+        let keeps_probing = keeps_probing && !(self.is_metered && !self.dials && is_long_stalled);
         self.probe_at = if keeps_probing { now + self.probe_interval(now) } else { Time::NEVER };
         if self.is_stalled() { Urgency::Stalled } else { Urgency::Probe }
     }

@@ -7,6 +7,7 @@ mod collapse;
 mod congestion;
 mod credit;
 mod growth;
+mod hold;
 mod inbox;
 mod incoming;
 mod lane;
@@ -31,6 +32,7 @@ use crate::counts::Counts;
 use crate::time::Time;
 use congestion::Congestion;
 use credit::Credit;
+use hold::Hold;
 use inbox::{ACK_EVERY_BYTES, Inbox};
 use liveness::{Lateness, Liveness};
 use mtu::Mtu;
@@ -65,6 +67,9 @@ pub struct Session {
     local: bool,
     inbox: Inbox,
     outbox: Outbox,
+    hold: Hold,
+    /// Bytes count for more than time: messages may be held, and there are no parities or early pings.
+    is_metered: bool,
     guard: Guard,
     congestion: Congestion,
     mtu: Mtu,
@@ -87,6 +92,8 @@ impl Session {
             local: terms.local,
             inbox: Inbox::new(now, ack_delay(terms.local)),
             outbox: Outbox::default(),
+            hold: Hold::default(),
+            is_metered: false,
             guard: Guard::default(),
             congestion: Congestion::new(now, terms),
             mtu: Mtu::default(),
@@ -119,6 +126,23 @@ impl Session {
     /// One that is not trusted is sent only what it has [`Credit`] for.
     pub fn set_access(&mut self, access: ReadAccess) {
         self.credit = (access != ReadAccess::Full).then(|| self.credit.take().unwrap_or_default());
+    }
+
+    /// Whether either end's site is. That means nothing inside a site.
+    pub fn set_metered(&mut self, is_metered: bool) {
+        self.is_metered = is_metered && !self.local;
+        self.liveness.is_metered = self.is_metered;
+    }
+
+    pub fn is_metered(&self) -> bool {
+        self.is_metered
+    }
+
+    /// Whether a packet is about to leave, on which more could ride.
+    pub fn is_sending(&self, now: Time) -> bool {
+        self.inbox.ack_at() != Time::NEVER
+            || now >= self.liveness.probe_at().min(self.hold.deadline())
+            || self.is_backlogged()
     }
 
     pub fn allow_for_our_lag(&mut self, lag: Duration) {
@@ -254,7 +278,7 @@ impl Session {
 
     /// That of the next packet of data, if only the pace holds it back.
     pub fn ready_channel(&self) -> Option<Channel> {
-        self.outbox.ready_channel(self.window_bytes).filter(|_| !self.liveness.is_stalled())
+        self.outbox.ready_channel(self.window_bytes).filter(|_| !self.liveness.is_stalled() && !self.hold.is_holding())
     }
 
     /// So much is waiting that messages which can be repeated later should not join it.
@@ -271,8 +295,15 @@ impl Session {
         offset <= self.outbox.stream(Channel::Live).fresh_offset()
     }
 
-    pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {
+    /// On a metered link the message [may wait](hold) until then.
+    pub fn send_by(&mut self, until: Time, lane: Lane, message: &[u8], traffic: &mut Traffic) {
         let framed_bytes = self.outbox.push(lane, message);
+        if self.is_metered {
+            let queued_bytes = self.outbox.queued_bytes();
+            self.hold.add(until, [queued_bytes - framed_bytes, queued_bytes]);
+        } else {
+            self.hold.release();
+        }
         if !self.local {
             *match lane {
                 Lane::Payload(_) => &mut traffic.payload,
@@ -334,6 +365,7 @@ impl Session {
         if let Some(feedback) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
             let sent_at = feedback.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
+            let sent_at = sent_at.filter(|_| !self.is_metered || segment.ack.is_delay_exact());
             let rtt = sent_at.map(|at| (now - at).saturating_sub(Duration::from_micros(segment.ack.delay_micros)));
             rtt.into_iter().for_each(|rtt| self.rtt.sample(now, rtt));
             // Nor does what the outage swallowed say anything about the link's rate.
@@ -341,6 +373,9 @@ impl Session {
             self.congestion.observe(now, &measured, segment.ack.arrival, rtt);
             if self.mtu.observe(now, &feedback) {
                 self.congestion.forget_losses(now);
+            }
+            if feedback.lost_packets > 0 {
+                self.hold.release();
             }
             self.guard.observe(feedback.delivered_packets, feedback.lost_packets);
             self.size_window(feedback.delivered_bytes);
@@ -354,6 +389,10 @@ impl Session {
             self.guard.hurry(now);
         }
         let Some(data) = &segment.data else { return Ok(()) };
+        // No timer watches over an unhurried packet. This probe would have acknowledged it, had it arrived.
+        if data.urgency == Urgency::Probe && !self.liveness.is_expecting() {
+            self.outbox.presume_lost(TAIL_BYTES);
+        }
         if data.urgency == Urgency::Stalled {
             self.liveness.doubt(now);
         }
@@ -406,7 +445,7 @@ impl Session {
     pub fn packet_at(&self, uplink: &Pacer) -> Time {
         let due_at =
             self.data_at(uplink).min(self.probe_at(uplink)).min(self.inbox.ack_at()).min(self.guard.parity_at());
-        due_at.max(self.allowed_at(uplink))
+        due_at.min(self.hold.deadline()).max(self.allowed_at(uplink))
     }
 
     /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes,
@@ -441,11 +480,15 @@ impl Session {
     }
 
     fn next_segment(&mut self, now: Time, uplink: &Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
+        let is_leaving = || now >= self.hold.deadline().min(self.probe_at(uplink)).min(self.inbox.ack_at());
+        let only_rides = self.hold.is_holding() && is_leaving() && self.hold.release();
         let has_data = now >= self.data_at(uplink);
         let urgency = if now >= self.probe_at(uplink) { self.liveness.take_urgency(now) } else { Urgency::Ordinary };
         let decides_trial = has_data && self.congestion.resume();
         let urgency = if decides_trial && urgency == Urgency::Ordinary { Urgency::Probe } else { urgency };
         let is_numbered = has_data || urgency != Urgency::Ordinary;
+        let is_unhurried = only_rides && has_data && urgency == Urgency::Ordinary && !self.liveness.is_expecting();
+        let is_unhurried = is_unhurried && self.mtu.packet_bytes(now) == MAX_PACKET_BYTES;
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
         }
@@ -453,12 +496,12 @@ impl Session {
         let is_hurried = self.guard.is_hurried(now);
         let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
         let channel = self.ready_channel().filter(|_| has_data).unwrap_or(Channel::Live);
-        let is_guarded = has_data && channel == Channel::Live && !self.local && is_worth_it;
+        let is_guarded = has_data && channel == Channel::Live && !self.local && !self.is_metered && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
         let (fresh, next) = (self.outbox.stream(channel).fresh_offset(), self.outbox.stream(channel).next_offset());
         let (content, offset) = (self.outbox.content(channel), if has_data { next - repeated } else { fresh });
-        let data =
-            is_numbered.then(|| Data { urgency, content, number: self.outbox.next_number(), offset, bytes: &[] });
+        let (number, said) = (self.outbox.next_number(), if is_unhurried { Urgency::Unhurried } else { urgency });
+        let data = is_numbered.then_some(Data { urgency: said, content, number, offset, bytes: &[] });
         let waiting = if has_data { self.outbox.stream(channel).queued_bytes() + repeated } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
         Segment { session: self.id.at_the_other_end(), ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
@@ -492,7 +535,7 @@ impl Session {
         } else if is_numbered {
             self.outbox.record_ping(now);
         }
-        if is_numbered {
+        if is_numbered && !is_unhurried {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
             let crossing = self.congestion.pacer.time_for((packet.len() + OVERHEAD_BYTES) as u64);
             self.liveness.expect(now, now + (self.rtt.longest() + held_for + crossing));

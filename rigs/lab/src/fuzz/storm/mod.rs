@@ -140,6 +140,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
     storm
         .counts
         .insert("fuzz: thin links", storm.plan.site_kbit.iter().any(|kbit| limits::THIN_KBIT.contains(kbit)).into());
+    storm.counts.insert("fuzz: metered sites", (!storm.plan.metered_sites.is_empty()).into());
     let Storm { mut fleet, mut counts, writers, failures, .. } = storm;
     let misplaced = writers.places.broken(&mut fleet);
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
@@ -167,6 +168,7 @@ impl Storm {
             seed,
             sites: (0..peers).map(|_| rng.random_range(0..site_count)).collect(),
             site_kbit: limits::draw_site_kbit(seed),
+            metered_sites: super::draw_metered_sites(seed, site_count),
             founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },

@@ -83,8 +83,13 @@ impl Resources<'_> {
         report.note("over_time", Vec::from_iter(self.slices().map(|(slice, ends)| self.totals(slice, ends))));
     }
 
+    /// How many slices are over when the load ends.
+    fn loaded_slices(&self) -> usize {
+        self.slices().take_while(|&(_, ends)| ends <= self.scenario.load_ends()).count().max(1)
+    }
+
     fn note_peers(&self, report: &mut Report) {
-        let loaded = self.slices().take_while(|&(_, ends)| ends <= self.scenario.load_ends()).count().max(1);
+        let loaded = self.loaded_slices();
         let loaded_seconds = loaded as f64 * self.slice_seconds() / self.scenario.clock_scale;
         let under_load = |kind: fn(&Work) -> f64| {
             let total = |seen: &Seen| seen.readings.range(1..=loaded).map(|(_, it)| kind(&it.work)).sum::<f64>();
@@ -113,8 +118,11 @@ impl Resources<'_> {
         }
         let (all, seconds) = (sites.iter().copied().sum::<Traffic>(), (self.timeline.ends - START).as_secs_f64());
         report.figures.set_bytes_per_edit(all.sent_bytes, sites.len());
-        let mut both_ways = Vec::from_iter(sites.iter().map(|site| (site.sent_bytes + site.received_bytes) as f64));
-        report.figures.site_bytes_per_day = percentile(&mut both_ways, 0.5).map(|bytes| bytes * 86_400.0 / seconds);
+        let (loaded, mut both_ways) = (self.loaded_slices(), vec![0; sites.len()]);
+        let under_load = self.usage().filter(|(_, usage)| usage.slice <= loaded).flat_map(|(_, usage)| &usage.traffic);
+        under_load.for_each(|(site, traffic)| both_ways[*site] += traffic.sent_bytes + traffic.received_bytes);
+        let loaded_seconds = loaded as f64 * self.slice_seconds();
+        report.figures.set_site_bytes(&self.timeline.layout, both_ways.into_iter(), loaded_seconds);
         let kbit = |kind: fn(&Traffic) -> u64| spread(sites.iter().map(|site| kind(site) as f64 * 8e-3 / seconds));
         let each_site = json!({"sent_kbit": kbit(|it| it.sent_bytes), "received_kbit": kbit(|it| it.received_bytes)});
         report.note("each_site", each_site);

@@ -22,6 +22,7 @@ mod lost_council;
 mod lost_cut;
 mod memory;
 mod mending;
+mod metered;
 mod names;
 mod newcomers;
 mod old_disks;

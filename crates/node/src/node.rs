@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::runtime;
 use tokio::sync::oneshot;
 
-/// A peer on a thread of its own, which it blocks while the disk syncs. Its methods work under any async runtime.
+/// A peer on a thread of its own. Its methods work under any async runtime.
 ///
 /// Dropping it stops the peer cleanly, and waits for that.
 pub struct Node {

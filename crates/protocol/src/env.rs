@@ -72,6 +72,13 @@ impl Env {
         }
     }
 
+    /// Runs `keep`, whose writes only keep what another peer has sent. So packets need not wait for them.
+    pub fn relaying(&mut self, keep: impl FnOnce(&mut Env)) {
+        let before = std::mem::replace(&mut self.store.syncs.is_relaying, true);
+        keep(self);
+        self.store.syncs.is_relaying = before;
+    }
+
     /// Whether it is too soon after the start to say that no neighbour has what was lost here.
     pub fn has_just_started(&self) -> bool {
         self.now - self.started < START_GRACE
@@ -157,7 +164,7 @@ impl Effects {
         &self.outputs
     }
 
-    /// To be called only after a commit.
+    /// For the gate, which holds them until their commit is durable.
     pub fn drain_outputs(&mut self, take: impl FnMut(Output)) {
         self.last_grown = None;
         self.outputs.drain(..).for_each(take);

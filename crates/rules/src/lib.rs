@@ -35,8 +35,16 @@ pub enum Rule {
     CrewAgrees,
     /// After a start, a voter votes only once the others have confirmed that its disk is not old.
     VoterConfirms,
-    /// Nothing is called saved, shown, forwarded or acknowledged before it is synced to disk.
+    /// A commit counts as durable only once it is synced to disk.
     SyncFirst,
+    /// No packet leaves while a write is not durable, unless that only journals another peer's change.
+    PromiseBeforePacket,
+    /// A client hears nothing before all earlier writes are durable, others' changes included.
+    SyncBeforeShowing,
+    /// A neighbour hears that this peer holds its edits only once those are durable.
+    SyncBeforeReach,
+    /// A message of the council, such as a vote, waits until all that this peer holds is durable.
+    SyncBeforeCouncil,
 }
 
 impl Rule {

@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 /// For reports.
 pub const METHOD: &str = "SIGKILL, then every write and truncation since each file's last completed fsync is undone, \
@@ -23,6 +24,19 @@ pub enum Fault {
     Crash,
     /// Its writes fail, until [`Watch::make_room`].
     FullDisk,
+}
+
+/// Makes each sync of the command's process last for a time between these two. `library` is a file for this purpose.
+pub fn slow_syncs(command: &mut Command, library: &Path, (least, most): (Duration, Duration)) -> io::Result<()> {
+    if SHIM.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::Unsupported, "a slow disk can only be emulated on Linux"));
+    }
+    if !library.exists() {
+        fs::write(library, SHIM)?;
+    }
+    command.env("LD_PRELOAD", library.canonicalize()?);
+    command.env("POWERCUT_SYNC_MICROS", format!("{} {}", least.as_micros(), most.as_micros()));
+    Ok(())
 }
 
 /// One folder, whose unsynced writes can be lost. Use it only while the process is frozen or gone.

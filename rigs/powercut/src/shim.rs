@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int, c_void};
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Seek, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::FromRawFd;
@@ -16,6 +17,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
 const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
 const SIGKILL: c_int = 9;
@@ -105,6 +107,22 @@ fn around<T: Default + PartialEq + From<i8>>(fd: c_int, call: Call, real: impl F
     real()
 }
 
+/// Makes a sync last for a time between the two that `POWERCUT_SYNC_MICROS` has, if it is set.
+fn slowed(fd: c_int, real: impl FnOnce() -> c_int) -> c_int {
+    static MICROS: LazyLock<Option<(u64, u64)>> = LazyLock::new(|| {
+        let both = std::env::var("POWERCUT_SYNC_MICROS").ok()?;
+        both.split_once(' ').and_then(|(least, most)| least.parse().ok().zip(most.parse().ok()))
+    });
+    around(fd, Call::Sync, || {
+        let (began, result) = (Instant::now(), real());
+        if let (Some((least, most)), 0) = (*MICROS, result) {
+            let time = Duration::from_micros(least + RandomState::new().hash_one(began) % (most - least + 1));
+            std::thread::sleep(time.saturating_sub(began.elapsed()));
+        }
+        result
+    })
+}
+
 /// For a call that needs no notes, since it counts as synced at once.
 fn counted(real: impl FnOnce() -> c_int) -> c_int {
     count_call();
@@ -134,8 +152,8 @@ stand_in! {
     pwrite64(fd: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize = around(fd, Call::WriteAt(offset, count));
     ftruncate(fd: c_int, len: i64) -> c_int = around(fd, Call::Truncate(len));
     ftruncate64(fd: c_int, len: i64) -> c_int = around(fd, Call::Truncate(len));
-    fsync(fd: c_int) -> c_int = around(fd, Call::Sync);
-    fdatasync(fd: c_int) -> c_int = around(fd, Call::Sync);
+    fsync(fd: c_int) -> c_int = slowed(fd);
+    fdatasync(fd: c_int) -> c_int = slowed(fd);
     rename(from: *const c_char, to: *const c_char) -> c_int = counted();
     unlink(path: *const c_char) -> c_int = counted();
 }

@@ -71,7 +71,7 @@ pub struct Created {
 #[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
 pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
     let Filed { name, identity } = file(&app, Request::Create { doc: name }).await?.remove(0);
-    let run = app.engine.inspect(|node| Ok(RunTag(node.peer.run()))).await?;
+    let run = app.engine.glance(|node| Ok(RunTag(node.peer.run()))).await?;
     Ok(Json(Created { name, identity, run }))
 }
 
@@ -94,7 +94,7 @@ pub struct Document {
 pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Document> {
     // Asked first, so that an old text is never called fresh.
     let doc = name.clone();
-    let fresh = app.engine.inspect(move |node| Ok(node.peer.is_fresh(&doc))).await?;
+    let fresh = app.engine.glance(move |node| Ok(node.peer.is_fresh(&doc))).await?;
     match app.engine.request(Request::Read { doc: name }).await? {
         Reply::Text { doc, text, revision, markers, confirmed, .. } => {
             let (name, identity) = name_and_identity(doc);

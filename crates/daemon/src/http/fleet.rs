@@ -175,7 +175,7 @@ impl Cost {
 /// Members, sites, links, and who holds up cleanup
 #[utoipa::path(get, path = "/v1/fleet", responses((status = OK, body = Fleet)))]
 pub(super) async fn fleet(State(app): State<App>) -> Answer<Fleet> {
-    app.engine.inspect(|node| Ok(Fleet::of(node, node.ledger()?))).await.map(Json)
+    app.engine.glance(|node| Ok(Fleet::of(node, node.ledger()?))).await.map(Json)
 }
 
 impl Fleet {

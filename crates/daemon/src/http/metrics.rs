@@ -19,7 +19,7 @@ type Label = [(&'static str, String); 1];
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
     let mut text = String::new();
-    let registry = app.engine.inspect(|node| Ok(gather(node))).await?;
+    let registry = app.engine.glance(|node| Ok(gather(node))).await?;
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }

@@ -130,7 +130,7 @@ pub(super) struct Detail {
 /// This peer's health
 #[utoipa::path(get, path = "/v1/status", params(Detail), responses((status = OK, body = Status)))]
 pub(super) async fn status(extract::State(app): extract::State<App>, Query(detail): Query<Detail>) -> Answer<Status> {
-    app.engine.inspect(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await.map(Json)
+    app.engine.glance(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await.map(Json)
 }
 
 impl Status {
@@ -319,7 +319,7 @@ pub(super) async fn holdings(extract::State(app): extract::State<App>) -> Answer
 /// Markers, memory and traffic since the start, oldest first
 #[utoipa::path(get, path = "/v1/history", responses((status = OK, body = [Sample])))]
 pub(super) async fn history(extract::State(app): extract::State<App>) -> Answer<Vec<Sample>> {
-    app.engine.inspect(|node| Ok(node.history.samples.clone())).await.map(Json)
+    app.engine.glance(|node| Ok(node.history.samples.clone())).await.map(Json)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -21,6 +21,7 @@ mod survey;
 mod table;
 mod tally;
 mod tree;
+mod writer;
 
 pub(crate) use crate::platform::free_bytes;
 pub use aside::set_aside_beside;
@@ -40,12 +41,15 @@ pub use scratch::ScratchDisk;
 
 use crate::platform;
 use blobs::Blobs;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, OldStore};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore};
 use lock::LOCK_FILE;
 use logs::{LOGS, Logs};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
+use tokio::sync::Notify;
+use writer::Writer;
 
 pub(crate) const BLOBS: &str = "blobs.redb";
 const DRAFT: &str = "new";
@@ -53,7 +57,7 @@ const DRAFT: &str = "new";
 /// A peer's data folder, open for writing.
 pub struct FileDisk {
     format: u32,
-    logs: Logs,
+    writer: Writer,
     chosen: usize,
     /// They are set aside before either is emptied.
     are_logs_given_up: bool,
@@ -81,13 +85,18 @@ impl FileDisk {
             tracing::warn!("the file `format` is damaged, and is written again");
             format::write(data, format)?;
         }
-        let logs = Logs::open(data, lost)?;
-        Ok(FileDisk { format, logs, chosen: 0, are_logs_given_up: false, blobs, _lock })
+        let writer = Writer::start(Logs::open(data, lost)?)?;
+        Ok(FileDisk { format, writer, chosen: 0, are_logs_given_up: false, blobs, _lock })
     }
 
     /// A number that is the same at every start, unless the data has been copied, swapped or put back.
     pub fn storage_id(&self) -> u64 {
-        self.logs.storage_id()
+        self.writer.with_logs(|logs| logs.storage_id())
+    }
+
+    /// Has it notify the driver whenever a sync that nobody waits for has ended.
+    pub fn notify_when_synced(&self, notify: Arc<Notify>) {
+        self.writer.notify_when_synced(notify);
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -204,7 +213,7 @@ impl Disk for FileDisk {
     }
 
     fn read_log(&mut self) -> Result<LogContents, DiskError> {
-        self.logs.read(self.chosen)
+        self.writer.with_logs(|logs| logs.read(self.chosen))
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -212,23 +221,32 @@ impl Disk for FileDisk {
             // There is no write to wait for, and one that failed should show now.
             self.blobs.sync()?;
         }
-        self.logs.append(self.chosen, bytes);
+        self.writer.append(self.chosen, bytes);
         Ok(())
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        self.logs.commit(self.chosen).map_err(failure)
+        self.writer.sync()
+    }
+
+    fn begin_log_sync(&mut self) -> Result<(), DiskError> {
+        self.writer.begin_sync();
+        Ok(())
+    }
+
+    fn log_progress(&mut self) -> LogProgress {
+        self.writer.progress()
     }
 
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
         if std::mem::take(&mut self.are_logs_given_up) {
-            self.logs.set_aside()?;
+            self.writer.with_logs(Logs::set_aside)?;
         }
-        self.logs.empty(self.chosen, generation).map_err(failure)
+        self.writer.with_logs(|logs| logs.empty(self.chosen, generation)).map_err(failure)
     }
 
     fn give_up_logs(&mut self) {
-        self.are_logs_given_up = self.logs.had_frames();
+        self.are_logs_given_up = self.writer.with_logs(|logs| logs.had_frames());
     }
 
     fn presumed_format(&self) -> Option<u32> {
@@ -265,11 +283,12 @@ impl Disk for FileDisk {
 
     fn scrub(&mut self, bytes: usize) -> Result<LogHealth, DiskError> {
         self.blobs.scrub(bytes)?;
-        Ok(if self.logs.scrub(self.chosen, bytes) { LogHealth::Sound } else { LogHealth::Damaged })
+        let is_sound = self.writer.with_logs(|logs| logs.scrub(self.chosen, bytes));
+        Ok(if is_sound { LogHealth::Sound } else { LogHealth::Damaged })
     }
 
     fn used_bytes(&self) -> u64 {
-        self.logs.used_bytes() + self.blobs.used_bytes()
+        self.writer.used_bytes() + self.blobs.used_bytes()
     }
 }
 

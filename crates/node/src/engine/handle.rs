@@ -13,7 +13,14 @@ use tokio::sync::{mpsc, oneshot};
 pub type Answer<T> = oneshot::Sender<Result<T, Problem>>;
 
 /// Looks at the peer, and returns what hands over its findings. That is called only if no read failed meanwhile.
-pub type Inspection = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
+pub type Look = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
+
+/// It is made only of what is on disk, so a sync that fails leaves it to the stand-in.
+pub struct Inspection {
+    pub look: Look,
+    /// Otherwise it waits only for promises, and asks for no sync.
+    pub shows_text: bool,
+}
 
 pub enum Command {
     Request(Request, Answer<Reply>),
@@ -50,16 +57,33 @@ impl Handle {
         self.ask_or(|answer| Command::Submit(motion, answer), |problem| undecided(&problem)).await
     }
 
-    /// The peer stands still meanwhile, so `look` must be quick.
+    /// The peer stands still meanwhile, so `look` must be quick. All that it sees is on disk.
     pub async fn inspect<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut NodeView) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
+        self.look(true, look).await
+    }
+
+    /// The same for a `look` that shows no text. It costs no sync, and may count others' edits that a crash would lose.
+    pub async fn glance<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut NodeView) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.look(false, look).await
+    }
+
+    async fn look<T: Send + 'static>(
+        &self,
+        shows_text: bool,
+        look: impl FnOnce(&mut NodeView) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
         self.ask(|answer| {
-            Command::Inspect(Box::new(move |node| {
+            let look: Look = Box::new(move |node| {
                 let findings = node.and_then(look);
                 Box::new(move || drop(answer.send(findings)))
-            }))
+            });
+            Command::Inspect(Inspection { look, shows_text })
         })
         .await
     }

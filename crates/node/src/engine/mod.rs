@@ -1,8 +1,8 @@
 //! Drives one peer. Each turn feeds it all the inputs that wait, polls it once, which is the group commit, and hands out
 //! what comes back.
 //!
-//! The engine shares one thread with the HTTP server, and blocks it while the disk syncs. Every request needs the peer
-//! anyway; what arrives meanwhile waits in the kernel, and makes the next group.
+//! The engine shares one thread with the HTTP server, since every request needs the peer anyway. The disk syncs on
+//! another, and the end of each sync brings a turn, which hands out what was waiting for it.
 
 mod clients;
 mod clock;
@@ -227,7 +227,7 @@ impl Engine {
     pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let mut stop = std::pin::pin!(stop);
         let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        let mut commands = Vec::new();
+        let (mut commands, synced) = (Vec::new(), self.supervisor.synced.clone());
         loop {
             self.turn(&mut commands)?;
             if self.job.is_none() {
@@ -246,6 +246,7 @@ impl Engine {
                     done.context("a background job failed")?;
                 }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
+                () = synced.notified() => {}
                 () = self.wire.readable() => {}
                 () = &mut alarm => {}
             }
@@ -256,7 +257,11 @@ impl Engine {
         let now = Instant::now();
         let others = [self.wire.deadline(), self.clients.subscribers.deadline(now), Some(self.history.deadline)];
         let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
-        if self.clients.have_asked || !self.inspections.is_empty() { now } else { deadline }
+        if self.clients.have_asked || self.may_inspect() { now } else { deadline }
+    }
+
+    fn may_inspect(&self) -> bool {
+        !self.inspections.is_empty() && !self.supervisor.awaits_a_promise()
     }
 
     fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
@@ -266,6 +271,7 @@ impl Engine {
             // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
             tracing::warn!("a clock has jumped ahead, so this peer starts afresh from its disk");
             self.supervisor.reopen(now, &self.clock);
+            self.hand_out_last_outputs();
         }
         let has_slept = self.clock.has_slept();
         let has_stood_still = self.clock.is_long_past(self.wake_by) || has_slept;
@@ -292,13 +298,17 @@ impl Engine {
         commands.drain(..).for_each(|command| self.take_command(command));
         self.clients.sweep(&mut self.supervisor, self.clock.now());
         self.guard_restoration(now);
-        if let Err(error) = self.commit().and_then(|()| self.look(stirred)) {
+        let durable = self.supervisor.durable();
+        let committed = self.commit();
+        let stirred = stirred || self.supervisor.durable() != durable;
+        if let Err(error) = committed.and_then(|()| self.look(stirred)) {
             let (was_working, problem) = (self.supervisor.working().is_ok(), Problem::from(&error));
             self.supervisor.fail(error, &self.clock)?;
+            self.hand_out_last_outputs();
             self.abandon(&problem);
             // Inspections wait for the stand-in, unless that is what has failed.
             if !was_working {
-                self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
+                self.inspections.drain(..).for_each(|it| (it.look)(Err(problem.clone()))());
             }
         }
         self.wire.flush();
@@ -353,11 +363,20 @@ impl Engine {
     fn commit(&mut self) -> Result<(), DiskError> {
         let mut outputs = Vec::new();
         self.clients.have_asked = false;
+        if self.inspections.iter().any(|it| it.shows_text) {
+            self.supervisor.working().into_iter().for_each(|peer| peer.gate.empty_in_next_poll());
+        }
         self.supervisor.poll(&self.clock, &mut outputs)?;
         // First, because the outputs may name a member that has only just joined.
-        self.read_roster()?;
+        let read = self.read_roster();
         self.hand_out(outputs);
-        Ok(())
+        read
+    }
+
+    /// For when the peer has been dropped.
+    fn hand_out_last_outputs(&mut self) {
+        let outputs = std::mem::take(&mut self.supervisor.last_outputs);
+        self.hand_out(outputs);
     }
 
     fn read_roster(&mut self) -> Result<(), DiskError> {
@@ -423,11 +442,12 @@ impl Engine {
             self.directory.save(&self.folder, Instant::now());
         }
         let guesses_address = self.supervisor.config.guesses_address;
-        let trouble = if self.inspections.is_empty() { None } else { self.trouble() };
+        let may_inspect = self.may_inspect();
+        let trouble = if may_inspect { self.trouble() } else { None };
         let (disk_failures, disk_has_failed) = (self.supervisor.failures, self.supervisor.working().is_err());
         let Some(peer) = self.supervisor.inspect()? else {
             let problem = self.supervisor.working().err().expect("a working peer can be inspected");
-            self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
+            self.inspections.drain(..).for_each(|it| (it.look)(Err(problem.clone()))());
             return Ok(());
         };
         self.clients.subscribers.review(now, &peer, stirred);
@@ -462,9 +482,16 @@ impl Engine {
             saved_edits: self.clients.saved_edits,
             disk_failures,
         };
-        let findings: Vec<_> = self.inspections.drain(..).map(|inspection| inspection(Ok(&mut node))).collect();
+        let due = self.inspections.extract_if(.., |_| may_inspect);
+        let findings: Vec<_> = due.map(|it| (it.look)(Ok(&mut node))).collect();
         // A read that failed shows only now, and what was made of it must not be seen.
         self.supervisor.inspect()?;
+        // Before any further sync, which would let news overtake the outputs that it frees.
+        let durable = self.supervisor.durable();
+        self.clients.subscribers.release(durable, || self.supervisor.mark_for_showing());
+        if may_inspect {
+            self.supervisor.keep_promises()?;
+        }
         findings.into_iter().for_each(|hand_over| hand_over());
         Ok(())
     }
@@ -515,8 +542,9 @@ impl Engine {
 
     fn close(mut self) -> Result<()> {
         self.commands.close();
-        let outputs = self.supervisor.close().context("could not stop cleanly, though all that was saved is safe")?;
-        self.hand_out(outputs);
+        let closed = self.supervisor.close();
+        self.hand_out_last_outputs();
+        closed.context("could not stop cleanly, though all that was saved is safe")?;
         self.wire.transport.close(Instant::now());
         self.wire.flush();
         Ok(())

@@ -5,11 +5,12 @@ use crate::problem::{Code, Problem};
 use crate::since_1970;
 use bytes::Bytes;
 use driftline_protocol::Inspector;
-use driftline_protocol::api::Request;
+use driftline_protocol::api::{Reach, Request};
 use driftline_protocol::naming::{MAX_IDENTITY_BYTES, pinned};
+use driftline_protocol::store::Mark;
 use driftline_text::Span;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -75,6 +76,17 @@ struct Subscriber {
     /// The identity of each watch, with its key there.
     by_identity: BTreeSet<(Arc<str>, Arc<str>)>,
     awaits: Vec<(Arc<str>, Span, u64)>,
+    /// What the last look has found for it, and what earlier ones found, in order, that waits for the disk.
+    found: Vec<News>,
+    held: VecDeque<(Mark, News)>,
+}
+
+/// What a subscriber can only be told by looking. It must not overtake the changes that it speaks of.
+enum News {
+    /// A [`FromPeer::State`].
+    State(FromPeer),
+    /// The tag of an await.
+    Shown(u64),
 }
 
 /// How a subscriber watches a document.
@@ -132,10 +144,8 @@ pub struct Subscribers {
 impl Subscribers {
     pub fn add(&mut self, outbox: Outbox) -> SubscriberId {
         self.count += 1;
-        self.all.insert(
-            SubscriberId(self.count),
-            Subscriber { outbox, watches: HashMap::new(), by_identity: BTreeSet::new(), awaits: Vec::new() },
-        );
+        let (watches, by_identity, awaits, found, held) = Default::default();
+        self.all.insert(SubscriberId(self.count), Subscriber { outbox, watches, by_identity, awaits, found, held });
         SubscriberId(self.count)
     }
 
@@ -182,6 +192,7 @@ impl Subscribers {
 
     fn take(&mut self, id: SubscriberId, doc: Arc<str>) -> Option<Watch> {
         let subscriber = self.all.get_mut(&id)?;
+        subscriber.held.retain(|(_, news)| !matches!(news, News::State(FromPeer::State { doc: of, .. }) if *of == doc));
         subscriber
             .watches
             .remove(&doc)
@@ -205,9 +216,18 @@ impl Subscribers {
 
     /// The next `state` speaks of this edit, even if it says the same as the last did.
     pub fn note_saved(&mut self, id: SubscriberId, doc: &str, ids: Span) {
-        if let Some(watch) = self.all.get_mut(&id).and_then(|subscriber| subscriber.watches.get_mut(doc))
+        if let Some(Subscriber { watches, held, .. }) = self.all.get_mut(&id)
+            && let Some(watch) = watches.get_mut(doc)
             && ids.len > 0
         {
+            for (_, news) in held {
+                // It was found before this edit was known to be saved, and will follow that answer.
+                if let News::State(FromPeer::State { doc: of, reach, .. }) = news
+                    && **of == *doc
+                {
+                    *reach = Some(Reach::ThisPeer);
+                }
+            }
             match watch.last_saved.iter_mut().find(|last| last.start.stream == ids.start.stream) {
                 Some(last) if last.start.counter > ids.start.counter => {}
                 Some(last) => *last = ids,
@@ -248,17 +268,30 @@ impl Subscribers {
         watchers.for_each(|subscriber| subscriber.outbox.room.close());
     }
 
-    /// Tells subscribers what they can only be told by looking. `stirred` says that anything may have changed.
+    /// Tells subscribers what was found for them, as far as it is `durable`. Call it after each [`Subscribers::review`].
+    pub fn release(&mut self, durable: Mark, mut mark: impl FnMut() -> Mark) {
+        for Subscriber { outbox, found, held, .. } in self.all.values_mut() {
+            held.extend(found.drain(..).map(|news| (mark(), news)));
+            while let Some((_, news)) = held.pop_front_if(|(mark, _)| *mark <= durable) {
+                outbox.push(encode(&match news {
+                    News::State(state) => state,
+                    News::Shown(tag) => FromPeer::Shown { tag, at_micros: since_1970().as_micros() as u64 },
+                }));
+            }
+        }
+    }
+
+    /// Finds what subscribers can only be told by looking. `stirred` says that anything may have changed.
     pub fn review(&mut self, now: Instant, peer: &Inspector, stirred: bool) {
         self.states.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.watches.is_empty());
         self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
         if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
-            self.tell_states(peer);
+            self.find_states(peer);
             self.states = Job { wanted: false, not_before: Some(now + STATE_PERIOD) };
         }
         if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.tell_shown(peer);
+            self.find_shown(peer);
             self.awaits = Job { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
         }
     }
@@ -267,27 +300,25 @@ impl Subscribers {
         self.states.deadline(now).into_iter().chain(self.awaits.deadline(now)).min()
     }
 
-    fn tell_states(&mut self, peer: &Inspector) {
+    fn find_states(&mut self, peer: &Inspector) {
         let confirmed = peer.is_confirmed();
-        for Subscriber { outbox, watches, .. } in self.all.values_mut() {
+        for Subscriber { found, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
                 let reach = watch.last_saved.iter().map(|&ids| peer.reach(ids)).min();
                 let name = peer.known(&watch.identity).filter(|it| !it.is_trashed).map(|it| it.name);
                 let state =
                     FromPeer::State { doc: doc.clone(), name, fresh: peer.is_fresh(&watch.identity), confirmed, reach };
                 if watch.told.as_ref() != Some(&state) {
-                    outbox.push(encode(watch.told.insert(state)));
+                    found.push(News::State(watch.told.insert(state).clone()));
                 }
             }
         }
     }
 
-    fn tell_shown(&mut self, peer: &Inspector) {
-        let at_micros = since_1970().as_micros() as u64;
-        for Subscriber { outbox, awaits, .. } in self.all.values_mut() {
-            for (.., tag) in awaits.extract_if(.., |(doc, ids, _)| peer.shows(doc, *ids)) {
-                outbox.push(encode(&FromPeer::Shown { tag, at_micros }));
-            }
+    fn find_shown(&mut self, peer: &Inspector) {
+        for Subscriber { found, awaits, .. } in self.all.values_mut() {
+            let shown = awaits.extract_if(.., |(doc, ids, _)| peer.shows(doc, *ids));
+            found.extend(shown.map(|(.., tag)| News::Shown(tag)));
         }
     }
 }

@@ -14,11 +14,13 @@ use crate::{random, upgrade};
 use anyhow::Result;
 use driftline_protocol::api::{Output, Request, RequestId, RevertSign};
 use driftline_protocol::config::Config;
-use driftline_protocol::store::{Disk, DiskError};
+use driftline_protocol::store::{Disk, DiskError, Mark, Urgency};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
 use driftline_text::Span;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(30);
@@ -38,6 +40,10 @@ pub struct Supervisor {
     is_short_of_room: bool,
     rationing: Rationing,
     patience: Patience,
+    /// Notified when a sync has ended.
+    pub synced: Arc<Notify>,
+    /// The answers that a peer had earned before it was dropped. They go before anyone hears of that.
+    pub last_outputs: Vec<Output>,
 }
 
 enum Mode {
@@ -74,6 +80,8 @@ impl Supervisor {
             is_short_of_room: false,
             rationing: Rationing::default(),
             patience: Patience::default(),
+            synced: Arc::default(),
+            last_outputs: Vec::new(),
         };
         match supervisor.open_for_real(clock) {
             Ok(peer) => supervisor.mode = Mode::Working(peer),
@@ -120,6 +128,7 @@ impl Supervisor {
                 peer.poll_by(|| clock.now(), clock.wall(), out)
             }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {
+                peer.gate.empty_in_next_poll();
                 let polled = peer.poll(*then, clock.wall(), out);
                 out.retain(|output| matches!(output, Output::Reply { .. }));
                 polled
@@ -128,19 +137,39 @@ impl Supervisor {
         }
     }
 
-    pub fn shows(&self, doc: &str, ids: Span) -> bool {
-        match &self.mode {
-            Mode::Working(peer) | Mode::Troubled { stand_in: Some((peer, _)), .. } => peer.shows(doc, ids),
-            Mode::Troubled { .. } => false,
+    pub fn shows(&mut self, doc: &str, ids: Span) -> bool {
+        self.inspect().is_ok_and(|peer| peer.is_some_and(|peer| peer.shows(doc, ids)))
+    }
+
+    /// See [`Peer::glance`]. None if there is not even a stand-in.
+    pub fn inspect(&mut self) -> Result<Option<Inspector<'_>>, DiskError> {
+        match &mut self.mode {
+            Mode::Working(peer) | Mode::Troubled { stand_in: Some((peer, _)), .. } => peer.glance().map(Some),
+            Mode::Troubled { .. } => Ok(None),
         }
     }
 
-    /// None if there is not even a stand-in.
-    pub fn inspect(&mut self) -> Result<Option<Inspector<'_>>, DiskError> {
-        match &mut self.mode {
-            Mode::Working(peer) | Mode::Troubled { stand_in: Some((peer, _)), .. } => peer.inspect().map(Some),
-            Mode::Troubled { .. } => Ok(None),
-        }
+    /// Whether the last poll has left one unsynced.
+    pub fn awaits_a_promise(&self) -> bool {
+        matches!(&self.mode, Mode::Working(peer) if peer.gate.holds_packets())
+    }
+
+    /// Waits for the disk if an inspection has written to it.
+    pub fn keep_promises(&mut self) -> Result<(), DiskError> {
+        let Mode::Working(peer) = &mut self.mode else { return Ok(()) };
+        let syncs = peer.space().syncs();
+        if syncs.promised() > syncs.durable() { peer.inspect().map(drop) } else { Ok(()) }
+    }
+
+    /// The end of all writes, of which a subscriber is to be told. A stand-in has nothing to wait for.
+    pub fn mark_for_showing(&mut self) -> Mark {
+        let Mode::Working(peer) = &mut self.mode else { return Mark::default() };
+        peer.space().syncs().hurry(Urgency::Shown)
+    }
+
+    pub fn durable(&mut self) -> Mark {
+        let Mode::Working(peer) = &mut self.mode else { return Mark::default() };
+        peer.space().syncs().durable()
     }
 
     pub fn deadline(&self, clock: &Clock) -> Instant {
@@ -164,7 +193,10 @@ impl Supervisor {
             self.backoff = FIRST_BACKOFF;
         }
         let retry = self.next_retry();
-        self.mode = Mode::Troubled { error: error.clone(), retry, stand_in: None };
+        let troubled = Mode::Troubled { error: error.clone(), retry, stand_in: None };
+        if let Mode::Working(peer) = std::mem::replace(&mut self.mode, troubled) {
+            peer.abandon(&mut self.last_outputs);
+        }
         let data = self.folder.data();
         match &error {
             DiskError::Format { .. } => return Err(self.folder.refusal(&error)),
@@ -188,7 +220,8 @@ impl Supervisor {
         let closed = Mode::Troubled { error, retry: now, stand_in: None };
         if let Mode::Working(mut peer) = std::mem::replace(&mut self.mode, closed) {
             peer.guard_ids(clock.now(), u64::from_le_bytes(random()), Some(RevertSign::Jump));
-            let _or_the_next_start_meets_the_error = peer.close();
+            let _or_the_next_start_meets_the_error = peer.close(&mut self.last_outputs);
+            self.last_outputs.retain(|output| !matches!(output, Output::Packet { .. }));
         }
     }
 
@@ -218,25 +251,25 @@ impl Supervisor {
         Ok(true)
     }
 
-    /// Stops cleanly, and returns the peer's last outputs.
-    pub fn close(&mut self) -> Result<Vec<Output>, DiskError> {
+    /// Stops cleanly.
+    pub fn close(&mut self) -> Result<(), DiskError> {
         let error = DiskError::Failed("it is closed".into());
         match std::mem::replace(&mut self.mode, Mode::Troubled { error, retry: self.opened, stand_in: None }) {
-            Mode::Working(peer) => match peer.close() {
+            Mode::Working(peer) => match peer.close(&mut self.last_outputs) {
                 // As if it had been found a moment earlier: all that was called saved is on the disk.
                 Err(DiskError::Full) => {
                     tracing::warn!("the disk is full");
-                    Ok(Vec::new())
+                    Ok(())
                 }
                 closed => closed,
             },
-            Mode::Troubled { .. } => Ok(Vec::new()),
+            Mode::Troubled { .. } => Ok(()),
         }
     }
 
     fn require_room(&mut self) -> Result<(), Problem> {
         if !self.is_short_of_room && disk::is_short_of_room(&self.folder.data()) {
-            self.working()?.want_flush();
+            self.working()?.space().want_flush();
             self.is_short_of_room = true;
         }
         self.working()?;
@@ -267,6 +300,7 @@ impl Supervisor {
     fn open_without(&mut self, lost: &BadPages, clock: &Clock) -> Result<Peer, DiskError> {
         let disk = FileDisk::open_without(&self.folder.data(), lost)?;
         self.config.storage_id = disk.storage_id();
+        disk.notify_when_synced(self.synced.clone());
         let mut peer = self.open_on(disk, clock)?;
         (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
         driftline_protocol::keep_history(&mut peer, self.chronicle.sink());

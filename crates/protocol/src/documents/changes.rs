@@ -10,6 +10,7 @@ use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
+use crate::naming::has_the_names;
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
 use driftline_text::{
@@ -73,7 +74,12 @@ impl Documents {
             env.counts.bump("dead on arrival");
             Arrival::Dead
         } else {
-            self.append(env, doc, change);
+            if has_the_names(self.identity(doc)) {
+                // Clients are told names without a wait of their own.
+                self.append(env, doc, change);
+            } else {
+                env.relaying(|env| self.append(env, doc, change));
+            }
             self.show(env, doc, change);
             self.parts.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New

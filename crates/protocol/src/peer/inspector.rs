@@ -1,6 +1,7 @@
 //! Looking at a peer between polls.
 
 use super::Peer;
+use super::gate::Commit;
 use super::lookup::Lookup;
 use super::replica::Replica;
 use crate::api::{
@@ -21,13 +22,21 @@ use driftline_text::{Document, Span, Version};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A peer whose disk has everything that it would show.
+/// A loan of the peer, to be looked at.
 pub struct Inspector<'a>(pub(super) &'a mut Peer, pub(super) Lookup);
 
 impl Peer {
-    /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
+    /// Syncs first, so that nothing is shown that a crash could take back.
     pub fn inspect(&mut self) -> Result<Inspector<'_>, DiskError> {
-        self.commit()?;
+        self.commit(Commit::AndWait)?;
+        Ok(Inspector(self, Lookup::ByName))
+    }
+
+    /// The same with no sync. What is seen may be shown once all that is written by then is [durable](super::Space::syncs), and only
+    /// if the next glance succeeds too, since that is when a failed read shows.
+    pub fn glance(&mut self) -> Result<Inspector<'_>, DiskError> {
+        self.replica.settle_listeners(&mut self.env);
+        self.env.store.check()?;
         Ok(Inspector(self, Lookup::ByName))
     }
 }

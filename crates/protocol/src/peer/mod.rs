@@ -1,7 +1,7 @@
 //! One peer: its replica of the text, the council and the network, wired together behind one commit.
 //!
-//! A driver hands it whatever has arrived and then calls [`Peer::poll`], which syncs the disk once and only then lets
-//! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
+//! A driver hands it whatever has arrived and then calls [`Peer::poll`], which commits once. All that it says passes one
+//! `gate`, which is why nothing is called saved, shown or acknowledged before it is durable.
 
 mod access;
 mod comparison;
@@ -12,6 +12,7 @@ mod filing;
 mod forks;
 mod founding;
 pub(crate) mod fuzzing;
+mod gate;
 mod history;
 mod inspector;
 mod lookup;
@@ -33,6 +34,7 @@ mod waits;
 pub use conflicts::Conflicts;
 pub use examination::{Examination, Salvaged};
 pub use founding::{Founding, found};
+pub use gate::Gate;
 pub use history::{Recent, keep_history};
 pub use inspector::Inspector;
 pub use registry::Registry;
@@ -40,11 +42,9 @@ pub use space::Space;
 
 use crate::api::{Observation, Output};
 use crate::change::{DocId, Index};
-use crate::clients::read;
 use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
-use crate::first::First;
 use crate::identity::{Key, PeerSet};
 use crate::job::Job;
 use crate::ledger::{Denial, Member};
@@ -54,6 +54,7 @@ use crate::store::DiskError;
 use crate::time::Time;
 use comparison::Comparison;
 use forks::Forks;
+use gate::Commit;
 use profile::OwnProfile;
 use readiness::{Readiness, Situation};
 use replica::Replica;
@@ -89,8 +90,8 @@ pub struct Peer {
     recent_reads: recent_reads::RecentReads,
     last_poll: LastPoll,
     links_deadline: Time,
-    /// Released by the next poll.
-    synced: Vec<Output>,
+    /// What waits for the disk.
+    pub gate: Gate,
     observation_sink: Option<ObservationSink>,
 }
 
@@ -125,23 +126,22 @@ impl Peer {
         self.env.effects.take_job()
     }
 
-    /// When to call [`Peer::poll`] again if no input comes.
+    /// When to call [`Peer::poll`] again if no input comes, and no sync ends.
     pub fn deadline(&self) -> Time {
+        if let Some(deadline) = self.gate.deadline(&self.env.store.syncs) {
+            return deadline;
+        }
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
         let seals =
             self.me().filter(|me| !me.standing.is_final()).map_or(Time::NEVER, |_| self.replica.seals.deadline());
         let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
-        others.into_iter().fold(self.links_deadline, Time::min).min(self.env.store.scrub_deadline())
+        let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
+        others.into_iter().chain(store).fold(self.links_deadline, Time::min)
     }
 
-    /// Has the next poll empty the logs, which gives back the space that they take.
-    pub fn want_flush(&mut self) {
-        self.env.store.want_thorough_flush();
-    }
-
-    /// For a driver that watches how full the volume is.
+    /// For a driver that watches how full the volume is, or how far the syncs have got.
     pub fn space(&mut self) -> Space<'_> {
         Space::new(&mut self.env, &mut self.replica)
     }
@@ -149,11 +149,6 @@ impl Peer {
     /// How often each rare path has run since the start. It needs no disk, so it can be asked of a peer that has failed.
     pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.env.counts.iter().chain(self.council.counts()).chain(self.network.counts())
-    }
-
-    /// Whether the answer to a read that is asked for now will include this edit.
-    pub fn shows(&self, doc: &str, ids: driftline_text::Span) -> bool {
-        self.replica.find(doc).is_some_and(|doc| read::shows(&self.replica.documents, doc, First(ids)))
     }
 
     /// Panics if the peer's state contradicts itself. It is slow, reads no disk, and is meant for tests to call after a poll.
@@ -165,22 +160,15 @@ impl Peer {
         self.replica.check_invariants();
     }
 
-    fn commit(&mut self) -> Result<(), DiskError> {
-        self.replica.reports.listen(&mut self.env, &self.replica.documents);
-        self.replica.names.refresh(&mut self.env, &mut self.replica.documents);
+    fn commit(&mut self, how: Commit) -> Result<(), DiskError> {
+        self.replica.settle_listeners(&mut self.env);
         if let Some(sink) = &mut self.observation_sink {
             for output in self.env.effects.outputs() {
                 let Output::Observation(observation) = output else { continue };
                 sink(observation);
             }
         }
-        let committed = self.env.store.commit();
-        self.env.effects.drain_outputs(|output| {
-            if committed.is_ok() || matches!(output, Output::Observation(_)) {
-                self.synced.push(output);
-            }
-        });
-        committed
+        self.gate.commit(&mut self.env, how)
     }
 
     /// Tells every link what has happened to the documents.

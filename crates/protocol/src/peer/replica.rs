@@ -77,6 +77,12 @@ impl Replica {
         self.documents.catalog.find(&self.names.resolve(&self.documents.catalog, doc).ok()?)
     }
 
+    /// Brings up to date what only listens to the other parts.
+    pub(super) fn settle_listeners(&mut self, env: &mut Env) {
+        self.reports.listen(env, &self.documents);
+        self.names.refresh(env, &mut self.documents);
+    }
+
     pub(super) fn deadline(&self) -> Time {
         self.cleanup.compactor.deadline(&self.documents).min(self.recovery.deadline())
     }

@@ -2,7 +2,7 @@
 
 use super::replica::Replica;
 use crate::env::Env;
-use crate::store::Room;
+use crate::store::{Room, Syncs};
 
 /// A loan of the peer, from [`Peer::space`](super::Peer::space).
 pub struct Space<'a> {
@@ -20,6 +20,16 @@ impl<'a> Space<'a> {
         if std::mem::replace(&mut self.env.store.room, room) != room && room == Room::Spent {
             self.replica.cleanup.compactor.review_soon(self.env, &self.replica.documents);
         }
+    }
+
+    /// Has the next poll empty the logs, which gives back the space that they take.
+    pub fn want_flush(&mut self) {
+        self.env.store.want_thorough_flush();
+    }
+
+    /// How far its writes are synced. All outputs from before that have been handed over.
+    pub fn syncs(self) -> &'a mut Syncs {
+        &mut self.env.store.syncs
     }
 
     /// What the logs and the table take.

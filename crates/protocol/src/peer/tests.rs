@@ -7,7 +7,7 @@ mod replica;
 mod reverts;
 
 use super::*;
-use crate::api::{Request, RequestId, RevertSign};
+use crate::api::{Output, Request, RequestId, RevertSign};
 use crate::identity::{Invitation, PeerId};
 use crate::ledger::tests::{config, profile, remove, revoke};
 use crate::ledger::{Founder, Motion, Policy, Position};
@@ -123,7 +123,7 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let mut peer = Peer::open(config(0), Box::new(disk.clone()), 0, now, wall).unwrap();
     peer.handle_request(now, RequestId(0), Request::Create { doc: "ice".into() });
     (0..120).for_each(|second| peer.poll(now + Duration::from_secs(second), wall, &mut Vec::new()).unwrap());
-    peer.close().unwrap();
+    peer.close(&mut Vec::new()).unwrap();
     let mut store = open();
     store.put(slot, &first);
     store.commit().unwrap();

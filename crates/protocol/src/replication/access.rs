@@ -19,7 +19,7 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
 use crate::naming::{Identity, is_valid_identity};
 use crate::reports::Reports;
-use crate::store::Kind;
+use crate::store::{Kind, Mark};
 use crate::stub::Stub;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
@@ -68,6 +68,16 @@ impl<'a> DocAccess<'a> {
 
     pub(super) fn is_sated(&self) -> bool {
         self.documents.progress.is_sated(self.env.store.room)
+    }
+
+    /// The end of all writes so far, and how far they are durable.
+    pub(super) fn marks(&self) -> (Mark, Mark) {
+        (self.env.store.syncs.written(), self.env.store.syncs.durable())
+    }
+
+    /// No packet leaves until all writes so far are durable.
+    pub(super) fn promise(&mut self) {
+        self.env.store.syncs.promise();
     }
 
     pub(super) fn counts(&mut self) -> &mut Counts {

@@ -4,7 +4,9 @@
 //! peer, those that follow a dead one, and all that come between a claim and its next subscription.
 
 use crate::identity::PeerId;
+use crate::store::Mark;
 use crate::time::Time;
+use driftline_rules::Rule;
 use driftline_text::{Span, Version};
 use std::time::Duration;
 
@@ -21,6 +23,8 @@ pub struct Custody {
     taken: Version,
     /// Of the neighbour's own edits, it knows this peer to hold those that are in here.
     told: Version,
+    /// Those of them that it has yet to be told of, once the disk has got so far. That asks for no sync.
+    untold: Option<(Mark, Vec<Span>)>,
     may_have_news: bool,
     not_before: Time,
 }
@@ -47,7 +51,7 @@ impl Custody {
 
     /// A subscription tells the neighbour all that this peer holds.
     pub fn subscribed(&mut self, have: &Version) {
-        self.told = have.clone();
+        (self.told, self.untold) = (have.clone(), None);
     }
 
     /// Some of the neighbour's own edits may have arrived.
@@ -56,12 +60,15 @@ impl Custody {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.may_have_news { self.not_before } else { Time::NEVER }
+        // The end of a sync brings a poll by itself.
+        if self.may_have_news && self.untold.is_none() { self.not_before } else { Time::NEVER }
     }
 
-    /// What to tell the neighbour now, if anything.
-    pub fn news(&mut self, now: Time, neighbour: Option<PeerId>, have: &Version) -> Option<Vec<Span>> {
-        (self.deadline() <= now).then_some(())?;
+    /// Looks for news, if that is due. All that this peer has is among the writes before `written`.
+    pub fn review(&mut self, now: Time, neighbour: Option<PeerId>, have: &Version, written: Mark) {
+        if now < self.deadline() {
+            return;
+        }
         // Whole spans, since what is new in one may be thousands of scraps.
         let is_theirs = |ids: &Span| Some(PeerId::author_of(ids.start.stream)) == neighbour;
         let news = Vec::from_iter(have.spans_not_in(&self.told).filter(is_theirs).take(MAX_SPANS));
@@ -72,6 +79,15 @@ impl Custody {
             self.told = have.clone();
         }
         self.not_before = now + if self.may_have_news { RAGGED_PACE } else { PACE };
+        self.untold = (!news.is_empty()).then_some((written, news));
+    }
+
+    /// What to tell the neighbour now, if anything.
+    pub fn take_news(&mut self, have: &Version, durable: Mark) -> Option<Vec<Span>> {
+        let (_, mut news) =
+            self.untold.take_if(|(written, _)| *written <= durable || !Rule::SyncBeforeReach.holds())?;
+        // What was withdrawn meanwhile brings a new subscription, which tells the rest.
+        news.retain(|&ids| have.covers(ids));
         (!news.is_empty()).then_some(news)
     }
 }

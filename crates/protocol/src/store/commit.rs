@@ -8,6 +8,7 @@ use super::contents::HEAD;
 use super::disk::{DiskError, Room};
 use super::layers::Settle;
 use super::{Flush, Store};
+use crate::time::Time;
 
 /// So much may wait for a later flush, however little room there is.
 const LEAST_UNFLUSHED_BYTES: u64 = 256 << 10;
@@ -18,12 +19,33 @@ impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
-        let is_cramped = self.contents.unflushed_bytes() > self.most_unflushed_bytes();
-        let result = match self.flush {
-            Flush::WhenDue if !is_cramped => self.log_and_flush_if_due(),
-            _ => self.flush_and_wait(),
-        };
-        result.inspect_err(|failure| self.contents.failure = Some(failure.clone()))
+        let result = if self.must_flush() { self.flush_and_wait() } else { self.log_and_flush_if_due() };
+        result.inspect_err(|failure| self.contents.fail(failure.clone()))
+    }
+
+    /// Begins a sync if one is due, and notes which have ended. It waits only if a flush is due.
+    pub(crate) fn commit_in_time(&mut self, now: Time) -> Result<(), DiskError> {
+        if self.must_flush() || self.is_flush_due() {
+            return self.commit();
+        }
+        self.check()?;
+        let result = self.syncs.begin_if_due(now, &mut self.wal, &mut *self.contents.disk);
+        result.inspect_err(|failure| self.contents.fail(failure.clone()))
+    }
+
+    /// Notes which syncs have ended. One that has failed fails the next commit.
+    pub(crate) fn note_syncs(&mut self) {
+        self.syncs.note_progress(&mut *self.contents.disk).unwrap_or_else(|failure| self.contents.fail(failure));
+    }
+
+    /// For a peer that has failed: waits for the syncs that it had begun, and writes nothing more.
+    pub(crate) fn wind_down(&mut self) {
+        let _which_the_progress_shows = self.syncs.finish(&mut *self.contents.disk);
+        self.note_syncs();
+    }
+
+    fn must_flush(&self) -> bool {
+        self.flush != Flush::WhenDue || self.contents.unflushed_bytes() > self.most_unflushed_bytes()
     }
 
     /// A commit that would leave more is a flush itself. A logged byte takes room in the log, its copy and then the blobs.
@@ -35,12 +57,9 @@ impl Store {
         }
     }
 
-    fn sync_frame(&mut self) -> Result<(), DiskError> {
-        self.wal.sync_frame(&mut *self.contents.disk)
-    }
-
     /// The blobs hold this commit, so it needs no frame.
     fn flush_and_wait(&mut self) -> Result<(), DiskError> {
+        self.syncs.finish(&mut *self.contents.disk)?;
         self.write_blobs()?;
         // One flipped bit can make the disk's table fall back to its previous commit, and the logs are about to be
         // emptied. So an empty commit follows, which makes this one the previous.
@@ -50,15 +69,14 @@ impl Store {
         self.wal.empty_log(&mut *self.contents.disk, 1 - log, generation.saturating_sub(1))?;
         self.wal.empty_log(&mut *self.contents.disk, log, generation)?;
         self.wal.frame.clear();
+        self.syncs.note_all_durable();
         self.flush = Flush::WhenDue;
         Ok(())
     }
 
     /// Leaves the blobs to be written in the disk's own time. Until then, the log that they replace is kept.
     fn log_and_flush_if_due(&mut self) -> Result<(), DiskError> {
-        if !self.wal.frame.is_empty() {
-            self.sync_frame()?;
-        }
+        self.syncs.sync_all(&mut self.wal, &mut *self.contents.disk)?;
         if !self.is_flush_due() {
             return Ok(());
         }

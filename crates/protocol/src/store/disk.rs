@@ -54,6 +54,15 @@ pub enum LogHealth {
     Damaged,
 }
 
+/// How far a disk has got with the syncs that nobody waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogProgress {
+    /// How many were begun, and have not succeeded. They end in the order in which they began.
+    pub unfinished: u64,
+    /// Why those never will. Their frames have been taken back.
+    pub failure: Option<DiskError>,
+}
+
 /// How much space the volume has left, as the driver sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Room {
@@ -79,6 +88,16 @@ pub trait Disk: Send {
 
     /// Waits until all of the log is durable.
     fn sync_log(&mut self) -> Result<(), DiskError>;
+
+    /// Like [`Disk::sync_log`], but it may return at once. The driver polls the peer when the sync has ended.
+    fn begin_log_sync(&mut self) -> Result<(), DiskError> {
+        self.sync_log()
+    }
+
+    /// It never waits.
+    fn log_progress(&mut self) -> LogProgress {
+        LogProgress::default()
+    }
 
     /// Empties the log, durably, for frames of this generation.
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError>;

@@ -4,7 +4,6 @@
 //! cannot go missing unseen.
 
 use super::disk::{Disk, DiskError, LogContents};
-use driftline_rules::Rule;
 use driftline_text::coding::{put_varint, take_varint};
 
 const HEADER_BYTES: usize = 24;
@@ -42,15 +41,12 @@ impl Wal {
         Wal { generation: 1, log: 0, frame: Frame::new(), bytes: 0, bytes_before: 0 }
     }
 
-    /// Appends the frame, and returns once it is durable.
-    pub fn sync_frame(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
+    /// Appends the frame, and begins the next. The caller sees to the sync.
+    pub fn append_frame(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
         let before = if self.bytes == 0 { self.bytes_before } else { self.bytes };
         let frame = self.frame.finish(self.generation, before);
         disk.append_log(frame)?;
         self.bytes += frame.len() as u64;
-        if Rule::SyncFirst.holds() {
-            disk.sync_log()?;
-        }
         self.frame.clear();
         Ok(())
     }
@@ -69,10 +65,6 @@ pub struct Frame(Vec<u8>);
 impl Frame {
     pub fn new() -> Frame {
         Frame(vec![0; HEADER_BYTES])
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.len() == HEADER_BYTES
     }
 
     pub fn push(&mut self, write: Write, key: u64, bytes: &[u8]) {

@@ -1,7 +1,7 @@
 //! Everything that a peer keeps, as **slots** of bytes. All writes between two commits survive a crash together or not
 //! at all.
 //!
-//! A commit appends them to a write-ahead `log`. They also stay in memory, among the `contents`, until a **flush**
+//! A commit appends them to a write-ahead `log`, when `syncs` says so. They also stay in memory, among the `contents`, until a **flush**
 //! moves them to the disk's table of blobs. At a start, `recovery` replays the log.
 //!
 //! Damage costs the entries that it hits, and a read says where they were. Any other failure of the disk is kept, and
@@ -24,13 +24,14 @@ mod recovery;
 mod scrub;
 mod slot;
 mod spare;
+mod syncs;
 #[cfg(test)]
 mod tests;
 
 pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
 pub use contents::{DOUBT, Damaged, FORMAT};
-pub use disk::{Blob, Disk, DiskError, LogContents, LogHealth, Room};
+pub use disk::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, Room};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Region};
@@ -38,6 +39,7 @@ pub use older::{OLDEST_FORMAT, OldStore};
 pub(crate) use recovery::Orphan;
 pub use recovery::StoreLoss;
 pub use slot::{Kind, Slot};
+pub use syncs::{Mark, Syncs, Urgency};
 
 use crate::config::Thresholds;
 use crate::time::Time;
@@ -63,6 +65,8 @@ enum Flush {
 pub struct Store {
     contents: Contents,
     wal: Wal,
+    /// When its writes are synced, and how far they are.
+    pub(crate) syncs: Syncs,
     flush: Flush,
     flush_at_bytes: u64,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
@@ -86,6 +90,7 @@ impl Store {
         Ok(Store {
             contents,
             wal,
+            syncs: Syncs::new(),
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
             is_typed_on: false,
@@ -236,6 +241,7 @@ impl Store {
         assert!(!slot.kind.is_the_stores_own(), "only the store writes {slot:?}");
         self.wal.frame.push(write, slot.key(), bytes);
         self.contents.remember(write, slot.key(), bytes);
+        self.syncs.note_write(slot.kind.rides_on_changes());
     }
 }
 

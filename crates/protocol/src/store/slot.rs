@@ -76,6 +76,11 @@ impl Kind {
         matches!(self, Kind::Head | Kind::Layer)
     }
 
+    /// It is written along with changes, and is a promise only if one of those is.
+    pub(super) fn rides_on_changes(self) -> bool {
+        matches!(self, Kind::Stubs | Kind::Dates)
+    }
+
     /// It is small, and much else depends on it.
     pub(super) fn is_kept_twice(self) -> bool {
         matches!(

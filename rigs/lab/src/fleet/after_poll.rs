@@ -1,7 +1,7 @@
 //! What is checked or noted after every poll.
 
 use super::{Fleet, Machine};
-use crate::host::FleetSetup;
+use crate::host::{FleetSetup, Sighting};
 use driftline_protocol::api::{Observation, Output, State};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
@@ -133,13 +133,13 @@ impl Fleet {
     /// Gives the checker what this peer holds and what it says of `reach`, to be compared at the end.
     fn check_reach(&mut self, peer: usize, outputs: &[Output]) {
         let host = &mut self.machines[peer].host;
-        host.note_arrivals(self.now);
+        host.note_durable_arrivals(self.now);
         for output in outputs {
             // A base that comes ahead of the other documents is on disk too.
             let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let changes = self.changes.get(doc).into_iter().flatten().copied();
             let shown = host.inspect(|inspector| Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids))));
-            host.record.arrived(self.now, &shown.unwrap_or_default());
+            host.record_once_durable(Sighting::Arrived(self.now, shown.unwrap_or_default()));
         }
         host.ask_reach(self.now);
     }

@@ -139,6 +139,7 @@ impl Fleet {
             id
         });
         let starts = self.machines[peer].host.starts();
+        self.machines[peer].host.finish_syncs_in_next_poll();
         self.poll(peer);
         let Machine { host, client, .. } = &mut self.machines[peer];
         let replies: Option<Vec<_>> = ids.iter().map(|id| client.replies.remove(id)).collect();
@@ -150,7 +151,7 @@ impl Fleet {
 
     /// None if the peer is not awake, or does not hold the document.
     pub fn read(&mut self, peer: usize, doc: &str) -> Option<Reading> {
-        self.poll_for_input(peer);
+        self.finish_syncs(peer);
         // Callers edit what they have read, so the read's own poll must bring nothing new.
         while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
             self.poll(peer);
@@ -174,6 +175,18 @@ impl Fleet {
                 None
             }
         }
+    }
+
+    /// The text of a watched document, as far as its client has been told. Unlike a read, this asks for no sync.
+    pub fn watched_text(&self, peer: usize, doc: &str) -> Option<String> {
+        self.machines[peer].client.watched.get(doc)?.0.text()
+    }
+
+    /// Sends an append to `log`, and waits neither for the answer nor for the disk.
+    pub fn send_append(&mut self, peer: usize, text: &str) {
+        let (host, doc) = (&mut self.machines[peer].host, Arc::<str>::from(Fleet::LOG));
+        let number = host.record.ask(Ask { doc: doc.clone(), inserted: text.into(), deleted: 0, has_base: false });
+        host.request(self.now, &by_identity(&Request::Append { doc, id: edit_id(number), text: text.into() }));
     }
 
     pub fn create(&mut self, peer: usize, doc: &str) {

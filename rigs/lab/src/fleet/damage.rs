@@ -96,6 +96,9 @@ impl Fleet {
     ///
     /// Says whether it did. It does not take every last blob, which would be an empty disk.
     pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Region]) -> bool {
+        if self.machines[peer].host.has_unsynced() {
+            self.finish_syncs(peer);
+        }
         let disk = &mut self.machines[peer].host.disk.clone();
         let spoil =
             |disk: &MemoryDisk, mut rng: SmallRng| places.iter().all(|&place| disk.damage(harm, place, &mut rng));
@@ -242,6 +245,7 @@ impl Fleet {
 
     /// Only a base can wait for a neighbour. Any other damage that a start leaves would stop the peer again and again.
     pub(super) fn check_mended(&mut self, peer: usize) {
+        self.finish_syncs(peer);
         let host = &mut self.machines[peer].host;
         let left = if host.is_running() { Survey::of(&host.disk).damaged } else { Vec::new() };
         if let Some(kind) = left.into_iter().find(|&kind| kind != Kind::Base) {

@@ -108,6 +108,9 @@ impl Fleet {
     }
 
     pub fn pause(&mut self, peer: usize) {
+        if self.machines[peer].host.has_unsynced() {
+            self.finish_syncs(peer);
+        }
         if self.is_awake(peer) {
             self.say(format_args!("{peer} is paused"));
             self.machines[peer].frozen = Some(Vec::new());
@@ -128,8 +131,11 @@ impl Fleet {
 
     pub fn crash(&mut self, peer: usize, how: Crash) {
         self.say(format_args!("{peer} crashes: {how:?}"));
+        self.machines[peer].host.kill();
+        if !self.machines[peer].unchecked.is_empty() || !self.machines[peer].host.last_words.is_empty() {
+            self.check_what_was_said(peer);
+        }
         let Machine { host, client, frozen, .. } = &mut self.machines[peer];
-        host.kill();
         client.disconnect();
         *frozen = None;
         match how {
@@ -157,6 +163,12 @@ impl Fleet {
         self.machines[peer].host.set_room(self.now, room);
     }
 
+    /// Each sync of the peer's disk takes this long from now on.
+    pub fn set_sync_time(&mut self, peer: usize, time: Duration) {
+        self.say(format_args!("{peer}'s syncs take {time:?}"));
+        self.machines[peer].host.set_sync_time(time, time);
+    }
+
     pub fn mend_disk(&mut self, peer: usize) {
         self.machines[peer].host.disk.fill_after(None);
         self.machines[peer].host.disk.crash_after(None);
@@ -180,6 +192,9 @@ impl Fleet {
     }
 
     pub fn backup(&mut self, peer: usize) -> Backup {
+        if self.machines[peer].host.awaits_a_promise() {
+            self.finish_syncs(peer);
+        }
         self.say(format_args!("{peer} is backed up"));
         self.machines[peer].host.backup()
     }

@@ -114,6 +114,8 @@ struct Machine {
     frozen: Option<Vec<Packet>>,
     /// Its disk has been damaged on purpose.
     is_damaged: bool,
+    /// What it has said since the checker last looked at it.
+    unchecked: Vec<Output>,
     orders: orders::Orders,
     told: outcomes::Told,
     /// What the trace last said of it.
@@ -194,6 +196,7 @@ impl Fleet {
                 client: Client::default(),
                 frozen: None,
                 is_damaged: false,
+                unchecked: Vec::new(),
                 orders: orders::Orders::default(),
                 told: outcomes::Told::default(),
                 traced: trace::Traced::default(),
@@ -314,6 +317,16 @@ impl Fleet {
         }
     }
 
+    /// The same, and has it sync all that it has written, as a client's question does.
+    fn finish_syncs(&mut self, peer: usize) {
+        let is_awake = self.is_awake(peer);
+        let host = &mut self.machines[peer].host;
+        if is_awake && (host.has_unpolled_input() || host.has_unsynced()) {
+            host.finish_syncs_in_next_poll();
+            self.poll(peer);
+        }
+    }
+
     fn poll_and_look(&mut self, peer: usize, poll: fn(&mut Host, Time, &mut Heard)) {
         let mut heard = Heard::default();
         poll(&mut self.machines[peer].host, self.now, &mut heard);
@@ -330,9 +343,20 @@ impl Fleet {
             .for_each(|(at, to, bytes)| self.send(at, Packet { from: peer, to, bytes, is_from_twin: false }));
         let Machine { host, client, .. } = &mut self.machines[peer];
         outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
+        self.machines[peer].unchecked.extend(outputs);
+        // Until then, the checker would see in the peer what its observations have yet to tell of.
+        if !self.machines[peer].host.awaits_a_promise() {
+            self.check_what_was_said(peer);
+        }
+        self.notice_crash(peer);
+    }
+
+    fn check_what_was_said(&mut self, peer: usize) {
+        let Machine { host, unchecked, .. } = &mut self.machines[peer];
+        let mut outputs = std::mem::take(unchecked);
+        outputs.append(&mut host.last_words);
         self.check_after_poll(peer, &outputs);
         self.trace_poll(peer, &outputs);
-        self.notice_crash(peer);
     }
 
     fn send(&mut self, at: Time, packet: Packet) {

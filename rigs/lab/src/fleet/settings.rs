@@ -83,6 +83,7 @@ impl Fleet {
     pub(super) fn poll_twin(&mut self) {
         let Some(Twin { host, .. }) = &mut self.twin else { return };
         let (mut heard, from) = (Heard::default(), host.number);
+        host.finish_syncs_in_next_poll();
         host.poll(self.now, &mut heard);
         // What it has is on a disk at the original's site, as `reach` may say.
         let have = host.inspect(|inspector| inspector.have().clone()).unwrap_or_default();

@@ -16,9 +16,12 @@ use std::time::Duration;
 const OLD_DISKS_WAIT: Duration = Duration::from_secs(240);
 
 impl Fleet {
-    /// None unless the peer is awake. It knows documents by their identities.
+    /// None unless the peer is awake. It knows documents by their identities, and may see others' edits that are not synced yet.
     pub fn inspect<T: Clone>(&mut self, peer: usize, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
         self.poll_for_input(peer);
+        if self.machines[peer].host.awaits_a_promise() {
+            self.finish_syncs(peer);
+        }
         let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(look));
         self.notice_crash(peer);
         seen?

@@ -2,7 +2,7 @@
 
 use super::blob_pool::BlobPool;
 use crate::heap::uncharged;
-use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, MemoryDisk};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, MemoryDisk};
 use std::sync::Arc;
 
 /// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
@@ -31,6 +31,14 @@ impl Disk for UncountedDisk {
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
         uncharged(|| self.0.sync_log())
+    }
+
+    fn begin_log_sync(&mut self) -> Result<(), DiskError> {
+        uncharged(|| self.0.begin_log_sync())
+    }
+
+    fn log_progress(&mut self) -> LogProgress {
+        self.0.log_progress()
     }
 
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {

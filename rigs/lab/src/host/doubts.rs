@@ -1,9 +1,8 @@
-//! A commit that fails may have landed whole, or not at all. The next start shows which.
+//! A commit that fails, or is cut short, may have landed whole, or not at all. The next start shows which.
 
-use super::{Host, Listener};
+use super::Host;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Observation, Output};
-use driftline_protocol::time::Time;
 
 fn has_landed(observation: &Observation, inspector: &Inspector) -> bool {
     let Some(ledger) = inspector.ledger() else { return false };
@@ -22,18 +21,16 @@ fn has_landed(observation: &Observation, inspector: &Inspector) -> bool {
 }
 
 impl Host {
-    /// Keeps the observations of a commit that has just failed. New ids are never used again, so those are safe to record.
-    pub(super) fn doubt(&mut self, now: Time, listener: &mut impl Listener) {
-        for output in &self.outputs {
-            match output {
-                Output::Observation(
-                    issued @ (Observation::Issued { .. } | Observation::Renumbered(_) | Observation::Loosened { .. }),
-                ) => {
-                    self.record.observe(&self.setup.fleet_record, now, issued);
-                    listener.output(now, output, &mut self.record);
+    /// Keeps the observations of the commits that a dying peer has not seen end. New ids are never used again, so those
+    /// are safe to record.
+    pub(super) fn doubt(&mut self) {
+        for observation in self.peer.iter().flat_map(|peer| peer.gate.held_observations()) {
+            match observation {
+                Observation::Issued { .. } | Observation::Renumbered(_) | Observation::Loosened { .. } => {
+                    self.record.observe(&self.setup.fleet_record, self.polled_at, observation);
+                    self.last_words.push(Output::Observation(observation.clone()));
                 }
-                Output::Observation(observation) => self.doubts.push((now, observation.clone())),
-                _ => {}
+                _ => self.doubts.push((self.polled_at, observation.clone())),
             }
         }
     }

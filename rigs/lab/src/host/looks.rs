@@ -1,6 +1,6 @@
 //! Looking into a peer, for the checker.
 
-use super::{FleetSetup, Host};
+use super::{FleetSetup, Host, Sighting};
 use crate::check::{Audit, Digest, LastLook, Shown};
 use crate::heap::uncharged;
 use driftline_protocol::Inspector;
@@ -92,10 +92,10 @@ impl Host {
         self.epoch = Some(epoch);
     }
 
-    /// From now on the peer answers for all that it holds.
+    /// Once all that the peer holds is on its disk, it answers for that.
     pub fn entrust_all(&mut self) {
         if let Some(have) = self.have() {
-            self.record.entrust(&have);
+            self.record_once_durable(Sighting::Entrust(have));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Asking a peer how far its edits have got, and noting what it holds, so that the checker can compare the two.
 
-use super::Host;
+use super::{Host, Sighting};
 use crate::check::{Assurance, Record};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Reach;
@@ -61,7 +61,14 @@ fn have_reached(ids: Span, reach: Reach, inspector: &Inspector) -> impl Iterator
 }
 
 impl Host {
-    /// Records what is on its disk now. What is new there arrived no earlier than `since`.
+    /// Records what it holds now, once that is on its disk.
+    pub fn note_durable_arrivals(&mut self, now: Time) {
+        if let Some(have) = self.have() {
+            self.record_once_durable(Sighting::Holds(now, have));
+        }
+    }
+
+    /// For a checker that looks seldom: records what it holds now. What is new there arrived no earlier than `since`.
     pub fn note_arrivals(&mut self, since: Time) {
         if let Some(have) = self.have() {
             self.record.holds(since, &have);

@@ -8,7 +8,7 @@ use driftline::Client;
 use driftline::local::Process;
 use driftline_node::Folder;
 use driftline_node::observation_log::Reader;
-use driftline_powercut::Watch;
+use driftline_powercut::{Watch, slow_syncs};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::PathBuf;
@@ -77,11 +77,18 @@ impl<'a> Machine<'a> {
         }
         let observation_log = Reader::create(&observation_file)?;
         let log = setup.places.logs.join(format!("{}.log", setup.name(self.peer)));
+        let (library, mut slowed) = (self.beside("so"), Ok(()));
         let mut process =
             Process::start(&setup.program, &setup.folder(self.peer), setup.scenario.clock_scale, &log, |command| {
                 command.arg("--adjustable-clock").arg("--witness").arg(&observation_file);
+                let times = setup
+                    .scenario
+                    .sync
+                    .map(|(least, most)| [least, most].map(|it| it.div_f64(setup.scenario.clock_scale)));
+                slowed = times.map_or(Ok(()), |times| slow_syncs(command, &library, times.into()));
                 self.watch.iter().for_each(|watch| watch.prepare(command));
             })?;
+        slowed?;
         let client = process.ready().await?;
         self.running = Some(Running { process, client, observation_log });
         let was_paused = std::mem::take(&mut self.is_paused);

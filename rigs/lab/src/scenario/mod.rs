@@ -29,6 +29,9 @@ pub struct Scenario {
     #[serde(deserialize_with = "clock::one")]
     pub settle: Duration,
     pub clock_scale: f64,
+    /// The least and the most that a sync takes, in place of the disk's own time.
+    #[serde(deserialize_with = "clock::pair")]
+    pub sync: Option<(Duration, Duration)>,
     pub sites: Vec<Group>,
     pub documents: Documents,
     pub load: Traffic,
@@ -43,6 +46,7 @@ impl Default for Scenario {
             duration: Duration::from_secs(60),
             settle: Duration::from_secs(120),
             clock_scale: 1.0,
+            sync: None,
             sites: Vec::new(),
             documents: Documents::default(),
             load: Traffic::default(),
@@ -255,6 +259,7 @@ impl Scenario {
         let amount = |value: f64| value.is_finite() && value >= 0.0;
         let Scenario { documents, load, .. } = self;
         ensure!(self.clock_scale > 0.0, "`clock_scale` must be above zero");
+        ensure!(self.sync.is_none_or(|(least, most)| least <= most), "`sync` is the least time, and then the most");
         ensure!(!self.sites.is_empty(), "add at least one [[sites]] table");
         for group in &self.sites {
             let name = &group.name;

@@ -31,6 +31,14 @@ impl Probes {
         }
     }
 
+    /// For one that was taken last, and that a crash has taken from the peer again.
+    pub fn put_back(&mut self, doc: &Arc<str>, probe: Probe) {
+        let stream = probe.ids.start.stream;
+        self.add(doc, probe);
+        let queues = self.0.get_mut(doc).into_iter().flatten();
+        queues.filter(|queue| queue[0].ids.start.stream == stream).for_each(|queue| queue.rotate_right(1));
+    }
+
     pub fn documents(&self) -> impl Iterator<Item = &Arc<str>> {
         self.0.keys()
     }

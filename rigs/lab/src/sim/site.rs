@@ -59,6 +59,7 @@ impl<'w> Site<'w> {
         let layout = &world.timeline.layout;
         let boot = |&peer: &usize| {
             let (mut host, mut user) = (Host::new(&world.setup, peer), User::new(world, peer));
+            world.scenario.sync.into_iter().for_each(|(least, most)| host.set_sync_time(least, most));
             if layout.peers[peer].joins.is_none() {
                 host.start(START);
                 user.reopen(START, START, &mut host);
@@ -144,7 +145,10 @@ impl<'w> Site<'w> {
     /// Takes the last sample, and a last look at each peer.
     pub fn finish(&mut self) -> Vec<Option<LastLook>> {
         let (now, islands) = (self.world.timeline.ends, self.world.paths.islands(self.world.timeline.ends));
-        self.machines.iter_mut().for_each(|machine| machine.user.look_again());
+        for machine in &mut self.machines {
+            machine.user.look_again();
+            machine.host.finish_syncs_in_next_poll();
+        }
         self.sample(now);
         self.weigh(now);
         let look = |Machine { host, unseen_since, .. }: &mut Machine| {
@@ -163,6 +167,11 @@ impl<'w> Site<'w> {
     fn awake(&mut self, now: Time, peer: usize) -> Option<usize> {
         let place = self.place_of(peer).filter(|_| self.conditions.is_running(peer))?;
         self.poll(now, place);
+        if self.machines[place].host.awaits_a_promise() {
+            // Or the checker would see in the peer what its observations have yet to tell of.
+            self.machines[place].host.finish_syncs_in_next_poll();
+            self.poll(now, place);
+        }
         Some(place)
     }
 
@@ -275,6 +284,7 @@ impl<'w> Site<'w> {
             Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, network| {
                 user.poll(now, host, network);
                 user.end_runs(now, host);
+                host.finish_syncs_in_next_poll();
                 user.poll(now, host, network);
                 *frozen = Some(Vec::new());
             }),
@@ -286,6 +296,7 @@ impl<'w> Site<'w> {
                 }
             }),
             Action::Backup { peer, number } => {
+                self.at(peer, |machine, _| machine.host.finish_syncs_in_next_poll());
                 let awake = self.awake(now, peer).is_some();
                 self.at(peer, |Machine { host, backups, .. }, _| {
                     awake.then(|| host.entrust_all());

@@ -11,10 +11,12 @@ use crate::heap::uncharged;
 use crate::host::{Host, Listener};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Run, Typist};
 use driftline_protocol::api::{Observation, Output, Rejection, Reply, Request, RequestId, State};
+use driftline_protocol::store::Mark;
 use driftline_protocol::time::Time;
+use driftline_text::Splice;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,17 @@ struct Session {
     /// For a sample of runs: the text as its client has been told it is.
     mirror: Option<Mirror>,
     last_edit_id: String,
+    /// How many of the changes that wait for the disk it has followed already. Its edits name no base, so it must.
+    followed_ahead: usize,
+}
+
+impl Session {
+    fn follow(&mut self, splices: &[Splice], edit_id: Option<&String>) {
+        for splice in splices.iter().filter(|_| edit_id != Some(&self.last_edit_id)) {
+            self.typist.iter_mut().for_each(|typist| typist.follow(splice));
+            self.mirror.iter_mut().for_each(|mirror| mirror.apply(splice));
+        }
+    }
 }
 
 enum Awaited {
@@ -48,6 +61,8 @@ pub struct User<'w> {
     pub probes: Probes,
     /// Documents with probes that have grown in this poll.
     grown: Vec<Arc<str>>,
+    /// Those that the peer has, and shows once its disk has got so far.
+    unsynced: VecDeque<(Mark, Probe)>,
     pub shown: Vec<Probe>,
     /// How many saves took how many microseconds.
     pub save_times: BTreeMap<u64, u64>,
@@ -65,6 +80,7 @@ impl<'w> User<'w> {
             awaited: Vec::new(),
             probes: Probes::default(),
             grown: Vec::new(),
+            unsynced: VecDeque::new(),
             shown: Vec::new(),
             save_times: BTreeMap::new(),
             sweeps: Vec::new(),
@@ -73,12 +89,28 @@ impl<'w> User<'w> {
 
     pub fn poll(&mut self, now: Time, host: &mut Host, network: &mut SiteNetwork) {
         host.poll(now, &mut UserListener { user: self, network, now });
-        while let Some(doc) = self.grown.pop() {
-            let shown = Some(host.released(now));
-            let mut take = |probe: Probe| self.shown.push(Probe { pair: Pair { shown, ..probe.pair }, ..probe });
-            host.inspect(|inspector| {
-                uncharged(|| self.probes.take_shown(&doc, |ids| inspector.shows(&doc, ids), &mut take))
+        for session in self.sessions.iter_mut().filter(|session| session.typist.is_some()) {
+            let held = host.held_for_clients().filter_map(|output| match output {
+                Output::Changed { doc, splices, edit_id, .. } => Some((doc, splices, edit_id)),
+                _ => None,
             });
+            let name = &self.world.names[session.run.doc];
+            for (_, splices, edit_id) in held.filter(|(doc, ..)| *doc == name).skip(session.followed_ahead) {
+                session.follow(splices, edit_id.as_ref());
+                session.followed_ahead += 1;
+            }
+        }
+        let mut found = Vec::new();
+        while let Some(doc) = self.grown.pop() {
+            host.inspect(|inspector| {
+                uncharged(|| self.probes.take_shown(&doc, |ids| inspector.shows(&doc, ids), |probe| found.push(probe)))
+            });
+        }
+        if let Some(mark) = (!found.is_empty()).then(|| host.mark_for_showing(now)).flatten() {
+            self.unsynced.extend(found.into_iter().map(|probe| (mark, probe)));
+        }
+        while let Some((_, probe)) = self.unsynced.pop_front_if(|(mark, _)| host.is_durable(*mark)) {
+            self.shown.push(Probe { pair: Pair { shown: Some(host.released(now)), ..probe.pair }, ..probe });
         }
     }
 
@@ -97,6 +129,7 @@ impl<'w> User<'w> {
 
     /// The peer's process has gone, and with it every watch and every run.
     pub fn forget(&mut self) {
+        self.unsynced.drain(..).rev().for_each(|(_, probe)| self.probes.put_back(&self.world.names[probe.doc], probe));
         self.open.clear();
         self.sessions.clear();
         self.awaited.clear();
@@ -120,7 +153,14 @@ impl<'w> User<'w> {
     pub fn begin_run(&mut self, now: Time, number: usize, run: Run, host: &mut Host) {
         let id = host.request(now, &Request::Watch { doc: self.world.names[run.doc].clone(), open: false });
         self.awaited.push((id, Awaited::Text { run: number }));
-        self.sessions.push(Session { number, run, typist: None, mirror: None, last_edit_id: String::new() });
+        self.sessions.push(Session {
+            number,
+            run,
+            typist: None,
+            mirror: None,
+            last_edit_id: String::new(),
+            followed_ahead: 0,
+        });
     }
 
     pub fn keystroke(&mut self, now: Time, run: usize, host: &mut Host, network: &mut SiteNetwork) {
@@ -200,9 +240,9 @@ impl Listener for UserListener<'_, '_, '_> {
         match output {
             Output::Changed { doc, splices, edit_id, .. } => {
                 for session in user.sessions.iter_mut().filter(|session| user.world.names[session.run.doc] == *doc) {
-                    for splice in splices.iter().filter(|_| edit_id.as_ref() != Some(&session.last_edit_id)) {
-                        session.typist.iter_mut().for_each(|typist| typist.follow(splice));
-                        session.mirror.iter_mut().for_each(|mirror| mirror.apply(splice));
+                    match session.followed_ahead.checked_sub(1) {
+                        Some(left) => session.followed_ahead = left,
+                        None => session.follow(splices, edit_id.as_ref()),
                     }
                 }
             }

@@ -1,12 +1,15 @@
 //! Each rule is needed: with it dropped, a story that otherwise keeps every promise breaks one.
 
-use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::fuzz;
 use driftline_lab::host::Order;
+use driftline_protocol::api::Reach;
 use driftline_protocol::ledger::Policy;
+use driftline_protocol::store::Room;
 use driftline_rules::Rule;
 use rayon::prelude::*;
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 /// The most seeds to try for a failure. The search stops at the first.
 const SEEDS: u64 = 20_000;
@@ -54,6 +57,107 @@ fn voter_confirms() {
 #[test]
 fn sync_first() {
     the_fuzzer_needs(Rule::SyncFirst);
+}
+
+/// Far longer than a packet takes.
+const SLOW_SYNC: Duration = Duration::from_secs(20);
+
+/// What the peer's `log` says if its power goes now, and nobody is in reach when that is back.
+fn text_after_a_power_cut(fleet: &mut Fleet, peer: usize) -> String {
+    fleet.crash(peer, Crash::PowerLoss);
+    fleet.isolate(&[peer]);
+    fleet.start(peer);
+    fleet.text(peer)
+}
+
+#[test]
+fn a_relay_passes_an_edit_on_before_its_sync() {
+    let (mut fleet, [base, gateway, laptop]) = Fleet::with_text([0, 1, 1], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    [gateway, laptop].into_iter().for_each(|peer| fleet.set_sync_time(peer, SLOW_SYNC));
+    let ids = fleet.append_as(base, "id", " 40").unwrap();
+    fleet.run_for(Duration::from_secs(2));
+    for peer in [gateway, laptop] {
+        assert_eq!(fleet.inspect(peer, |it| it.have().covers(ids)), Some(true));
+        assert_eq!(text_after_a_power_cut(&mut fleet, peer), "wind");
+    }
+    fleet.heal();
+    fleet.settle();
+    assert_eq!([gateway, laptop].map(|peer| fleet.text(peer)), ["wind 40"; 2]);
+}
+
+#[test]
+fn promise_before_packet() {
+    the_story_needs(Rule::PromiseBeforePacket, || {
+        let (mut fleet, [base, ship, _]) = hasty_fleet("wind");
+        fleet.set_sync_time(ship, SLOW_SYNC);
+        fleet.send_append(ship, " 40");
+        fleet.run_to_the_moment(|fleet| fleet.text(base) == "wind 40");
+        // Otherwise its client's retry would be a second edit.
+        assert_eq!(text_after_a_power_cut(&mut fleet, ship), "wind 40");
+    });
+}
+
+#[test]
+fn sync_before_showing() {
+    the_story_needs(Rule::SyncBeforeShowing, || {
+        let (mut fleet, [base, ship, _]) = hasty_fleet("wind");
+        fleet.toggle_watch(ship, Fleet::LOG, true);
+        fleet.set_sync_time(ship, SLOW_SYNC);
+        fleet.append(base, " 40");
+        fleet.run_to_the_moment(|fleet| fleet.watched_text(ship, Fleet::LOG).unwrap() == "wind 40");
+        assert_eq!(text_after_a_power_cut(&mut fleet, ship), "wind 40");
+    });
+}
+
+/// `meanwhile` follows the sending of an edit, which must be on the other disk once its author says so.
+fn an_edit_reaches_another_site(meanwhile: fn(&mut Fleet, usize, usize)) {
+    let (mut fleet, [author, other]) = Fleet::with_text([0, 1], "wind");
+    fleet.agree(author, Order::SetVoters(vec![author]));
+    fleet.settle();
+    fleet.set_sync_time(other, SLOW_SYNC);
+    let ids = fleet.append_as(author, "id", " 40").unwrap();
+    meanwhile(&mut fleet, author, other);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(author, |it| it.reach(ids)) > Some(Reach::ThisPeer));
+    assert_eq!(text_after_a_power_cut(&mut fleet, other), "wind 40");
+}
+
+#[test]
+fn sync_before_reach_by_custody() {
+    the_story_needs(Rule::SyncBeforeReach, || an_edit_reaches_another_site(|_, _, _| {}));
+}
+
+#[test]
+fn sync_before_reach_by_a_subscription() {
+    the_story_needs(Rule::SyncBeforeReach, || {
+        an_edit_reaches_another_site(|fleet, author, other| {
+            fleet.cut(other, author);
+            fleet.run_for(Duration::from_secs(1));
+            fleet.hint_reset(author, other);
+            fleet.hint_reset(other, author);
+            fleet.heal();
+        });
+    });
+}
+
+#[test]
+fn sync_before_council() {
+    the_story_needs(Rule::SyncBeforeCouncil, || {
+        let (mut fleet, peers) = Fleet::with_text([0, 1, 2], "wind");
+        fleet.settle();
+        let leader = fleet.inspect(0, |it| it.council().status().leader).flatten().unwrap().0.into();
+        let [slow, full] = [1, 2].map(|step| peers[(leader + step) % 3]);
+        // It takes the council's entries, but no edit that is in no cut. So the slow one's vote decides.
+        fleet.set_room(full, Room::Spent);
+        fleet.run_for(Duration::from_secs(10));
+        fleet.set_sync_time(slow, 3 * SLOW_SYNC);
+        let ids = fleet.append_as(leader, "id", " 40").unwrap();
+        fleet.run_to_the_moment(|fleet| {
+            fleet.inspect(leader, |it| it.ledger().unwrap().newest().cut.covers(ids)) == Some(true)
+        });
+        assert_eq!(text_after_a_power_cut(&mut fleet, slow), "wind 40");
+    });
 }
 
 #[test]

@@ -239,7 +239,7 @@ fn a_clock_that_shows_the_revert_only_after_an_edit_keeps_both_texts() {
     let mut peer = site.peers.remove(VM);
     let config = peer.config.clone();
     peer.guard_ids(site.clock_of(VM), 1, Some(RevertSign::Jump));
-    peer.close().unwrap();
+    peer.close(&mut Vec::new()).unwrap();
     let disk = Box::new(site.disks[VM].clone());
     site.peers.push(Peer::open(config, disk, 77, site.clock_of(VM), Wall::default()).unwrap());
     assert!(is_either(&site.agreed("log"), "ice Day 2.", [" OPEN", " SHUT"]));

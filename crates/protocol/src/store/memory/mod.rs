@@ -4,7 +4,7 @@ mod damage;
 
 pub use damage::{Harm, Region};
 
-use super::disk::{Blob, Disk, DiskError, LogContents};
+use super::disk::{Blob, Disk, DiskError, LogContents, LogProgress};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -27,6 +27,10 @@ struct DiskState {
     /// What the blobs were before a write that is not durable yet, and for how many more syncs of a log that will be so.
     undo: (Vec<(u64, Option<Blob>)>, u32),
     syncs: u64,
+    /// See [`MemoryDisk::delay_syncs`].
+    delays_syncs: bool,
+    /// For each sync that was begun and has not ended, how long the log was.
+    unfinished: Vec<usize>,
     writes_until_crash: Option<u64>,
     /// How many more writes fit.
     writes_until_full: Option<u64>,
@@ -71,7 +75,16 @@ impl DiskState {
         self.replace(undo);
     }
 
+    fn note_synced(&mut self, len: usize) {
+        self.log().synced = len;
+        match self.undo.1.checked_sub(1) {
+            Some(left) => self.undo.1 = left,
+            None => self.undo = Default::default(),
+        }
+    }
+
     fn lose_power(&mut self) {
+        self.unfinished.clear();
         for log in &mut self.logs {
             log.bytes.truncate(log.synced);
         }
@@ -94,7 +107,8 @@ impl MemoryDisk {
 
     /// A copy that has the unsynced writes too, as a start after a kill finds them.
     pub fn fork_as_it_is(&self) -> MemoryDisk {
-        let copy = DiskState { writes_until_crash: None, writes_until_full: None, ..self.state().clone() };
+        let mut copy = DiskState { writes_until_crash: None, writes_until_full: None, ..self.state().clone() };
+        (copy.delays_syncs, copy.unfinished) = (false, Vec::new());
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 
@@ -106,6 +120,7 @@ impl MemoryDisk {
     /// The unsynced writes to the blobs survive or not, and so do those to the log.
     pub fn tear(&self, rng: &mut impl Rng) {
         let state = &mut *self.state();
+        state.unfinished.clear();
         if !state.undo.0.is_empty() && rng.random() {
             state.lose_blobs();
         }
@@ -135,7 +150,26 @@ impl MemoryDisk {
         }
     }
 
-    /// How many times it has been synced, for charging time.
+    /// While this is so, a sync that nobody waits for ends only by [`MemoryDisk::end_syncs`], or with one that is waited for.
+    pub fn delay_syncs(&self, delays: bool) {
+        self.state().delays_syncs = delays;
+    }
+
+    /// How many of those are under way.
+    pub fn unfinished_syncs(&self) -> usize {
+        self.state().unfinished.len()
+    }
+
+    /// Ends the oldest so many, as one.
+    pub fn end_syncs(&self, count: usize) {
+        let state = &mut *self.state();
+        let count = count.min(state.unfinished.len());
+        if let Some(len) = { state.unfinished.drain(..count).next_back() } {
+            state.note_synced(len);
+        }
+    }
+
+    /// How many syncs it has been waited for, for charging time.
     pub fn syncs(&self) -> u64 {
         self.state().syncs
     }
@@ -175,13 +209,25 @@ impl Disk for MemoryDisk {
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
         let mut state = self.for_writing(Space::Stays)?;
-        state.log().synced = state.log().bytes.len();
+        let len = state.log().bytes.len();
+        state.note_synced(len);
+        state.unfinished.clear();
         state.syncs += 1;
-        match state.undo.1.checked_sub(1) {
-            Some(left) => state.undo.1 = left,
-            None => state.undo = Default::default(),
-        }
         Ok(())
+    }
+
+    fn begin_log_sync(&mut self) -> Result<(), DiskError> {
+        if !self.state().delays_syncs {
+            return self.sync_log();
+        }
+        let mut state = self.for_writing(Space::Stays)?;
+        let len = state.log().bytes.len();
+        state.unfinished.push(len);
+        Ok(())
+    }
+
+    fn log_progress(&mut self) -> LogProgress {
+        LogProgress { unfinished: self.unfinished_syncs() as u64, failure: None }
     }
 
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {

@@ -17,6 +17,16 @@ pub(super) const THIN_KBIT: [u32; 3] = [2, 4, 12];
 /// For a removal, and the checkpoints that make stable what was deleted meanwhile.
 const CLEANUP_TAKES: Duration = Duration::from_secs(100);
 
+/// In one fleet of three, some disks are slow. So much happens, crashes included, while writes are not durable yet.
+pub(super) fn draw_sync_times(seed: u64, fleet: &mut Fleet) {
+    let mut rng = generator(seed, "syncs", 0);
+    if rng.random_ratio(1, 3) {
+        for peer in fleet.peers() {
+            fleet.set_sync_time(peer, Duration::from_millis(*[2, 30, 100, 400].choose(&mut rng).expect("not empty")));
+        }
+    }
+}
+
 /// In one fleet of six, some sites or all take seconds over a single packet. In one of the other eight, some or all
 /// are told no rate.
 pub(super) fn draw_site_kbit(seed: u64) -> Vec<u32> {

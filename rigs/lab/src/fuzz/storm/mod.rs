@@ -186,8 +186,10 @@ impl Storm {
         if trace {
             println!("{plan:?}");
         }
+        let mut fleet = Fleet::new(plan.clone());
+        limits::draw_sync_times(seed, &mut fleet);
         Storm {
-            fleet: Fleet::new(plan.clone()),
+            fleet,
             invited: plan.founders,
             rng,
             restorer: generator(seed, "restorer", 0),

@@ -1,0 +1,131 @@
+//! The thread that syncs the logs, so that the peer's own need not wait. All frames that gather during one sync share the next.
+
+use super::failure;
+use super::logs::Logs;
+use driftline_protocol::store::{DiskError, LogProgress};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, JoinHandle};
+use tokio::sync::Notify;
+
+pub struct Writer {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    /// Held throughout a sync, and taken before the queue.
+    logs: Mutex<Logs>,
+    queue: Mutex<Queue>,
+    on_synced: OnceLock<Arc<Notify>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// For this log. The store changes to the other only when all is durable.
+    log: usize,
+    frames: Vec<u8>,
+    begun: u64,
+    ended: u64,
+    /// Nothing is written after it, since later frames rest on those that were taken back.
+    failure: Option<DiskError>,
+    used_bytes: u64,
+    is_closed: bool,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Shared {
+    /// Waits for any sync that is under way, and then commits whatever is queued.
+    fn sync(&self) -> Result<(), DiskError> {
+        let (mut logs, mut queue) = (lock(&self.logs), lock(&self.queue));
+        queue.failure.clone().map_or(Ok(()), Err)?;
+        let (log, frames, begun) = (queue.log, std::mem::take(&mut queue.frames), queue.begun);
+        drop(queue);
+        logs.append(log, &frames);
+        let result = logs.commit(log).map_err(failure);
+        let mut queue = lock(&self.queue);
+        match &result {
+            Ok(()) => (queue.ended, queue.used_bytes) = (begun, logs.used_bytes()),
+            Err(error) => queue.failure = Some(error.clone()),
+        }
+        result
+    }
+
+    fn serve(&self) {
+        loop {
+            let queue = lock(&self.queue);
+            if queue.is_closed || queue.failure.is_some() {
+                return;
+            }
+            let is_idle = queue.ended == queue.begun;
+            drop(queue);
+            if is_idle {
+                thread::park();
+            } else {
+                let _which_the_progress_shows = self.sync();
+                self.on_synced.get().inspect(|notify| notify.notify_one());
+            }
+        }
+    }
+}
+
+impl Writer {
+    pub fn start(logs: Logs) -> Result<Writer, DiskError> {
+        let queue = Mutex::new(Queue { used_bytes: logs.used_bytes(), ..Queue::default() });
+        let shared = Arc::new(Shared { logs: Mutex::new(logs), queue, on_synced: OnceLock::new() });
+        let its_share = shared.clone();
+        let thread = thread::Builder::new().name("log".into()).spawn(move || its_share.serve()).map_err(failure)?;
+        Ok(Writer { shared, thread: Some(thread) })
+    }
+
+    pub fn notify_when_synced(&self, notify: Arc<Notify>) {
+        let _unless_it_has_one = self.shared.on_synced.set(notify);
+    }
+
+    /// Waits for any sync that is under way.
+    pub fn with_logs<T>(&self, work: impl FnOnce(&mut Logs) -> T) -> T {
+        let mut logs = lock(&self.shared.logs);
+        let result = work(&mut logs);
+        lock(&self.shared.queue).used_bytes = logs.used_bytes();
+        result
+    }
+
+    pub fn append(&self, log: usize, frame: &[u8]) {
+        let mut queue = lock(&self.shared.queue);
+        assert!(queue.log == log || queue.frames.is_empty(), "one log is synced before the other is used");
+        queue.log = log;
+        queue.frames.extend_from_slice(frame);
+    }
+
+    /// On the caller's thread.
+    pub fn sync(&self) -> Result<(), DiskError> {
+        self.shared.sync()
+    }
+
+    pub fn begin_sync(&self) {
+        lock(&self.shared.queue).begun += 1;
+        self.thread.iter().for_each(|thread| thread.thread().unpark());
+    }
+
+    pub fn progress(&self) -> LogProgress {
+        let queue = lock(&self.shared.queue);
+        LogProgress { unfinished: queue.begun - queue.ended, failure: queue.failure.clone() }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        lock(&self.shared.queue).used_bytes
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // The files must be free for whoever opens them next.
+        lock(&self.shared.queue).is_closed = true;
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
+            let _ = thread.join();
+        }
+    }
+}

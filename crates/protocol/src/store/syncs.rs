@@ -1,0 +1,156 @@
+//! When the open frame goes to the disk, and how far the disk has got. The peer goes on while it syncs.
+//!
+//! Every write is a **promise**, unless it only keeps what another peer has sent. A promise is synced at once, and no packet
+//! leaves until then. The rest wait a little, so that a relay makes a few syncs a second however many neighbours it has.
+
+use super::disk::{Disk, DiskError, LogProgress};
+use super::log::Wal;
+use crate::time::Time;
+use driftline_rules::Rule;
+use std::time::Duration;
+
+/// The longest that a write waits for its sync to begin.
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// The least time between two syncs that are made only to show others' edits.
+const SHOWING_PACE: Duration = Duration::from_millis(100);
+
+/// A point in a peer's writes. It is durable once all writes before it are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark(u64);
+
+/// How soon the open frame is to be synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Nobody waits for it.
+    #[default]
+    Relayed,
+    /// A client is to be told of it, and has asked for no answer.
+    Shown,
+    /// At the next poll.
+    Now,
+}
+
+/// The state of one store's frames.
+pub struct Syncs {
+    /// The end of all writes. It is beyond `begun` while the open frame has any.
+    written: Mark,
+    /// The last frame that was given to the disk.
+    begun: Mark,
+    durable: Mark,
+    promised: Mark,
+    urgency: Urgency,
+    /// When the open frame goes at the latest.
+    due_by: Time,
+    may_show_at: Time,
+    /// The writes that are being made only keep what another peer has sent.
+    pub(crate) is_relaying: bool,
+}
+
+impl Syncs {
+    pub(super) fn new() -> Syncs {
+        let (written, begun, durable, promised, urgency, may_show_at, is_relaying) = Default::default();
+        Syncs { written, begun, durable, promised, urgency, due_by: Time::NEVER, may_show_at, is_relaying }
+    }
+
+    /// The end of all writes so far.
+    pub fn written(&self) -> Mark {
+        self.written
+    }
+
+    /// The end of the last promise.
+    pub fn promised(&self) -> Mark {
+        self.promised
+    }
+
+    /// How far the disk had got at the last poll.
+    pub fn durable(&self) -> Mark {
+        self.durable
+    }
+
+    /// Someone waits for the writes so far. Returns their end.
+    pub fn hurry(&mut self, urgency: Urgency) -> Mark {
+        if self.written > self.begun {
+            self.urgency = self.urgency.max(urgency);
+        }
+        self.written
+    }
+
+    /// Makes a promise of all writes so far, for a message that tells another peer what this one holds.
+    pub(crate) fn promise(&mut self) {
+        self.promised = self.hurry(Urgency::Now);
+    }
+
+    /// When the open frame is to go.
+    pub(crate) fn deadline(&self) -> Time {
+        match self.urgency {
+            Urgency::Relayed => self.due_by,
+            Urgency::Shown => self.due_by.min(self.may_show_at),
+            Urgency::Now => Time::default(),
+        }
+    }
+
+    pub(super) fn note_write(&mut self, rides_on_changes: bool) {
+        self.written = Mark(self.begun.0 + 1);
+        if !self.is_relaying && !rides_on_changes {
+            self.promise();
+        }
+    }
+
+    /// Gives the open frame to the disk if it is due, and waits for nothing.
+    pub(super) fn begin_if_due(&mut self, now: Time, wal: &mut Wal, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        if self.written > self.begun {
+            self.due_by = self.due_by.min(now + LONGEST_WAIT);
+        }
+        if self.deadline() <= now {
+            if self.urgency == Urgency::Shown {
+                self.may_show_at = now + SHOWING_PACE;
+            }
+            wal.append_frame(disk)?;
+            if Rule::SyncFirst.holds() {
+                disk.begin_log_sync()?;
+            }
+            self.note_begun();
+        }
+        self.note_progress(disk)
+    }
+
+    pub(super) fn note_progress(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        if self.durable == self.begun {
+            return Ok(());
+        }
+        let LogProgress { unfinished, failure } = disk.log_progress();
+        self.durable = Mark(self.begun.0 - unfinished);
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// Waits for the frames that the disk has been given.
+    pub(super) fn finish(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        if self.durable < self.begun {
+            disk.sync_log()?;
+            self.durable = self.begun;
+        }
+        Ok(())
+    }
+
+    /// The same, with the open frame too.
+    pub(super) fn sync_all(&mut self, wal: &mut Wal, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        if self.written == self.begun {
+            return self.finish(disk);
+        }
+        wal.append_frame(disk)?;
+        if Rule::SyncFirst.holds() {
+            disk.sync_log()?;
+        }
+        self.note_all_durable();
+        Ok(())
+    }
+
+    pub(super) fn note_all_durable(&mut self) {
+        self.note_begun();
+        self.durable = self.begun;
+    }
+
+    fn note_begun(&mut self) {
+        (self.begun, self.urgency, self.due_by) = (self.written, Urgency::default(), Time::NEVER);
+    }
+}

@@ -38,6 +38,8 @@ pub(super) struct LostCut {
     /// The checkpoints that this peer held, and that was stable, at the last turn. If either moves, all is asked anew.
     held: Index,
     stable: Index,
+    /// A new one may leave nobody else to wait for. A word from before it may be that of a member who has just gone to sea.
+    epoch: u64,
     supply: Supply,
     repeat_at: Time,
     /// When each member last said that it is starved.
@@ -65,6 +67,9 @@ impl LostCut {
         let stable = turn.ledger.stable().index;
         if (self.held, self.stable) != (held, stable) {
             *self = LostCut { held, stable, ..LostCut::default() };
+        }
+        if std::mem::replace(&mut self.epoch, turn.ledger.epoch()) != self.epoch {
+            self.starved.clear();
         }
         let since = match self.supply {
             Supply::Flowing => turn.now,

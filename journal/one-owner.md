@@ -73,3 +73,15 @@ and one more draw of a random number would change it.
 `--first 77120000 --seeds 600` gave the same table, but for the label that now says "renumbered". For the owner and the events alone, the whole `--trace` of
 seeds 5000 to 5003, 19,194 lines, was the same too. That was on the code as it stood before the last fixes to seals and names. Stored bytes were not compared
 directly: no stored type has changed its shape, and the kept folders open.
+
+## A newcomer's reading
+
+A reader who had seen no code was given only ARCHITECTURE.md, wrote down where three new things would go, and then looked.
+
+| New thing | Was every named place right? | What it would have missed |
+|---|---|---|
+| A kind of copy | Yes | It took "all but the last step are in `documents`" at its word. But 22 files of the product outside `documents` read the previews or name their slot, and the compiler leads to none. Writes have one owner, and reads have not. It also missed damage, and `doctor`. |
+| A kind of report | Yes | The command line's words, the three judges, and that a `Lost` is recorded in `reports/losses.rs`. |
+| A request | Yes | The socket's own enum, and the list in `supervisor.rs` of the requests that a full disk refuses. That list is a `matches!`, so a forgotten request compiles. |
+
+ARCHITECTURE.md now has those steps. It also gave counts of stories and promises that were out of date.

@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](../docs/promises.md) describes: 7,668 runs and 75,482,449 saved edits, of which 160 runs failed.
+All on real processes, as [promises.md](../docs/promises.md) describes: 7,680 runs and 75,583,243 saved edits, of which 160 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -79,6 +79,7 @@ The runs of batch 61 are not among those: we deleted their folders by mistake wh
 | 70 | `14b8a757` | 715610253–715610270 | 18 | 153,748 | 1 |
 | 71 | `14b8a757` | 715610235, 715610237, 715610238 | 3 | 24,685 | 0 |
 | 72 | `d922c34d` | 597548271–597548310 | 40 | 514,880 | 1 |
+| 73 | `adb94106` | 800272725–800272736 | 12 | 100,794 | 0 |
 
 In batch 18, and from 21 on, the check has searches and more stories, so a seed draws other faults than before. Seed 4229
 failed in batch 23, and was run once more to see its bug again, and once after the fix. Seeds in the 5000s were picked for
@@ -600,3 +601,5 @@ As `seed:saved edits`, with ✗ if it failed.
 **71.** 715610235:8745 715610237:10217 715610238:5723
 
 **72.** 597548271:10793 597548272:11823 597548273:8157 597548274:7526 597548275:16761 597548276:12711 597548277:13067 597548278:9130 597548279:16197 597548280:15660 597548281:9774 597548282:9921 597548283:21728 597548284:14259 597548285:12861 597548286:10900 597548287:16464 597548288:11348 597548289:12820 597548290:17748 597548291:15538 597548292:16076 597548293:13606 597548294:10606 597548295:21576 597548296:9717 597548297:19611 597548298:6679 597548299:11929 597548300:7597 597548301:10899✗ 597548302:6859 597548303:13492 597548304:10486 597548305:11944 597548306:6660 597548307:24766 597548308:11872 597548309:13120 597548310:12199
+
+**73.** 800272725:5685 800272726:6454 800272727:8304 800272728:7555 800272729:6297 800272730:6782 800272731:9638 800272732:11807 800272733:8752 800272734:6038 800272735:11039 800272736:12443

@@ -1110,3 +1110,19 @@ Development builds and fresh seeds, with the folders in memory, under a load of 
 
 Two runs by the author of the reports, at f599a43b, failed too. In `newcomer` 7, two peers that had come to rest each said for a moment that one document was still to come from the other, which breaks W1, F1 and M10.
 Their texts were equal. That [was seen once before](runs-of-the-stories-for-crews.md), and is not traced. `steady_churn` 17 broke C4, [as known](bugs/cleaned-document-takes-over-three-times.md).
+
+## After the change to one owner
+
+By a reader who had written none of the product. A development build of adb94106, with the folders in memory, four jobs, and a load of 45 to 95 on 32 cores. No run was repeated.
+The list still has each of the brief's five promises (S1 and S2, T1, C1 and M1, R2, C2 and C3), and no line needed rewording.
+
+From seed 800272725, each story once: 54,915 saved edits, and **35 of 39 stories held**. Every story reached its state. The same three promises were broken as before, each in a known way.
+
+| Story and seed | Broken | Cause |
+|---|---|---|
+| `backups_of_three_days` 800272736 | F2 | (1) above |
+| `lost_cut` 800272732 | F2 | (8): the judge found all that was lacking to have been only on the lost disks. |
+| `steady_churn` 800272763 | C4 | (7): 15,721 bytes for 2,019 of text |
+| `no_council` 800272751 | T4 | (9): three edits beside a dead one were reported as `moved`. |
+
+`newcomer` held. Its earlier failure now has [a likely cause](bugs/new-link-is-said-to-owe-a-document.md).

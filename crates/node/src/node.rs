@@ -103,8 +103,8 @@ impl Node {
         Ok(Watch(inbox))
     }
 
-    /// A ticket with which one more peer can [join](Folder::join) before `expires` has passed. Only an operator may ask,
-    /// and the answer waits for the fleet's council, however long that takes.
+    /// A ticket with which one more peer can [join](Folder::join) before `expires` has passed. Only an operator may ask.
+    /// The answer waits for the fleet's council, unless that is out of reach.
     pub async fn invite(&self, expires: Duration) -> Result<Ticket, Problem> {
         let invitation = Invitation(random());
         let asked = self.engine.inspect(|node| Ok(node.clock.wall())).await?;

@@ -2,7 +2,7 @@
 
 use crate::folder::{Contact, Contacts, Folder, Settings};
 use data_encoding::BASE32_DNSSEC;
-use driftline_protocol::identity::{Invitation, misspelt_site};
+use driftline_protocol::identity::{Invitation, PeerId, misspelt_site};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -22,6 +22,9 @@ pub struct Ticket {
     pub contacts: Vec<Contact>,
     /// Some of the fleet's sites, so that `join` can catch a misspelling at once. The council catches the rest.
     pub sites: Vec<String>,
+    /// Who can vouch for it, if it was made with no council in reach. It follows the rest, and only if there is one.
+    #[serde(skip)]
+    pub inviter: Option<PeerId>,
 }
 
 impl Ticket {
@@ -46,10 +49,11 @@ impl Folder {
 
 /// What a peer knows that has only this ticket.
 impl From<Ticket> for Contacts {
-    fn from(Ticket { fleet, invitation, issued, contacts, .. }: Ticket) -> Contacts {
+    fn from(Ticket { fleet, invitation, issued, contacts, inviter, .. }: Ticket) -> Contacts {
         Contacts {
             fleet: Some(fleet),
             invitation: Some(invitation),
+            inviter,
             as_of: issued,
             peers: contacts,
             ..Contacts::default()
@@ -60,6 +64,7 @@ impl From<Ticket> for Contacts {
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = postcard::to_allocvec(self).map_err(|_| fmt::Error)?;
+        bytes.extend(self.inviter.iter().flat_map(|inviter| inviter.0.to_le_bytes()));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write!(f, "{PREFIX}{FORMAT}{}", BASE32_DNSSEC.encode(&bytes))
     }
@@ -76,7 +81,11 @@ impl FromStr for Ticket {
         let bytes = BASE32_DNSSEC.decode(text.as_bytes()).unwrap_or_default();
         let whole = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
         whole
-            .and_then(|(body, _)| postcard::from_bytes(body).ok())
+            .and_then(|(body, _)| postcard::take_from_bytes(body).ok())
+            .map(|(ticket, rest)| Ticket {
+                inviter: rest.try_into().ok().map(u16::from_le_bytes).map(PeerId),
+                ..ticket
+            })
             .ok_or("this ticket is cut short or mistyped; copy it again")
     }
 }
@@ -100,7 +109,10 @@ mod tests {
             issued: 300,
             contacts: vec![contact],
             sites: vec!["hut".into()],
+            inviter: None,
         };
+        let vouched = Ticket { inviter: Some(PeerId(300)), ..ticket.clone() };
+        assert_eq!(vouched.to_string().parse(), Ok(vouched));
         let text = ticket.to_string();
         assert_eq!(format!("{}\n  {}\n", &text[..60], &text[60..]).parse(), Ok(ticket));
         for at in 0..text.len() {

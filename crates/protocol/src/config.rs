@@ -1,7 +1,7 @@
 //! What a peer is told at each start. Unlike its disk, this is assumed to survive.
 
 use crate::change::Index;
-use crate::identity::{Invitation, Key, Profile, Secret};
+use crate::identity::{Invitation, Key, PeerId, Profile, Secret};
 use std::time::Duration;
 
 /// What a driver tells its peer at each start.
@@ -19,6 +19,8 @@ pub struct Config {
     pub invitation: Option<Invitation>,
     /// A member that has read the ledger this far has heard of the invitation.
     pub invited_at: Index,
+    /// Who can vouch for the invitation, if it was made with no council in reach.
+    pub inviter: Option<PeerId>,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
     pub storage_id: u64,
     /// How many times as fast as real time the driver's clock runs, rounded up. It is more than one only in tests.
@@ -157,6 +159,7 @@ impl Config {
             contacts: Vec::new(),
             invitation: None,
             invited_at: Index(0),
+            inviter: None,
             storage_id: 0,
             clock_scale: 1,
             memory_budget_bytes,

@@ -72,7 +72,14 @@ fn with_folder<T>(work: impl FnOnce(&Folder) -> T) -> T {
 
 fn seeds() -> Vec<Vec<u8>> {
     let contacts = vec![Contact::from(&profile(1))];
-    let ticket = Ticket { fleet: 9, invitation: Invitation([7; 16]), issued: 300, contacts, sites: vec!["hut".into()] };
+    let ticket = Ticket {
+        fleet: 9,
+        invitation: Invitation([7; 16]),
+        issued: 300,
+        contacts,
+        sites: vec!["hut".into()],
+        inviter: None,
+    };
     let live_requests = [
         r#"{"type":"watch","doc":"log","open":true,"expects":["00000000000000ff:3:1"]}"#,
         r#"{"type":"edit","id":"a","base":"00000000000000ff","patches":[[0,1,"é"]]}"#,

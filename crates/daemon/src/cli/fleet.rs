@@ -107,6 +107,12 @@ pub async fn invite(peer: &Client, Invite { uses, expires, operator, wait }: Inv
     let Invited { ticket, expires } = peer.post(&wait.path("invite"), &invite).await?;
     let uses = count(uses, if operator { "operator" } else { "peer" });
     eprintln!("This admits {uses} until {}, with `driftline join TICKET`. Keep it secret.", date(expires));
+    if ticket.parse().is_ok_and(|ticket: driftline_node::Ticket| ticket.inviter.is_some()) {
+        eprintln!(
+            "The council is out of reach. While this peer keeps running and is in contact, a newcomer can read at once.\n\
+             It can write once this peer has reached the council."
+        );
+    }
     say(ticket)
 }
 

@@ -59,6 +59,28 @@ async fn a_ship_joins_with_one_ticket_and_only_dials_out() {
 }
 
 #[tokio::test]
+async fn a_newcomer_reads_while_the_voters_are_off_and_its_ticket_serves_nobody_else() {
+    let [ada, mut bo] = fleet(["ada", "bo"], "wind").await;
+    ada.says("voters bo");
+    bo.stop();
+    let ticket = ada.says("invite");
+    let cy = join("cy", &ticket, "").await;
+    cy.shows("wind").await;
+    ada.append("1", " 40 kn").await.unwrap();
+    cy.shows("wind 40 kn").await;
+    assert_eq!(code(cy.append("2", "!").await), Code::Joining);
+
+    let second = join("di", &ticket, "").await;
+    second.refuses("status --wait", "used up");
+    assert_eq!(code(second.read("log").await), Code::Joining);
+
+    bo.start().await;
+    cy.reaches("it is admitted", |status| status.state == State::Member).await;
+    cy.append("2", "!").await.unwrap();
+    bo.shows("wind 40 kn!").await;
+}
+
+#[tokio::test]
 async fn tickets_run_out_and_expire_and_only_operators_change_the_roster() {
     let [ada] = fleet(["ada"], "secret").await;
     let (once, brief) = (ada.says("invite"), ada.says("invite --expires 0s"));

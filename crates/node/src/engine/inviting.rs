@@ -14,7 +14,7 @@ const SPARE_CONTACTS: usize = 2;
 const SITE_NAME_BYTES: usize = 200;
 
 impl NodeView<'_> {
-    /// It is only good if the council has agreed to `invitation` by now.
+    /// It is only good if the motion for `invitation` has been answered by now.
     pub fn ticket(&self, invitation: Invitation) -> Result<Ticket, Problem> {
         let ledger = self.ledger()?;
         let mut others: Vec<_> = ledger.roster().members().collect();
@@ -40,6 +40,7 @@ impl NodeView<'_> {
             issued: ledger.index().0,
             contacts,
             sites: self.sites(ledger.roster()),
+            inviter: self.peer.me().filter(|_| self.peer.keeps_ticket(invitation.into())),
         })
     }
 

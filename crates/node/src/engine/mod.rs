@@ -181,6 +181,7 @@ impl Engine {
             guesses_address,
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
+            inviter: directory.contacts.inviter,
             invited_at: Index(directory.contacts.as_of),
             clock_scale: clock_scale.ceil() as u32,
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,

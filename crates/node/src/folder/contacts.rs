@@ -1,6 +1,6 @@
 //! Whom a peer asks, and believes, while it has no ledger. They come from its ticket, and later from the roster.
 
-use driftline_protocol::identity::{Invitation, Key, Profile};
+use driftline_protocol::identity::{Invitation, Key, PeerId, Profile};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,6 +14,9 @@ pub struct Contacts {
     pub fleet: Option<u64>,
     /// Kept until this peer is a member.
     pub invitation: Option<Invitation>,
+    /// Who can vouch for that, if it was made with no council in reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inviter: Option<PeerId>,
     /// Where in the ledger the roster or the ticket said this. A restored disk has an older one, which must not replace it.
     pub as_of: u64,
     /// The best to ask first.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
 const MAX_UNACKNOWLEDGED_PACKETS: u64 = 32_768;
-/// The same for a key that is not known, of which there can be dozens.
+/// The same for a key that is neither known nor invited, of which there can be dozens.
 const MAX_UNACKNOWLEDGED_BY_STRANGER: u64 = 512;
 /// QUIC is asked what has been acknowledged after every so many packets.
 const PACKETS_PER_COUNT: u64 = 32;
@@ -155,7 +155,7 @@ impl Connection {
         let overdue = !self.is_settled() && now - self.started >= patience.handshake;
         let kept = self.transmitted.saturating_sub(self.acknowledged);
         let unheard = kept > MAX_UNACKNOWLEDGED_PACKETS
-            || (kept > MAX_UNACKNOWLEDGED_BY_STRANGER && !self.key.as_ref().is_some_and(is_known));
+            || (kept > MAX_UNACKNOWLEDGED_BY_STRANGER && !self.is_invited && !self.key.as_ref().is_some_and(is_known));
         overdue || unheard || now - self.heard > patience.silence
     }
 

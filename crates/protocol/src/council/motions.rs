@@ -74,6 +74,8 @@ struct SentBatch {
 pub(super) struct Motions {
     pending: Vec<PendingMotion>,
     sent: Option<SentBatch>,
+    /// When a batch last went to any leader.
+    last_sent: Option<Time>,
     /// The ledger's index at the last turn.
     read: Index,
     pub quorum_probe: QuorumProbe,
@@ -94,6 +96,19 @@ impl Motions {
             self.quorum_probe.begin_again();
         }
         self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
+    }
+
+    pub fn is_unsent(&self, id: MotionId) -> bool {
+        self.pending.iter().any(|pending| pending.id == id && self.last_sent < Some(pending.submitted))
+    }
+
+    /// Whether it is a join whose ticket will be decided just before it.
+    pub fn follows_its_ticket(&self, motion: &Motion) -> bool {
+        let Motion::Join { profile, proof } = motion else { return false };
+        self.pending
+            .iter()
+            .filter_map(|it| it.motion.invitation())
+            .any(|(ticket, ..)| proof.shows(ticket, &profile.key))
     }
 
     pub fn retract(&mut self, id: MotionId) {
@@ -170,6 +185,7 @@ impl Motions {
             let backoff = if is_claiming { turn.time_to_cross(bytes) * (1 << repeats) } else { Duration::ZERO };
             repeat_at = repeat_at + REPEAT_PER_BYTE * bytes as u32 + backoff;
             turn.send(leader, Message::MotionBatch(batch));
+            self.last_sent = Some(turn.now);
         }
         self.sent = Some(SentBatch { to, read, repeat_at, repeats });
         turn.wake(repeat_at);

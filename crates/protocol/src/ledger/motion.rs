@@ -96,6 +96,21 @@ pub enum Motion {
 }
 
 impl Motion {
+    /// If it is an invitation: the ticket, its uses, and how long it lasts.
+    pub(crate) fn invitation(&self) -> Option<(TicketId, u32, Duration)> {
+        let &Motion::Invite { ticket, uses, expires, .. } = self else { return None };
+        Some((ticket, uses, expires))
+    }
+
+    /// The same invitation as if it were made `now`, with what is left of its time.
+    pub(crate) fn ending_by(mut self, end: Wall, now: Wall) -> Motion {
+        if let Motion::Invite { asked, expires, .. } = &mut self {
+            (*asked, *expires) =
+                (now, Duration::from_secs(end.unix_seconds.saturating_sub(now.unix_seconds)).min(*expires));
+        }
+        self
+    }
+
     pub(crate) fn expels(&self) -> &[PeerId] {
         match self {
             Motion::Remove { peers, .. } | Motion::Retire { peers, .. } | Motion::Revoke { peers, .. } => peers,

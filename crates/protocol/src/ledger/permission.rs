@@ -27,14 +27,8 @@ impl Ledger {
             Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
             Motion::Join { profile, proof } => match self.roster.by_key(&profile.key) {
                 Some(known) => require(!known.standing.is_final(), Denial::Revoked),
-                None => {
-                    require(self.has_ticket(&profile.key, *proof), Denial::BadTicket)?;
-                    require(self.roster.len() < PeerId::LIMIT, Denial::Invalid)?;
-                    let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
-                    let sites = peers.map(|peer| peer.profile.site.as_str());
-                    require(misspelt_site(&profile.site, sites).is_none(), Denial::SiteMisspelt)?;
-                    check_profile(&self.roster, profile)
-                }
+                None => require(self.has_ticket(&profile.key, *proof), Denial::BadTicket)
+                    .and_then(|()| check_newcomer(&self.roster, profile)),
             },
             Motion::Return { .. } => {
                 let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
@@ -82,6 +76,15 @@ impl Ledger {
             matches!(motion, Motion::Restore { .. }) && self.check(batch.from, *on_behalf_of, motion).is_ok()
         })
     }
+}
+
+/// Whether the roster has a place for it, given a good ticket.
+pub(crate) fn check_newcomer(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
+    require(roster.len() < PeerId::LIMIT, Denial::Invalid)?;
+    let peers = roster.iter().filter(|peer| !peer.standing.is_final());
+    let sites = peers.map(|peer| peer.profile.site.as_str());
+    require(misspelt_site(&profile.site, sites).is_none(), Denial::SiteMisspelt)?;
+    check_profile(roster, profile)
 }
 
 fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {

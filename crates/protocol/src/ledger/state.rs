@@ -401,6 +401,12 @@ pub(super) fn may_honour(ledger: &Ledger, order: &SignedMotion) -> bool {
     !(is_decided || is_expelled) || ledger.settings.value.tickets.iter().any(|ticket| ticket.invite == *order)
 }
 
+/// Whether the history shows that this ticket has admitted all whom it may.
+pub(crate) fn is_used_up(ledger: &Ledger, proof: TicketProof) -> bool {
+    let terms = warrants_of(&ledger.history).filter_map(|it| it.order.terms()).find(|it| it.ticket == proof.ticket);
+    terms.is_some_and(|terms| terms.are_used_up(warrants_of(&ledger.history)))
+}
+
 /// A ticket is only as good as the operator who issued it.
 fn stands_behind(ledger: &Ledger, ticket: &Ticket) -> bool {
     ledger.roster.get(ticket.invite.from).is_some_and(|by| by.operator && by.standing != Standing::Revoked)

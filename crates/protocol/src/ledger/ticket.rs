@@ -29,6 +29,11 @@ impl TicketProof {
         TicketProof { ticket: invitation.into(), signature: secret_of(invitation).sign(&handed_to(newcomer)) }
     }
 
+    /// Whether that key was given this very ticket.
+    pub(crate) fn shows(&self, ticket: TicketId, newcomer: &Key) -> bool {
+        self.ticket == ticket && self.is_for(newcomer)
+    }
+
     pub(super) fn is_for(&self, newcomer: &Key) -> bool {
         self.ticket.0.has_signed(&handed_to(newcomer), &self.signature)
     }

@@ -66,8 +66,12 @@ impl Guests {
 
     pub fn note_invitation(&mut self, topology: &Topology, key: Key, invitation: Option<TicketProof>) {
         if invitation.is_some() && self.kind_of(topology, &key, invitation) == Kind::Invited {
-            self.newcomer = Some(key);
+            self.note_newcomer(key);
         }
+    }
+
+    pub fn note_newcomer(&mut self, key: Key) {
+        self.newcomer = Some(key);
     }
 
     /// The sender of the last packet, if that showed a good ticket. A transport with few places should keep its connection.

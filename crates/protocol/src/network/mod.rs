@@ -114,6 +114,18 @@ impl Network {
         self.upkeep.recognise(now, &mut self.neighbours, key);
     }
 
+    /// The guest on this link is vouched for, so it counts as a contact until the roster changes.
+    pub(crate) fn trust_guest(&mut self, id: LinkId) {
+        let Neighbours { links, topology, .. } = &mut self.neighbours;
+        let Some(link) = links.get_mut(id).filter(|link| topology.recognise(link.key)) else { return };
+        self.upkeep.handshake.guests.note_newcomer(link.key);
+        link.access = ReadAccess::Full;
+        link.session.set_access(link.access);
+        if link.session.has_discarded() {
+            self.neighbours.end_link(id);
+        }
+    }
+
     /// Whether that key is believed though the roster lacks it.
     pub(crate) fn is_contact(&self, key: &Key) -> bool {
         self.neighbours.topology.is_contact(key)

@@ -51,6 +51,8 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
 pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Result<Reply, Rejection> {
     if peer.me().is_some_and(|me| me.standing.is_final()) {
         return Err(Rejection::Revoked);
+    } else if super::may_only_read(peer) {
+        return Err(Rejection::Joining);
     }
     advance(peer, Before::Edit);
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);

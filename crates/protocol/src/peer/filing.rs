@@ -19,6 +19,7 @@ pub(super) fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), 
     match peer.me() {
         Some(me) if me.standing.is_final() => Err(Rejection::Revoked),
         Some(me) if needs_operator && !me.operator => Err(Rejection::NotOperator),
+        _ if super::may_only_read(peer) => Err(Rejection::Joining),
         _ => Ok(()),
     }
 }

@@ -72,6 +72,12 @@ impl Inspector<'_> {
         self.0.replica.documents.me()
     }
 
+    /// Whether this peer has issued that ticket with no council in reach, and has yet to hand it to one. Whoever uses it
+    /// must name this peer as [`Config::inviter`](crate::config::Config::inviter), and can then read before it is admitted.
+    pub fn keeps_ticket(&self, ticket: crate::ledger::TicketId) -> bool {
+        self.0.own_tickets.has(ticket)
+    }
+
     /// A peer whose ledger has another history than this peer's, so that nothing can pass between them.
     pub fn forked_from(&self) -> Option<Key> {
         self.0.forks.keys().next()

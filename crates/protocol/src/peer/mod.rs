@@ -15,7 +15,10 @@ pub(crate) mod fuzzing;
 mod gate;
 mod history;
 mod inspector;
+mod inviting;
 mod lookup;
+mod mail;
+mod own_tickets;
 mod poll;
 mod profile;
 mod readiness;
@@ -29,6 +32,7 @@ mod submissions;
 mod submit;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod waits;
 
 pub use conflicts::Conflicts;
@@ -47,7 +51,7 @@ use crate::council::Council;
 use crate::env::Env;
 use crate::identity::{Key, PeerSet};
 use crate::job::Job;
-use crate::ledger::{Denial, Member};
+use crate::ledger::{Denial, EpochKind, Member};
 use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
@@ -55,6 +59,7 @@ use crate::time::Time;
 use comparison::Comparison;
 use forks::Forks;
 use gate::Commit;
+use own_tickets::OwnTickets;
 use profile::OwnProfile;
 use readiness::{Readiness, Situation};
 use replica::Replica;
@@ -74,6 +79,7 @@ pub struct Peer {
     links: Replication,
     submissions: Submissions,
     own_profile: OwnProfile,
+    own_tickets: OwnTickets,
 
     /// The roster and the claim that the links last heard of.
     roster_index: Index,
@@ -138,7 +144,8 @@ impl Peer {
             self.me().filter(|me| !me.standing.is_final()).map_or(Time::NEVER, |_| self.replica.seals.deadline());
         let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
         let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
-        others.into_iter().chain(store).fold(self.links_deadline, Time::min)
+        let tickets = self.submissions.asking.deadline.into_iter().chain([self.own_tickets.deadline()]);
+        others.into_iter().chain(store).chain(tickets).fold(self.links_deadline, Time::min)
     }
 
     /// For a driver that watches how full the volume is, or how far the syncs have got.
@@ -199,7 +206,7 @@ impl Peer {
     }
 
     fn is_joining(&self) -> bool {
-        self.replica.documents.progress.held().index == Index(0) || self.replica.documents.me().is_none()
+        self.replica.documents.progress.held().index == Index(0) || may_only_read(self)
     }
 
     fn is_fresh(&self, doc: DocId) -> bool {
@@ -222,4 +229,14 @@ impl Peer {
             && members.next().is_none()
             && self.council.status().confirmed
     }
+}
+
+/// A newcomer that was [vouched for](vouching) has no number to write under until it is admitted. Cleanup may have passed
+/// it by meanwhile, and then all that it wrote before it had caught up would have to be issued again.
+fn may_only_read(peer: &Peer) -> bool {
+    let Some((ledger, me)) = peer.council.ledger().zip(peer.me()) else { return true };
+    let held = peer.replica.documents.progress.held().index;
+    (Index(1)..ledger.stable().index.min(me.admitted)).contains(&held)
+        && ledger.row(me.id) == Index(0)
+        && ledger.epoch_of(me.id).is_some_and(|epoch| epoch.event == EpochKind::Joined)
 }

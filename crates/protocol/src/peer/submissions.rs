@@ -4,7 +4,7 @@ use crate::api::RequestId;
 use crate::change::Index;
 use crate::council::{Council, MotionId};
 use crate::identity::{Key, PeerId};
-use crate::ledger::Motion;
+use crate::ledger::{Ledger, Motion, TicketId, TicketProof, is_used_up};
 use crate::network::LinkId;
 use crate::time::Time;
 use crate::wait::Work;
@@ -18,6 +18,8 @@ pub enum Purpose {
     Guest(LinkId),
     Claim,
     Profile,
+    /// One that was issued without the council, or a newcomer that has used it.
+    Ticket(TicketId),
 }
 
 /// A guest that has asked to be let in.
@@ -26,6 +28,37 @@ pub struct Applicant {
     pub motion: Motion,
     /// Where the tickets or the roster had last changed when the council was asked.
     pub tried: Option<Index>,
+    /// For its inviter, if it has named one.
+    pub(super) question: Option<Question>,
+}
+
+/// What a host has yet to [ask](super::vouching) about one guest.
+pub(super) struct Question {
+    pub inviter: PeerId,
+    /// None while there is nothing to ask.
+    pub due: Option<Time>,
+    /// The guest has been told that its inviter is out of contact.
+    pub is_told: bool,
+}
+
+impl Question {
+    pub fn for_inviter(inviter: PeerId) -> Question {
+        Question { inviter, due: None, is_told: false }
+    }
+
+    /// Has it asked soon, for a ticket that the ledger lacks. Says whether the answer could be yes.
+    pub fn raise(&mut self, now: Time, ledger: &Ledger, proof: TicketProof) -> bool {
+        let may_invite = ledger.roster().get(self.inviter).is_some_and(|it| it.operator && !it.standing.is_final());
+        self.due = (may_invite && !is_used_up(ledger, proof)).then_some(now);
+        self.due.is_some()
+    }
+}
+
+/// When a host may ask its next question, and when it has one to ask.
+#[derive(Default)]
+pub(super) struct Asking {
+    pub asks_from: Time,
+    pub deadline: Option<Time>,
 }
 
 #[derive(Default)]
@@ -33,6 +66,7 @@ pub struct Submissions {
     pending: BTreeMap<u64, Purpose>,
     made: u64,
     pub applicants: BTreeMap<LinkId, Applicant>,
+    pub(super) asking: Asking,
 }
 
 impl Submissions {
@@ -46,6 +80,16 @@ impl Submissions {
         for (number, _) in self.pending.extract_if(.., |_, pending| *pending == purpose) {
             council.retract(MotionId(number));
         }
+    }
+
+    /// Retracts the motion if it has never left this peer, and says whether it has done so.
+    pub fn take_back(&mut self, council: &mut Council, purpose: Purpose) -> bool {
+        let mut pending = self.pending.iter();
+        let is_unsent = pending.any(|(&number, &pending)| pending == purpose && council.is_unsent(MotionId(number)));
+        if is_unsent {
+            self.retract(council, purpose);
+        }
+        is_unsent
     }
 
     /// Its link has ended.
@@ -67,7 +111,7 @@ impl Submissions {
     /// stranded edits that wait.
     pub(super) fn pending_work(&self) -> BTreeMap<Work, u64> {
         let work = |purpose: &Purpose| match purpose {
-            Purpose::Client(_) => Some(Work::Motion),
+            Purpose::Client(_) | Purpose::Ticket(_) => Some(Work::Motion),
             Purpose::Profile => Some(Work::Profile),
             // Whoever asks to join is kept as an applicant until it is in the roster.
             Purpose::Guest(link)

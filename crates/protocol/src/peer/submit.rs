@@ -1,19 +1,20 @@
 //! Putting motions to the council, and acting on its decisions: for a client, for a guest that wants to be let in, and to keep
 //! this peer's own profile current.
 
-use super::Peer;
-use super::submissions::{Applicant, Purpose};
+use super::submissions::{Applicant, Purpose, Question};
+use super::{Peer, inviting, vouching};
 use crate::api::{Output, RequestId};
-use crate::identity::{Instance, Key};
+use crate::identity::{Instance, Key, PeerId};
 use crate::ledger::{Denial, Member, Motion};
 use crate::network::LinkId;
-use crate::replication::LinkContext;
 use crate::time::Time;
 
 impl Peer {
-    /// Answered by [`Output::Decided`] once the council has agreed or refused, which takes a quorum.
+    /// Answered by [`Output::Decided`] once the council has agreed or refused, which takes a quorum. Only an invitation
+    /// is answered without one: see [`Inspector::keeps_ticket`](super::Inspector::keeps_ticket).
     pub fn submit(&mut self, now: Time, id: RequestId, motion: Motion) {
         self.env.now = now;
+        self.own_tickets.note_asked(id, &motion);
         match self.replica.documents.me() {
             Some(me) => self.submissions.submit(self.env.now, &mut self.council, Purpose::Client(id), me, motion),
             None => self.env.effects.emit(Output::Decided { id, result: Err(Denial::NotMember) }),
@@ -26,8 +27,8 @@ impl Peer {
     }
 
     /// `motion` is a join or a return.
-    pub(super) fn hear_applicant(&mut self, link: LinkId, key: Key, motion: Motion) {
-        self.sponsor(link, Applicant { key, motion, tried: None });
+    pub(super) fn hear_applicant(&mut self, link: LinkId, key: Key, motion: Motion, inviter: Option<PeerId>) {
+        self.sponsor(link, Applicant { key, motion, tried: None, question: inviter.map(Question::for_inviter) });
     }
 
     pub(super) fn review_applicants(&mut self) {
@@ -55,7 +56,9 @@ impl Peer {
                 }
                 // A stranger must not be able to fill the council's log.
                 (Motion::Join { proof, .. }, None) if !ledger.has_ticket(&applicant.key, *proof) => {
-                    self.deny(link, Denial::BadTicket);
+                    if !applicant.question.as_mut().is_some_and(|it| it.raise(self.env.now, ledger, *proof)) {
+                        deny(self, link, Denial::BadTicket);
+                    }
                 }
                 (Motion::Join { .. }, None)
                     if applicant.tried == grounds || self.submissions.is_pending(Purpose::Guest(link)) => {}
@@ -117,10 +120,11 @@ impl Peer {
                     result.into_iter().for_each(|()| self.own_profile.note_agreed());
                     self.keep_profile_current();
                 }
+                (Some(Purpose::Ticket(ticket)), _) => inviting::note_decided(self, ticket, result),
                 // The fault is this peer's, so the guest had better look for another.
                 (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.env.now, id),
                 (Some(Purpose::Guest(id)), Err(denial)) => {
-                    self.deny(id, denial);
+                    deny(self, id, denial);
                     self.review_applicants();
                 }
                 (Some(Purpose::Guest(_)), Ok(())) => self.review_applicants(),
@@ -129,9 +133,8 @@ impl Peer {
         }
         any
     }
+}
 
-    fn deny(&mut self, guest: LinkId, denial: Denial) {
-        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
-        self.links.iter_mut().filter(|link| link.id() == guest).for_each(|link| link.deny(denial, &mut cx));
-    }
+fn deny(peer: &mut Peer, guest: LinkId, denial: Denial) {
+    vouching::deny(peer, guest, denial, peer.replica.documents.progress.read());
 }

@@ -16,10 +16,9 @@ use super::presumption::Presumption;
 use super::trust::Trust;
 use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
-use crate::config::Config;
 use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Bookmark, Denial, Ledger, Standing, TicketProof};
+use crate::ledger::Bookmark;
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
@@ -65,12 +64,14 @@ pub struct Link {
     /// It is upward, or leads towards the root of this peer's crew.
     pub(super) leads_to_a_root: bool,
     pub(super) trust: Trust,
+    /// The child's inviter has vouched for it, which counts while the roster lacks it.
+    pub is_vouched: bool,
     /// While it was not believed, it sent something other than a greeting or a request to join. That was not decoded,
     /// and later messages are coded against it, so none of them can be decoded either.
     pub(super) is_out_of_step: bool,
-    /// This peer is in its own roster, and has told its parent which documents it wants. Before that, the parent would
+    /// This peer is in its own roster or vouched for, and has told its parent which documents it wants. Before that, the parent would
     /// not have listened.
-    is_listed: bool,
+    pub(super) is_listed: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
     /// Where its ledger ended when it greeted this peer.
@@ -78,9 +79,9 @@ pub struct Link {
     /// The stable checkpoint that it went by when it last subscribed.
     pub(super) their_stable: Index,
     /// Where in the ledger this peer was last admitted.
-    admitted: Index,
+    pub(super) admitted: Index,
     /// Where the roster last changed.
-    roster_index: Index,
+    pub(super) roster_index: Index,
     /// The documents that go first: those that a child wants, and towards the root those that are wanted here.
     pub(super) wanted: BTreeSet<DocId>,
     /// Those that have come to be wanted here, or have ceased to be, since the parent was last told.
@@ -122,6 +123,7 @@ impl Link {
             local,
             is_out_of_step: false,
             trust: Trust::Stranger,
+            is_vouched: false,
             is_listed: false,
             their_read: None,
             first_read: None,
@@ -156,41 +158,6 @@ impl Link {
         self.batcher.link
     }
 
-    /// Works out the link's [`Trust`] from the roster, and asks to be let in if this peer is not a member.
-    pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
-        let [me, them] = [&config.profile.key, &self.key].map(|key| ledger?.roster().by_key(key));
-        let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
-        (self.neighbour, self.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
-        let trust = match theirs {
-            Some(theirs) => Trust::between(ours, theirs),
-            None if cx.network.is_contact(&self.key) => Trust::LedgerOnly,
-            None => Trust::Stranger,
-        };
-        if trust.is_believed() && self.is_out_of_step {
-            // What it said before was not decoded, and only a new link makes it say that again.
-            self.trust = Trust::LedgerOnly;
-            return cx.network.drop_link(cx.now, self.id());
-        }
-        let before = std::mem::replace(&mut self.trust, trust);
-        self.roster_index = ledger.map(Ledger::roster_index).unwrap_or_default();
-        if trust == Trust::Returning || before != trust && (before.passes_documents() || trust.passes_documents()) {
-            self.intake.reset();
-        }
-        match (ours, config.invitation) {
-            (None, Some(invitation)) if trust.is_believed() => {
-                let proof = TicketProof::new(invitation, &config.profile.key);
-                self.send(&Message::Join { profile: config.profile.clone(), proof }, cx);
-            }
-            (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => {
-                self.send(&Message::Return(ledger.map_or(0, Ledger::epoch)), cx)
-            }
-            _ => {}
-        }
-        if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {
-            cx.docs.demand.wanted().for_each(|doc| self.note_wish(doc, Wish::Wanted));
-        }
-    }
-
     /// Whether one end is removed, and still waits for its admission before any document passes. A subscription from
     /// before the roster last changed does not say that it has given up on that.
     pub(super) fn awaits_admission(&self) -> bool {
@@ -204,13 +171,11 @@ impl Link {
             && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
     }
 
-    pub fn deny(&mut self, denial: Denial, cx: &mut LinkContext) {
-        self.send(&Message::Denied(denial, cx.docs.progress.read()), cx);
-    }
-
-    /// None unless the neighbour is a member that can be heard, and takes this peer for one too.
+    /// None unless the neighbour is a member that can be heard, and takes this peer for one too, or lets it read.
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
-        let is_heard = self.trust == Trust::Member && !self.has_not_read_of_us() && network.is_alive(self.id());
+        let is_heard = matches!(self.trust, Trust::Member | Trust::VouchingHost)
+            && !self.has_not_read_of_us()
+            && network.is_alive(self.id());
         is_heard.then_some(&self.intake.freshness)
     }
 
@@ -304,7 +269,7 @@ impl Link {
         self.intake.check_invariants();
         self.feed.iter().for_each(Feed::check_invariants);
         assert!(
-            self.trust.passes_documents() || !self.intake.is_fed(),
+            self.trust.takes_documents() || !self.intake.is_fed(),
             "documents are taken only from those who may send them"
         );
         assert!(

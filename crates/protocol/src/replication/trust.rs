@@ -2,7 +2,7 @@
 
 use crate::ledger::Standing;
 
-/// Each state allows all that those before it do.
+/// From the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
     /// The neighbour is neither in the roster nor a contact. It may only ask to join.
@@ -11,6 +11,10 @@ pub enum Trust {
     Expelled,
     /// What it says is believed, and ledgers pass both ways. Documents do not, as one end is not in the roster yet, or is expelled.
     LedgerOnly,
+    /// The roster lacks the neighbour, but its inviter has vouched for it. Documents pass to it, and none from it.
+    VouchedGuest,
+    /// The other end of that.
+    VouchingHost,
     /// One end is a member, and the other is removed. Documents pass once that one has waited in vain for its admission,
     /// and it then goes by the ledger's stable checkpoint.
     Returning,
@@ -37,6 +41,10 @@ impl Trust {
     }
 
     pub fn passes_documents(self) -> bool {
-        matches!(self, Trust::Returning | Trust::Crewmate | Trust::Member)
+        self.takes_documents() || self == Trust::VouchedGuest
+    }
+
+    pub fn takes_documents(self) -> bool {
+        matches!(self, Trust::VouchingHost | Trust::Returning | Trust::Crewmate | Trust::Member)
     }
 }

@@ -55,6 +55,8 @@ pub enum Kind {
     Seals,
     /// How this peer has had the passages of a document that it has edited.
     Wordings,
+    /// Tickets that were issued here, and that the council has yet to hear of.
+    Tickets,
 }
 
 /// The name of one thing in the store.
@@ -92,6 +94,7 @@ impl Kind {
                 | Kind::Cut
                 | Kind::Metadata
                 | Kind::Losses
+                | Kind::Tickets
                 | Kind::EarlierLives
         )
     }

@@ -255,7 +255,20 @@ impl Fleet {
     /// The operator at `via` invites a peer that is not a founder, and that peer starts.
     pub fn join(&mut self, peer: usize, via: usize) {
         self.order(via, Order::Invite(peer));
+        self.name_inviter(peer, via);
         self.start(peer);
+    }
+
+    /// The ticket that `peer` starts with says that `via` can vouch for it.
+    pub fn name_inviter(&mut self, peer: usize, via: usize) {
+        self.machines[peer].host.config.inviter = self.inspect(via, |inspector| inspector.me()).flatten();
+    }
+
+    /// From its next start, `thief` shows the other's ticket as its own.
+    pub fn steal_ticket(&mut self, thief: usize, from: usize) {
+        let stolen = self.machines[from].host.config.clone();
+        let config = &mut self.machines[thief].host.config;
+        (config.invitation, config.inviter) = (stolen.invitation, stolen.inviter);
     }
 
     /// What `via`'s roster says of `peer`.

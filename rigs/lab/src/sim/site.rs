@@ -314,6 +314,9 @@ impl<'w> Site<'w> {
             Action::Return { ref peers } => self.readmit(now, cue, peers),
             Action::Join { ref peers, via } => {
                 self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
+                // A founder's number in the roster is its number here.
+                let inviter = Some(driftline_protocol::identity::PeerId(via as u16));
+                peers.iter().for_each(|&peer| self.at(peer, |machine, _| machine.host.config.inviter = inviter));
             }
         }
     }

@@ -172,7 +172,7 @@ impl<'w> User<'w> {
         let Session { run: Run { doc, .. }, typist: Some(typist), mirror, last_edit_id, .. } =
             &mut self.sessions[place]
         else {
-            return;
+            return self.end_run(now, place, host);
         };
         let keystroke = typist.next(&self.world.load).filter(|_| now < self.world.scenario.load_ends());
         let Some(keystroke) = keystroke else { return self.end_run(now, place, host) };
@@ -300,7 +300,13 @@ impl UserListener<'_, '_, '_> {
                     network.send_probe(*now, Probe { pair, doc, ids: *ids });
                 }
             }
-            (Awaited::Saved { number, .. }, Err(why)) => record.rejected(at, number, why),
+            (Awaited::Saved { number, doc, .. }, Err(why)) => {
+                record.rejected(at, number, why);
+                // A newcomer may read before it may write. Its typist's cursor and mirror have counted on this edit.
+                for session in user.sessions.iter_mut().filter(|it| is_rightly_joining && it.run.doc == doc) {
+                    (session.typist, session.mirror) = (None, None);
+                }
+            }
             (Awaited::Mirrored { mirror, .. }, Ok(Reply::Text { text, .. }))
                 if mirror.text().as_ref() == Some(text) => {}
             // An old disk finds out that it is behind only once it has a neighbour, which may be in mid-run.

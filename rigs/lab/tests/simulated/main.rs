@@ -38,6 +38,7 @@ mod scenarios;
 mod shipmates;
 mod transfers;
 mod unsaid;
+mod vouching;
 mod voyages;
 mod waits;
 mod withdrawals;

@@ -41,8 +41,8 @@ impl Storm {
     /// Returns and claims need a council, and it may need this very peer: for its majority, or to vouch for a disk.
     pub(super) fn recall_if_the_council_needs_it(&mut self, host: usize) {
         if self.fleet.away().is_some() {
-            // Inviting a member changes nothing.
-            self.fleet.order(host, Order::Invite(host));
+            // Removing nobody changes nothing, and only the council can answer it.
+            self.fleet.order(host, Order::Remove(Vec::new()));
             let until = self.fleet.elapsed() + TIME_TO_AGREE;
             self.fleet.run_until(|fleet| !fleet.has_pending_orders(host) || fleet.elapsed() > until);
             if self.fleet.has_pending_orders(host) {

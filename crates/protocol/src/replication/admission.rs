@@ -1,0 +1,78 @@
+//! What a link may carry by the roster, and what a guest and its host say about changing that.
+
+use super::context::LinkContext;
+use super::link::Link;
+use super::message::{Message, Wish};
+use super::trust::Trust;
+use crate::change::Index;
+use crate::config::Config;
+use crate::ledger::{Denial, Ledger, Standing, TicketProof};
+
+/// Works out the link's [`Trust`] from the roster, and asks to be let in if this peer is not a member.
+pub fn admit(link: &mut Link, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
+    let [ours, theirs] = review_trust(link, ledger, config, cx);
+    match (ours, config.invitation) {
+        _ if link.is_out_of_step && link.trust.is_believed() => {}
+        (None, Some(invitation)) if link.trust.is_believed() => {
+            let proof = TicketProof::new(invitation, &config.profile.key);
+            link.send(&Message::Join { profile: config.profile.clone(), proof, inviter: config.inviter }, cx);
+        }
+        (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => {
+            link.send(&Message::Return(ledger.map_or(0, Ledger::epoch)), cx)
+        }
+        _ => {}
+    }
+}
+
+/// A host also tells its guest that it may subscribe.
+pub fn set_vouched(link: &mut Link, is_vouched: bool, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
+    if std::mem::replace(&mut link.is_vouched, is_vouched) != is_vouched {
+        review_trust(link, ledger, config, cx);
+        if link.trust == Trust::VouchedGuest {
+            cx.docs.counts().bump("newcomer vouched for");
+            link.send(&Message::Vouched, cx);
+        }
+    }
+}
+
+/// Returns this peer's standing, and the neighbour's.
+fn review_trust(
+    link: &mut Link,
+    ledger: Option<&Ledger>,
+    config: &Config,
+    cx: &mut LinkContext,
+) -> [Option<Standing>; 2] {
+    let [me, them] = [&config.profile.key, &link.key].map(|key| ledger?.roster().by_key(key));
+    let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
+    (link.neighbour, link.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
+    let trust = match theirs {
+        Some(Standing::Member) if link.is_vouched && link.upward && ours.is_none() => Trust::VouchingHost,
+        Some(theirs) => Trust::between(ours, theirs),
+        None if link.is_vouched && !link.upward => {
+            cx.network.trust_guest(link.id());
+            Trust::VouchedGuest
+        }
+        None if cx.network.is_contact(&link.key) => Trust::LedgerOnly,
+        None => Trust::Stranger,
+    };
+    if trust.is_believed() && link.is_out_of_step {
+        // What it said before was not decoded, and only a new link makes it say that again.
+        link.trust = Trust::LedgerOnly;
+        cx.network.drop_link(cx.now, link.id());
+        return [ours, theirs];
+    }
+    let before = std::mem::replace(&mut link.trust, trust);
+    link.roster_index = ledger.map(Ledger::roster_index).unwrap_or_default();
+    if trust == Trust::Returning || before != trust && (before.passes_documents() || trust.passes_documents()) {
+        link.intake.reset();
+    }
+    if (ours.is_some() || trust == Trust::VouchingHost) && !std::mem::replace(&mut link.is_listed, true) {
+        cx.docs.demand.wanted().for_each(|doc| link.note_wish(doc, Wish::Wanted));
+    }
+    [ours, theirs]
+}
+
+/// Tells a guest that it is refused, by a ledger that is `read` so far.
+pub fn deny(link: &mut Link, denial: Denial, read: Index, cx: &mut LinkContext) {
+    link.send(&Message::Denied(denial, read), cx);
+}

@@ -1,0 +1,110 @@
+//! Newcomers that are invited while the council is out of reach.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::State;
+use driftline_protocol::ledger::Standing;
+use std::time::Duration;
+
+const VOTER: usize = 0;
+const INVITER: usize = 1;
+const HOST: usize = 2;
+const NEWCOMER: usize = 3;
+const THIEF: usize = 4;
+
+/// The inviter is at another site than the rest, and only the voter is away.
+fn with_no_council(seed: u64) -> Fleet {
+    let mut fleet = Fleet::new(Plan { seed, founders: 3, ..Plan::new(&[0, 1, 2, 2, 0], "wind") });
+    fleet.agree(VOTER, Order::SetVoters(vec![VOTER]));
+    fleet.settle();
+    fleet.isolate(&[VOTER]);
+    fleet.run_for(Duration::from_secs(120));
+    fleet
+}
+
+fn comes_to_show(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
+    fleet.run_until(|fleet| fleet.read(peer, Fleet::LOG).is_some_and(|read| read.text == text))
+}
+
+#[test]
+fn a_newcomer_reads_at_once_and_writes_when_it_is_admitted() {
+    for seed in 0..4 {
+        let mut fleet = with_no_council(seed);
+        fleet.join(NEWCOMER, INVITER);
+        assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"), "seed {seed}");
+        fleet.append(HOST, " 40 kn");
+        assert!(comes_to_show(&mut fleet, NEWCOMER, "wind 40 kn"), "seed {seed}");
+        let read = fleet.read(NEWCOMER, Fleet::LOG).unwrap();
+        assert!(!fleet.append_to(NEWCOMER, &read, " too soon"));
+        assert_eq!(fleet.state(NEWCOMER), Some(State::Joining));
+
+        fleet.crash(INVITER, Crash::PowerLoss);
+        fleet.start(INVITER);
+        fleet.heal();
+        assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)), "seed {seed}");
+        fleet.append(NEWCOMER, ", rising");
+        assert!(comes_to_show(&mut fleet, VOTER, "wind 40 kn, rising"), "seed {seed}");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_ticket_that_was_used_without_the_council_gets_a_second_key_nothing() {
+    for is_put_back in [false, true] {
+        let mut fleet = with_no_council(1);
+        fleet.agree(INVITER, Order::Invite(NEWCOMER));
+        let unused = fleet.backup(INVITER);
+        fleet.join(NEWCOMER, INVITER);
+        assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
+        fleet.stop(NEWCOMER);
+        if is_put_back {
+            fleet.restore(INVITER, &unused);
+            fleet.start(INVITER);
+        }
+        fleet.steal_ticket(THIEF, NEWCOMER);
+        fleet.start(THIEF);
+        fleet.run_for(Duration::from_secs(120));
+        assert!(fleet.read(THIEF, Fleet::LOG).is_none());
+        if !is_put_back {
+            // It waits beside the voter, which must hear of the first key before it could admit this one.
+            fleet.heal();
+            assert!(fleet.run_until(|fleet| fleet.standing(VOTER, NEWCOMER) == Some(Standing::Member)));
+            fleet.run_for(Duration::from_secs(120));
+            assert!(fleet.read(THIEF, Fleet::LOG).is_none() && fleet.standing(VOTER, THIEF).is_none());
+        }
+    }
+}
+
+#[test]
+fn an_inviter_does_not_vouch_for_a_ticket_that_the_council_may_have_spent() {
+    let mut fleet = with_no_council(2);
+    fleet.heal();
+    fleet.settle();
+    fleet.agree(INVITER, Order::Invite(THIEF));
+    fleet.isolate(&[INVITER, HOST, NEWCOMER]);
+    fleet.start(THIEF);
+    assert!(fleet.run_until(|fleet| fleet.state(THIEF) == Some(State::Member)));
+    fleet.name_inviter(THIEF, INVITER);
+    fleet.steal_ticket(NEWCOMER, THIEF);
+    fleet.start(NEWCOMER);
+    fleet.run_for(Duration::from_secs(300));
+    assert!(fleet.read(NEWCOMER, Fleet::LOG).is_none());
+}
+
+#[test]
+fn a_reader_that_is_admitted_in_its_absence_writes_like_any_newcomer() {
+    let mut fleet = with_no_council(3);
+    fleet.join(NEWCOMER, INVITER);
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
+    fleet.isolate(&[NEWCOMER]);
+    fleet.delete(VOTER, "wind");
+    fleet.append(VOTER, "calm");
+    fleet.connect(&[VOTER, INVITER, HOST]);
+    assert!(fleet.run_until(|fleet| fleet.standing(HOST, NEWCOMER) == Some(Standing::Member)));
+    fleet.heal();
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "calm"));
+    fleet.append(NEWCOMER, " sea");
+    assert!(comes_to_show(&mut fleet, VOTER, "calm sea"));
+    assert!(fleet.reports(NEWCOMER).is_empty());
+    fleet.assert_promises_kept();
+}

@@ -1,11 +1,11 @@
 # The same documents filled every contact of a ship that is removed between them
 
 - Class: hang
-- State: partly mended
+- State: mended
 - Found by: an independent tester of the fixes to transfers
 - Cases: none
 - Test: `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` and
-  `known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time` in `rigs/lab/tests/simulated/transfers.rs`
+  `a_ship_that_is_removed_between_all_its_contacts_fetches_only_what_has_changed` in `rigs/lab/tests/simulated/transfers.rs`
 
 **How it showed.** On real peers. The shore had 150 documents of 6 kB, and changed a letter in each between contacts of 80 s on 22 kbit/s. A ship that stayed a member had them all after three.
 One that was removed between contacts had 79 after the second, and the same 79 after the eighth.
@@ -14,9 +14,7 @@ One that was removed between contacts had 79 after the second, and the same 79 a
 
 **Fix.** Documents that need a second base in one catch-up go last, the stalest first (`Feed::new`). So each gets its turn.
 
-**Still open.** They still go whole, so such a ship stays `rejoining` until one contact is long enough for all that changed, or the next comes before its removal.
-[A delta can cross a purge](policy-outruns-a-catch-up.md) only if the sender has kept the ids in the ship's copy, which it does for 32 slow bases.
-To keep them for every short one would cost each hub a slot for every document and ship, and a list that is written again with each. That was not tried.
+They still went whole, so such a ship stayed `rejoining` until one contact was long enough for all that changed. Now [a delta names the characters that are left](../what-a-return-costs.md#a-delta-across-a-purge), and its sender need have kept nothing.
 
 **Cost.** A sort at each subscription. A document that nobody has open, and that has had one base, waits for those that have had none.
 

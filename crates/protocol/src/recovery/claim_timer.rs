@@ -1,6 +1,6 @@
 //! When to claim.
 //!
-//! A claim makes feeds throughout the fleet take stock again, and a vessel's can be a hundred kilobytes on a thin link. So
+//! A claim goes to every peer and is kept for ever, and a vessel's can be a hundred kilobytes on a thin link. So
 //! one holder should make it, and one claim should serve as many documents as can be without keeping a user waiting.
 
 use crate::ledger::Denial;

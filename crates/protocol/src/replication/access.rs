@@ -187,7 +187,11 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
-        self.net_changes.encoder.delta(self.env, self.documents, doc, recipient)
+        // A copy that cleanup has passed by can be told which characters are left, even if its own ids were not kept.
+        let is_passed_by = (Index(1)..self.documents.purge_level(doc).index).contains(&recipient.level.index);
+        let unknown = Version::default();
+        let had = recipient.had.or(is_passed_by.then_some(&unknown));
+        self.net_changes.encoder.delta(self.env, self.documents, doc, Recipient { had, ..recipient })
     }
 }
 

@@ -13,6 +13,7 @@ use super::intake::Intake;
 use super::long_messages::LongMessages;
 use super::message::{Message, Wish};
 use super::presumption::Presumption;
+use super::suspects::LinkClaims;
 use super::trust::Trust;
 use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
@@ -94,6 +95,7 @@ pub struct Link {
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,
+    pub(super) claims: LinkClaims,
     pub(super) live: ChannelReader,
     /// None while no bulk is on its way here.
     pub(super) bulk: Option<Box<ChannelReader>>,
@@ -138,6 +140,7 @@ impl Link {
             feed: None,
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
+            claims: LinkClaims::default(),
             live: ChannelReader::new(&cx.docs),
             bulk: None,
             presumption: Presumption::default(),
@@ -222,14 +225,6 @@ impl Link {
     /// Whether the neighbour has said that it holds this change, which was made here.
     pub fn has_delivered(&self, ids: Span) -> bool {
         self.trust == Trust::Member && self.custody.is_taken(ids)
-    }
-
-    /// The claimed ids will come again as new edits, so their old copies must be neither sent nor taken, and both feeds
-    /// start over. But the link that the claim was `told_by` had withdrawn its own by then, so what it sends is still good.
-    /// A catch-up that began afresh at every claim might never end.
-    pub fn read_claim(&mut self, told_by: Option<LinkId>) {
-        self.custody.forget();
-        if told_by == Some(self.id()) { self.feed.iter_mut().for_each(Feed::reread) } else { self.start_over() }
     }
 
     /// Subscribes again, and has the outgoing feed read again what it had taken from the journals.

@@ -19,6 +19,7 @@ use crate::outline::Outline;
 use crate::sequence::run::{COUNTER_LIMIT, KEY_LIMIT};
 use crate::{Document, Error, Id, Span, StreamId, Version};
 use checksum::Checksum;
+use gone::Gone;
 use header::Header;
 use model::BLOATED;
 use script::{Action, Common, Step};
@@ -34,8 +35,8 @@ impl Document {
 
     /// Like [`Document::delta`], and frees the document before the long part.
     ///
-    /// Here `stable` may be beyond `since`, if `had` are the [`ids_in`] a copy that held all of `since` and was not purged
-    /// beyond it.
+    /// Here `stable` may be beyond `since`, for a receiver that was not purged beyond `since`. That costs a few bytes for each
+    /// run that is left, or else for each that has gone, if `had` is not empty but has the [`ids_in`] such a copy.
     pub fn into_delta(self, since: &Version, cut: &Version, stable: &Version, had: &Version) -> Vec<u8> {
         self.into_outline().delta(Common { since, stable }, cut, had)
     }
@@ -76,7 +77,7 @@ impl Outline {
             writer.uniform(1 << 32, history.0.into());
         }
         if let Some(gone) = &gone {
-            gone::code(&mut writer, since, gone, u64::MAX).expect("its ids were a document's");
+            gone.code(&mut writer, since, u64::MAX).expect("its ids were a document's");
         }
         script::write(common, self, |step| {
             checksum.add_step(&step);
@@ -84,7 +85,7 @@ impl Outline {
         });
         let packed = text::write(&mut writer, &texts.kept, &texts.added);
         let mut body = writer.finish_open();
-        let spans = gone.map_or(0, |gone| gone.spans().count());
+        let spans = gone.map_or(0, |gone| gone.listed.spans().count());
         body.resize(body.len().max(header.least_bytes() as usize).max(spans), 0);
         body.extend(packed);
         body.extend(checksum.finish(history, self, &body).to_le_bytes());
@@ -110,7 +111,7 @@ impl Outline {
             false => self.fingerprint(since),
         };
         if is_passed_by {
-            self = self.without(&gone::code(&mut reader, since, &Version::default(), body.len() as u64)?);
+            self = self.without(Gone::default().code(&mut reader, since, body.len() as u64)?, since);
         }
         let (mut model, mut checksum) = (header.model(since, cut), Checksum::default());
         let mut frontier = self.frontier.iter().map(|next| (next.stream, next.counter)).collect();

@@ -345,3 +345,17 @@ fn looking_for_text_that_has_gone_does_not_take_a_step_for_each_character() {
     assert_eq!(document.stretches_of(Span::new(StreamId(1), 1..2 * far)), [1..3, 3..7]);
     assert_eq!(document.stretches_of(Span::new(StreamId(2), 0..far)), []);
 }
+
+#[test]
+#[should_panic(expected = "a duplicate changed the text")]
+fn known_issue_a_repeated_delete_lets_a_repeated_insert_of_a_forgotten_stream_in() {
+    use driftline_text::{Document, Edit, Id, Span, StreamId, Version};
+    let id = |counter| Id { stream: StreamId(1), counter };
+    let insert = |at, clock| Edit::Insert { id: id(at), anchor: None, clock, text: "x".into() };
+    let delete = |at| Edit::Delete { id: id(at), targets: [Span::from(id(at - 1))].into() };
+    let (edits, mut document) = ([insert(0, 1), delete(1), insert(2, 2), delete(3)], Document::default());
+    edits.iter().for_each(|edit| document.apply(edit).unwrap());
+    document.purge(&Version::from_iter([Span { start: id(0), len: 4 }]));
+    edits[1..3].iter().for_each(|edit| _ = document.apply(edit));
+    assert_eq!(document.text(), "", "a duplicate changed the text");
+}

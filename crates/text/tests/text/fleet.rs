@@ -240,7 +240,11 @@ impl Fleet {
         }
         let mut delta = from.document.delta(&since, &from.have, &stable);
         if let Some((then, copy)) = to.set_aside.take() {
-            delta = from.document.clone().into_delta(&then, &from.have, &stable, &ids_in(&copy));
+            let [of_the_gone, of_the_rest] = [ids_in(&copy), Version::default()]
+                .map(|had| from.document.clone().into_delta(&then, &from.have, &stable, &had));
+            let taken = |delta| copy.clone().with_delta(&then, &from.have, &stable, delta).unwrap().snapshot_fast();
+            assert_eq!(taken(&of_the_gone), taken(&of_the_rest));
+            delta = of_the_gone;
             (since, to.document) = (then, copy);
         }
         let new = to.document.clone().with_delta(&since, &from.have, &stable, &delta).unwrap();

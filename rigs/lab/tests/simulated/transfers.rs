@@ -317,8 +317,7 @@ fn a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_i
 }
 
 #[test]
-#[should_panic(expected = "it is never done")]
-fn known_issue_a_ship_that_is_removed_between_all_its_contacts_fetches_short_documents_whole_each_time() {
+fn a_ship_that_is_removed_between_all_its_contacts_fetches_only_what_has_changed() {
     let (mut fleet, _) = removed_with_many_documents(8);
     assert_eq!(fleet.state(SHIP), Some(State::Member), "it is never done");
 }

@@ -12,6 +12,11 @@ demo: toolchain page
 release: toolchain page
 	packaging/release $(ONLY)
 
+# Tries those under Wine, under qemu and on a bare Debian root, and both kinds of `cargo install`. It needs root.
+.PHONY: test-release
+test-release:
+	rigs/systems/run $(ONLY)
+
 # Runs the named targets side by side, and prints each one's output in one piece.
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --output-sync=target --keep-going --jobs=$$(($$(nproc) / 3 + 2))
 # Real peers run on scaled clocks, where every wait for a core counts many times over. So all else yields to them.
@@ -36,7 +41,7 @@ lint-page: page
 PYTHON := $(TARGET)/python/bin
 lint-python: $(PYTHON)/installed
 	$(PYTHON)/ruff check --no-cache
-	$(PYTHON)/ruff check --show-files | grep -vE '/rigs/(cases|stories)/|\.toml$$' | \
+	$(PYTHON)/ruff check --show-files | grep -vE '/rigs/(cases|stories)/|/tests/|\.toml$$' | \
 		xargs -r -d '\n' $(PYTHON)/mypy --strict --scripts-are-modules --cache-dir $(TARGET)/mypy
 
 $(PYTHON)/installed: rigs/requirements.txt
@@ -73,11 +78,11 @@ fuzz-decoders: toolchain
 	rigs/decoders/run
 
 # Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
-.PHONY: programs test-simulated test-processes test-units test-others test-page-units test-browser test-firefox test-page-random
+.PHONY: programs test-python test-simulated test-processes test-units test-others test-page-units test-browser test-firefox test-page-random
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
 	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated
-	@$(SIDE_BY_SIDE) test-others test-browser test-processes test-units damage-short
+	@$(SIDE_BY_SIDE) test-others test-browser test-processes test-units test-python damage-short
 	@# These draw their ports from the same ranges as test-browser, so each runs by itself.
 	@$(SIDE_BY_SIDE) test-firefox
 	@$(SIDE_BY_SIDE) test-page-random
@@ -92,6 +97,9 @@ test-simulated: programs
 test-processes: programs
 	@rigs/install-if-missing vim vim --version
 	cargo test --workspace --locked --test processes
+
+test-python: programs $(PYTHON)/installed
+	DRIFTLINE=$(TARGET)/debug/driftline PYTHONPATH=clients/python/src $(PYTHON)/python -B -m unittest discover -s clients/python/tests
 
 test-units: programs
 	$(YIELDING) cargo test --workspace --locked --no-fail-fast --lib --bins --examples

@@ -2,6 +2,8 @@
 
 import { currentToken, renewToken, signInWith, trade } from "./tokens";
 
+export { freshId } from "../fresh-id";
+
 /** The peer answered, and said no. Any other error means that it did not answer. */
 export class Problem extends Error {
   constructor(
@@ -60,9 +62,4 @@ export async function signIn(): Promise<void> {
   const bought = code === null ? undefined : await trade(code).catch(() => undefined);
   const token = bought ?? fragment.get("token");
   if (token !== null) await signInWith(token).catch(() => {});
-}
-
-export function freshId(): string {
-  const bytes = crypto.getRandomValues(new Uint8Array(9));
-  return `page-${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }

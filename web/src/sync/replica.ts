@@ -7,7 +7,7 @@
 // Nothing here does I/O.
 
 import { ChangeSet, type Text } from "@codemirror/state";
-import { freshId } from "../peer/api";
+import { freshId } from "../fresh-id";
 import type { Change, Edit, Passage, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";

@@ -1,0 +1,82 @@
+"""A connection to the peer of one folder. While that is stopped anyone can take its port, so it must prove itself."""
+
+import hmac
+import json
+import os
+import secrets
+import socket
+import sys
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import Any
+
+from blake3 import blake3
+
+from .errors import NoAnswer, Refused
+
+TIMEOUT_SECONDS = 60
+
+
+def usual_folder() -> Path:
+    """The same as the command line's."""
+    if chosen := os.environ.get("DRIFTLINE_DIR"):
+        return Path(chosen)
+    if sys.platform == "win32":
+        return Path(os.environ["LOCALAPPDATA"], "driftline")
+    if sys.platform == "darwin":
+        return Path.home() / "Library/Application Support/driftline"
+    return Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share", "driftline")
+
+
+class Connection:
+    """It is never opened again once it has broken, since the next one needs a proof of its own."""
+
+    def __init__(self, folder: Path) -> None:
+        # A peer may come back with another port or token.
+        try:
+            self.token = (folder / "api-token").read_text().strip()
+            host, _, port = json.loads((folder / "running.json").read_text())["http"].rpartition(":")
+        except FileNotFoundError as error:
+            raise NoAnswer(f"no peer is running in {folder}") from error
+        host = "127.0.0.1" if host in ("0.0.0.0", "[::]") else host
+        self.address = f"{host}:{port}"
+        self._http = HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)
+        try:
+            self._http.connect()
+            self._http.auto_open = 0
+            self._challenge()
+        except (OSError, HTTPException) as error:
+            self.close()
+            raise NoAnswer(f"no peer answers at {self.address}: {error}") from error
+
+    @property
+    def socket(self) -> socket.socket:
+        assert isinstance(self._http.sock, socket.socket)
+        return self._http.sock
+
+    def _challenge(self) -> None:
+        challenge = secrets.token_hex(16)
+        ends = " ".join(f"{end[0]} {end[1]}" for end in (self.socket.getsockname(), self.socket.getpeername()))
+        self._http.request("OPTIONS", "/", headers={"Driftline-Challenge": challenge})
+        with self._http.getresponse() as answer:
+            offered = answer.getheader("Driftline-Proof", "")
+        key = blake3(self.token.encode(), derive_key_context="Driftline 2027 proof of the API token").digest()
+        if not hmac.compare_digest(
+            offered.encode(), blake3(f"{ends} {challenge}".encode(), key=key).hexdigest().encode()
+        ):
+            raise ConnectionError("what listens there has not shown that it is this folder's peer")
+
+    def ask(self, method: str, path: str, body: object = None) -> Any:
+        data = None if body is None else json.dumps(body).encode()
+        try:
+            self._http.request(method, path, data, {"Authorization": f"Bearer {self.token}"})
+            with self._http.getresponse() as answer:
+                status, reply = answer.status, json.loads(answer.read())
+        except (OSError, HTTPException) as error:
+            raise NoAnswer(f"the peer did not finish its answer: {error}") from error
+        if status >= 400:
+            raise Refused(reply)
+        return reply
+
+    def close(self) -> None:
+        self._http.close()

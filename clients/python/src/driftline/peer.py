@@ -1,0 +1,155 @@
+"""The calls that a script makes."""
+
+import json
+import math
+import os
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+from websockets.exceptions import WebSocketException
+from websockets.sync.client import connect
+
+from .connection import Connection, usual_folder
+from .errors import Error, InDoubt, NoAnswer, Refused, may_pass
+
+PAUSE_SECONDS = 0.1
+# How long a peer can be trusted to know an edit's id, with an hour to spare.
+ID_MEMORY_SECONDS = 23 * 3600
+
+
+@dataclass(frozen=True)
+class Document:
+    text: str
+    identity: str
+    """Stands for the name in any call, and still leads to this document once that is renamed."""
+    fresh: bool
+    """False if others may have made changes that have not reached this peer."""
+
+
+class Peer:
+    """The peer that runs in `folder`. Threads may share this.
+
+    Each call waits up to `patience` seconds for a peer that is stopped, still joining, or short of disk.
+    """
+
+    def __init__(self, folder: str | os.PathLike[str] | None = None, patience: float = math.inf) -> None:
+        self.folder = usual_folder() if folder is None else Path(folder)
+        self.patience = patience
+        if not (self.folder / "config.toml").exists():
+            raise Error(f"there is no peer in {self.folder}")
+
+    def names(self) -> list[str]:
+        return [listing["name"] for listing in self._get("/v1/docs")]
+
+    def read(self, name: str) -> Document:
+        reply = self._get(_path(name))
+        return Document(reply["text"], reply["identity"], reply["fresh"] and reply["confirmed"])
+
+    def append(self, name: str, text: str, own_line: bool = True) -> None:
+        """Returns once `text` is on the peer's disk, at the end of the document, which it creates if need be.
+
+        It takes effect once, however often the peer restarts meanwhile. Any error but `InDoubt` means that it has not.
+        With `own_line`, a last line that someone has left open is ended first.
+        """
+        deadline = time.monotonic() + self.patience
+        edit = {"id": f"python-{secrets.token_hex(12)}", "text": text, "own_line": own_line}
+        # When a try first went unanswered. From then on the edit may be saved.
+        doubted: float | None = None
+        while True:
+            try:
+                with closing(Connection(self.folder)) as peer:
+                    document = peer.ask("PUT", _path(name))
+                    name = document["identity"]
+                    edit.setdefault("run", document["run"])
+                    if doubted is not None and abs(time.time() - doubted) > ID_MEMORY_SECONDS:
+                        # Sent again now, it could count as a new edit.
+                        peer.ask("GET", f"{_path(name)}/edits?id={edit['id']}")
+                        return
+                    try:
+                        peer.ask("POST", f"{_path(name)}/append", edit)
+                        return
+                    except Error as error:
+                        if doubted is None and may_pass(error):
+                            doubted = time.time()
+                        raise
+            except Refused as error:
+                if error.code == "run-ended" and (doubted is None or not error.maybe_saved_before):
+                    del edit["run"]
+                    doubted = None
+                else:
+                    _pause_or_give_up(error, deadline, None if doubted is None else text)
+            except NoAnswer as error:
+                _pause_or_give_up(error, deadline, None if doubted is None else text)
+
+    def watch(self, name: str) -> Iterator[Document]:
+        """Yields the document now, and whenever it changes, through restarts of the peer and renames."""
+        deadline, last = time.monotonic() + self.patience, None
+        while True:
+            try:
+                for document in self._follow(name):
+                    name, deadline = document.identity, math.inf
+                    if document != last:
+                        yield (last := document)
+            except Error as error:
+                deadline = min(deadline, time.monotonic() + self.patience)
+                _pause_or_give_up(error, deadline)
+
+    def _follow(self, name: str) -> Iterator[Document]:
+        with closing(Connection(self.folder)) as peer:
+            url, headers = f"ws://{peer.address}/v1/live", {"Authorization": f"Bearer {peer.token}"}
+            try:
+                with connect(url, sock=peer.socket, additional_headers=headers, max_size=None) as live:
+                    live.send(json.dumps({"type": "watch", "doc": name}))
+                    document = Document("", "", False)
+                    for message in map(json.loads, live):
+                        document = _after(document, message)
+                        # A state follows each whole text.
+                        if message["type"] in ("change", "state"):
+                            yield document
+            except (OSError, WebSocketException) as error:
+                raise NoAnswer(f"the connection broke: {error}") from error
+        raise NoAnswer("the peer has stopped")
+
+    def _get(self, path: str) -> Any:
+        deadline = time.monotonic() + self.patience
+        while True:
+            try:
+                with closing(Connection(self.folder)) as peer:
+                    return peer.ask("GET", path)
+            except Error as error:
+                _pause_or_give_up(error, deadline)
+
+
+def _path(name: str) -> str:
+    return f"/v1/docs/{quote(name, safe='')}"
+
+
+def _pause_or_give_up(error: Error, deadline: float, doubtful_text: str | None = None) -> None:
+    if may_pass(error) and time.monotonic() < deadline:
+        time.sleep(PAUSE_SECONDS)
+    elif doubtful_text is None:
+        raise error
+    else:
+        raise InDoubt(doubtful_text, error) from error
+
+
+def _after(document: Document, message: dict[str, Any]) -> Document:
+    match message["type"]:
+        case "text":
+            return replace(document, text=message["text"], identity=message["identity"])
+        case "change":
+            text = document.text
+            for position, deleted, inserted in message["patches"]:
+                text = text[:position] + inserted + text[position + deleted :]
+            return replace(document, text=text)
+        case "state":
+            return replace(document, fresh=message["fresh"] and message["confirmed"])
+        case "error":
+            raise Refused(message)
+    return document

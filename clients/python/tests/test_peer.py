@@ -1,0 +1,143 @@
+"""The client against real peers. DRIFTLINE names the program."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import driftline
+from driftline.connection import Connection
+
+PROGRAM = os.environ["DRIFTLINE"]
+
+
+def until(check):
+    deadline = time.monotonic() + 120
+    while not check():
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.01)
+
+
+class Station:
+    def __init__(self, test, name, *words):
+        self.folder = Path(test.enterContext(tempfile.TemporaryDirectory()), name)
+        self.command(*(words or ["init"]), "--name", name, "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
+        self.start()
+        test.addCleanup(self.kill)
+        self.peer = driftline.Peer(self.folder, patience=120)
+
+    def command(self, *words):
+        return subprocess.run([PROGRAM, *words, "--dir", self.folder], check=True, capture_output=True).stdout.decode()
+
+    def start(self):
+        (self.folder / "running.json").unlink(missing_ok=True)
+        self.process = subprocess.Popen([PROGRAM, "run", "--dir", self.folder, "--log", "error"])
+        until((self.folder / "running.json").exists)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def losing_the_first_answer(meanwhile):
+    """The first append is saved, but its caller hears nothing."""
+    ask, is_lost = Connection.ask, []
+
+    def unlucky(self, method, path, body=None):
+        reply = ask(self, method, path, body)
+        if method == "POST" and not is_lost:
+            is_lost.append(True)
+            meanwhile()
+            raise driftline.NoAnswer("lost")
+        return reply
+
+    return mock.patch.object(Connection, "ask", unlucky)
+
+
+class Client(unittest.TestCase):
+    def test_an_instrument_logs_every_reading_once_through_kills(self):
+        ada = Station(self, "ada")
+        example = Path(__file__).parent.parent / "examples/instrument.py"
+        ada.peer.append("logs/ice ø.csv", "")
+        line = [sys.executable, example, "logs/ice ø.csv", "200", "0.01"]
+        instrument = subprocess.Popen(line, env=os.environ | {"DRIFTLINE_DIR": str(ada.folder)})
+        self.addCleanup(instrument.kill)
+        for lines in (10, 50, 90):
+            until(lambda lines=lines: ada.peer.read("logs/ice ø.csv").text.count("\n") >= lines)
+            ada.kill()
+            ada.start()
+        self.assertEqual(instrument.wait(120), 0)
+        numbers = [line.split(",")[0] for line in ada.peer.read("logs/ice ø.csv").text.splitlines()]
+        self.assertEqual(numbers, [str(number) for number in range(200)])
+
+    def test_an_append_whose_answer_is_lost_with_the_peer_is_saved_once(self):
+        ada = Station(self, "ada")
+        with losing_the_first_answer(lambda: (ada.kill(), ada.start())):
+            ada.peer.append("log", "once\n")
+        self.assertEqual(ada.peer.read("log").text, "once\n")
+
+    def test_an_append_whose_answer_is_lost_with_the_disk_is_in_doubt(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "one\n")
+        ada.kill()
+        shutil.copytree(ada.folder / "data", ada.folder / "backup")
+        ada.start()
+
+        def put_the_backup_back():
+            ada.kill()
+            shutil.rmtree(ada.folder / "data")
+            (ada.folder / "backup").rename(ada.folder / "data")
+            ada.start()
+
+        with losing_the_first_answer(put_the_backup_back), self.assertRaises(driftline.InDoubt) as doubt:
+            ada.peer.append("log", "two\n")
+        self.assertEqual(doubt.exception.text, "two\n")
+
+    def test_a_watch_follows_edits_through_a_rename_and_a_restart(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "🐧\n")
+        texts = (document.text for document in ada.peer.watch("log"))
+        self.assertEqual(next(texts), "🐧\n")
+        ada.peer.append("log", "two\n")
+        self.assertIn("🐧\ntwo\n", texts)
+        ada.command("mv", "log", "diary")
+        ada.kill()
+        ada.start()
+        ada.peer.append("diary", "three\n")
+        self.assertIn("🐧\ntwo\nthree\n", texts)
+        self.assertEqual(ada.peer.names(), ["diary"])
+
+    def test_refusals_are_told_at_once(self):
+        ada = Station(self, "ada")
+        calls = [lambda: ada.peer.read("x"), lambda: next(ada.peer.watch("x")), lambda: ada.peer.append("a//b", "")]
+        for call, code in zip(calls, ["no-such-document", "no-such-document", "bad-name"], strict=True):
+            with self.assertRaises(driftline.Refused) as refusal:
+                call()
+            self.assertEqual(refusal.exception.code, code)
+        self.assertRaises(driftline.Error, driftline.Peer, ada.folder / "elsewhere")
+
+    def test_another_program_on_the_port_is_not_given_the_token(self):
+        ada, heard = Station(self, "ada"), []
+        ada.kill()
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        (ada.folder / "running.json").write_text(json.dumps({"http": f"127.0.0.1:{server.getsockname()[1]}"}))
+
+        def listen():
+            with server.accept()[0] as caller:
+                caller.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+                heard.extend(iter(lambda: caller.recv(4096), b""))
+
+        listener = threading.Thread(target=listen)
+        listener.start()
+        self.assertRaises(driftline.NoAnswer, driftline.Peer(ada.folder, patience=0).append, "log", "secret")
+        listener.join()
+        self.assertIn(b"OPTIONS", b"".join(heard))
+        self.assertNotIn((ada.folder / "api-token").read_bytes(), b"".join(heard))

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use driftline_protocol::api::{Reply, Request};
 use driftline_protocol::identity::Invitation;
 use driftline_protocol::ledger::Motion;
+use driftline_protocol::ledger::Rights;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -109,7 +110,7 @@ impl Node {
         let invitation = Invitation(random());
         let asked = self.engine.inspect(|node| Ok(node.clock.wall())).await?;
         self.engine
-            .submit(Motion::Invite { ticket: invitation.into(), uses: 1, asked, expires, operator: false })
+            .submit(Motion::Invite { ticket: invitation.into(), uses: 1, asked, expires, rights: Rights::Write })
             .await?;
         self.engine.inspect(move |node| node.ticket(invitation)).await
     }

@@ -24,6 +24,8 @@ pub enum Code {
     BadOrigin,
     /// This peer's key is retired or revoked.
     Revoked,
+    /// This peer was invited only to read.
+    ReadOnly,
     /// Only an operator may ask that.
     NotOperator,
     /// This peer knows no document of that name.
@@ -76,7 +78,7 @@ impl Code {
         match self {
             Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
-            BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
+            BadHost | BadOrigin | Revoked | ReadOnly | NotOperator => StatusCode::FORBIDDEN,
             NoSuchDocument | NoSuchEdit | NoSuchConflict | NoSuchVersion | NoSuchMember | NotFound => {
                 StatusCode::NOT_FOUND
             }
@@ -157,6 +159,7 @@ impl From<Rejection> for Problem {
             Rejection::EditLost => Code::EditLost,
             Rejection::InDoubt(ref otherwise) => Problem::from(Rejection::clone(otherwise)).code,
             Rejection::Revoked => Code::Revoked,
+            Rejection::ReadOnly => Code::ReadOnly,
             Rejection::Damaged | Rejection::NamesDamaged => Code::Damaged,
         };
         let maybe_saved_before =

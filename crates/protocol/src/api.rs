@@ -306,6 +306,9 @@ pub enum Rejection {
     /// The peer can never return to the fleet, and takes no more edits.
     #[error("this peer's key is retired or revoked")]
     Revoked,
+    /// The peer has [`Rights::Read`](crate::ledger::Rights::Read).
+    #[error("this peer was invited only to read; to write, it must join anew with another ticket")]
+    ReadOnly,
     /// The document cannot be read from this disk.
     #[error("the document is damaged on this disk, and is being fetched again from other peers")]
     Damaged,

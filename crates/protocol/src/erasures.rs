@@ -78,7 +78,7 @@ impl Eraser {
         // For each document, the lines that call for it, and the changes that those name.
         let mut orders = BTreeMap::<DocId, (Vec<Id>, Vec<Id>)>::new();
         for line in source.and_then(|doc| hidden::lines(env, documents, doc).ok()).unwrap_or_default() {
-            let is_operator = ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.operator);
+            let is_operator = ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.is_operator());
             let Some((identity, changes)) = parse(&line).filter(|_| is_operator) else { continue };
             let forebears = names.closings().forebears(identity).map(|(closed, _)| &**closed);
             for doc in forebears.chain([identity]).filter_map(|identity| documents.catalog.find(identity)) {

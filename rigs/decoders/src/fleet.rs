@@ -3,6 +3,7 @@
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::{Config, Limits, Thresholds};
 use driftline_protocol::identity::{Invitation, Key, PeerId, Profile, Secret};
+use driftline_protocol::ledger::Rights;
 use driftline_protocol::ledger::{Founder, Ledger, Motion, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
@@ -149,7 +150,7 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
             uses: 9,
             asked: Default::default(),
             expires,
-            operator: false,
+            rights: Rights::Write,
         }),
     );
     run(&mut peers, 2, None);

@@ -75,6 +75,11 @@ pub struct Fuzz {
     // The only seeds whose text has words. Off, since it takes the place of the usual faults. Run it too after a change to
     // `seals`. See journal/seals.md.
     corrections: bool,
+    /// Has some members only read, while they carry the edits of others.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections"])]
+    // The only seeds with readers. Off, since it takes the place of the usual faults. Run it too after a change to `recovery`
+    // or the council. See journal/readers.md.
+    readers: bool,
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -116,6 +121,7 @@ impl Fuzz {
             (true, _) => fuzz::run_voyages,
             (_, true) => fuzz::run_backups,
             _ if self.corrections => fuzz::run_corrections,
+            _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,
         };
         if self.trace {

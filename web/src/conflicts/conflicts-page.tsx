@@ -1,11 +1,10 @@
 // Every conflict that nobody has settled.
 
-import { useComputed } from "@preact/signals";
 import { number } from "../format";
 import { Empty } from "../parts/empty";
 import { useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
-import { isFinal, status } from "../peer/status";
+import { mayWrite } from "../peer/status";
 import type { Conflict } from "../peer/types";
 import { docLink } from "../route";
 import { ConflictCard } from "./card";
@@ -15,7 +14,7 @@ const rowsOf = (cards: Conflict[]) => cards.reduce((rows, { sides }) => rows + s
 
 export function ConflictsPage() {
   const conflicts = useConflicts();
-  const isReadOnly = useComputed(() => isFinal(status.value!.state)).value;
+  const isReadOnly = !mayWrite.value;
   const { shown, more } = useSome(conflicts ?? [], 20);
   useTitle("Conflicts");
   if (!conflicts) return null;

@@ -9,7 +9,7 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { secondsSince } from "../peer/status";
+import { mayWrite, secondsSince } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -54,7 +54,7 @@ export function DocumentsPage() {
           />
           <kbd class="wide-only">{MODIFIER} K</kbd>
         </label>
-        <button class="primary" onClick={() => setCreating(true)}>
+        <button class="primary" hidden={!mayWrite.value} onClick={() => setCreating(true)}>
           New document
         </button>
       </div>

@@ -8,7 +8,7 @@ import { Unseen } from "../history/unseen";
 import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
 import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
-import { contact, isFinal, isCutOff, status } from "../peer/status";
+import { contact, isCutOff, mayWrite, status } from "../peer/status";
 import { docLink, folderLink, historyLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
@@ -38,9 +38,7 @@ export function EditorPage(props: { name: string }) {
   const { query } = route.value;
   const isPreview = query.has("preview");
   const top = useRef<() => number>(() => 0);
-  const isReadOnly = useComputed(
-    () => session.isRevoked.value || isFinal(status.value!.state) || !!failure.value,
-  ).value;
+  const isReadOnly = useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
   useShortcut("F2", newEntry);

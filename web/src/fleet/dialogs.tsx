@@ -19,7 +19,8 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
     const terms = {
       uses: Number(form.get("uses")),
       expires_seconds: Number(form.get("days")) * 86400,
-      operator: form.has("operator"),
+      operator: form.get("rights") === "operate",
+      read_only: form.get("rights") === "read",
     };
     setInvitation(await ask<Invited>("POST", "/fleet/invite", terms));
   }
@@ -35,7 +36,13 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
         <input name="days" type="number" min="1" max={MOST.days} defaultValue="7" required />
       </label>
       <label class="choice">
-        <input name="operator" type="checkbox" /> They may invite and remove others
+        <input name="rights" type="radio" value="read" /> They may only read
+      </label>
+      <label class="choice">
+        <input name="rights" type="radio" value="write" defaultChecked /> They may read and write
+      </label>
+      <label class="choice">
+        <input name="rights" type="radio" value="operate" /> They may invite and remove others too
       </label>
     </Dialog>
   );
@@ -56,7 +63,8 @@ function Ticket({ ticket, expires, onClose }: Invited & { onClose: () => void })
         <input autocomplete="off" onInput={(event) => setSite(event.currentTarget.value.trim())} />
       </label>
       <p>
-        Run this on it, and then <code>driftline run</code>. Anyone who has the ticket can join until {utc(expires)}.
+        Run this on it, and then <code>driftline service install</code>. Anyone who has the ticket can join until{" "}
+        {utc(expires)}.
       </p>
       <code class="ticket">{command}</code>
       <CopyButton text={command} />

@@ -77,6 +77,7 @@ export function Sites({ fleet, onLeave }: Props) {
                 <span class={`dot ${condition(member)}`} />
                 <span>
                   <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
+                  {member.read_only && <span class="tag">read only</span>}{" "}
                   {member.voter && <span class="tag">voter</span>}{" "}
                   {member.wire_format && <span class="tag">version {member.wire_format}</span>}
                   <small>{describeMember(member, fleet)}</small>

@@ -105,7 +105,7 @@ interface ComparisonProps {
 function Comparison({ name, path, versions, chosen, round, onChanged }: ComparisonProps) {
   const [isWhole, setWhole] = useState(false);
   const [restoring, setRestoring] = useState<EarlierVersion>();
-  const isReadOnly = useComputed(() => isFinal(status.value!.state)).value;
+  const isReadOnly = !mayWrite.value;
   const { query } = route.value;
   const at = chosen ? versions.indexOf(chosen) : -1;
   const other = versions.find(({ id }) => id === query.get("with") && id !== chosen?.id);

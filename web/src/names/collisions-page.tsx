@@ -6,6 +6,7 @@ import { useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { docPath } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
+import { mayWrite } from "../peer/status";
 import type { Collision } from "../peer/types";
 import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -48,7 +49,7 @@ function Row({ name, identity, kind, others, detail }: Collision) {
         <RestoreButton identity={identity} />
       ) : (
         <>
-          <button class="quiet" onClick={() => setRenaming(true)}>
+          <button class="quiet" hidden={!mayWrite.value} onClick={() => setRenaming(true)}>
             Rename
           </button>
           {others.map((other) => (

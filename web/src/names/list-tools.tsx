@@ -4,6 +4,7 @@ import { useState } from "preact/hooks";
 import { count, splitName } from "../format";
 import { GoBackDialog } from "../history/dialogs";
 import { pollAgain } from "../peer/polling";
+import { mayWrite } from "../peer/status";
 import { folderLink } from "../route";
 import { DeleteDialog, RenameDialog } from "./dialogs";
 import "./names.css";
@@ -17,7 +18,7 @@ export function ListTools({ folder, size }: { folder: string; size: number }) {
   }
   return (
     <div class="list-tools">
-      {folder && size > 0 && (
+      {folder && size > 0 && mayWrite.value && (
         <>
           <button class="quiet" onClick={() => setAsking("rename")}>
             Rename folder

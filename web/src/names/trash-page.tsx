@@ -9,7 +9,7 @@ import { useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
-import { status } from "../peer/status";
+import { mayWrite, status } from "../peer/status";
 import type { Trashed } from "../peer/types";
 import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -82,7 +82,10 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
   const action = useAction();
   return (
     <>
-      <button onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}>
+      <button
+        hidden={!mayWrite.value}
+        onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}
+      >
         {label}
       </button>
       {action.error && (

@@ -1,11 +1,10 @@
 // Text that is not in its document, and can be added at the end.
 
-import { useComputed } from "@preact/signals";
 import { useMemo, useState } from "preact/hooks";
 import { CopyButton } from "../parts/copy-button";
 import { once, useAction } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
-import { isFinal, noteSaved, status } from "../peer/status";
+import { mayWrite, noteSaved, status } from "../peer/status";
 import type { Saved } from "../peer/types";
 import { passageLink } from "../route";
 import { browserStore, Shelf } from "../storage";
@@ -30,7 +29,6 @@ export function Refusal({ doc, copy, label, passage }: Props) {
   const [request] = useState(freshId);
   const [justAdded, setJustAdded] = useState<string>();
   const action = useAction();
-  const mayWrite = useComputed(() => !isFinal(status.value!.state)).value;
   const stored = shelf.get(passage.ids);
   const added = justAdded ?? (stored && copy?.runs.find(parseSpan(stored)).length !== 0 ? stored : undefined);
   // A shipmate with the same report may have added it, or this user in another browser.
@@ -59,7 +57,7 @@ export function Refusal({ doc, copy, label, passage }: Props) {
         </span>
         {text && <CopyButton text={text} />}
         {added && <a href={passageLink(doc, [added])}>Go there</a>}
-        {text && mayWrite && !added && (
+        {text && mayWrite.value && !added && (
           <button aria-disabled={action.isBusy} onClick={once(() => action.run(add))}>
             {hasTwin ? "Add them again" : "Add at the end"}
           </button>

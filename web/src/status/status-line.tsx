@@ -32,9 +32,11 @@ function SaveState() {
   const isPending = useComputed(() => thisTab.pending.value.length + thisTab.draftsElsewhere.value > 0).value;
   const isListed = thisTab.unsaved.entries.value.length > 0;
   const hasStatus = useComputed(() => status.value !== undefined).value;
+  const isReader = useComputed(() => status.value?.read_only).value;
   const isSlow = useLasting(isPending, SLOW_MS, false);
   const isSettled = useLasting(!isPending, SETTLING_MS, true);
   if (!hasStatus) return null;
+  if (isReader && !isPending && !isListed) return <span class="save-state">This laptop can only read</span>;
   const refusal = thisTab.pending.value.find((session) => session.refusal.value)?.refusal.value;
   const [stage, label] = ((): [string, string] => {
     if (failure.value) return ["unsaved", "Not saving: the page has failed"];
@@ -92,6 +94,7 @@ function Connection() {
   if (peer.state === "joining") return line("away", peer.refused ? "Not a member" : "Waiting to be let in");
   if (peer.state !== "member") return line("away", "Not syncing with the fleet");
   if (peer.member_count === 1) return line("well", "The only member so far");
+  if (peer.in_contact <= 1 && peer.read_only) return line("away", "Offline");
   if (peer.in_contact <= 1) return line("away", "Offline. Keep writing: it will be sent later.");
   const members = `${number(peer.in_contact)} of ${number(peer.member_count)} members in contact`;
   if (!isCutOff.value) return line("well", members);

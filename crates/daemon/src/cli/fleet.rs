@@ -61,8 +61,8 @@ pub async fn members(peer: &Client, format: Format) -> Result<()> {
 }
 
 fn role(member: &Member) -> String {
-    let offices =
-        [(member.operator, ", operator"), (member.voter, ", voter")].map(|(is, name)| if is { name } else { "" });
+    let offices = [(member.operator, ", operator"), (member.read_only, ", read-only"), (member.voter, ", voter")]
+        .map(|(is, name)| if is { name } else { "" });
     match member.standing {
         Standing::Member => format!("member{}", offices.concat()),
         Standing::Removed => "removed".into(),
@@ -98,14 +98,27 @@ pub struct Invite {
     // Off, since an operator can remove and revoke any laptop. Use it for a second one at another site, so that the
     // fleet outlives the first. There is no gain to measure. See journal/retiring-and-revoking.md.
     operator: bool,
+    /// Those who join with it can read everything, and change nothing
+    #[arg(long, conflicts_with = "operator")]
+    // Off, since most members write. Use it for visitors and managers. There is no gain to measure. See journal/readers.md.
+    read_only: bool,
     #[command(flatten)]
     wait: Wait,
 }
 
-pub async fn invite(peer: &Client, Invite { uses, expires, operator, wait }: Invite) -> Result<()> {
-    let invite = operate::Invite { uses, expires_seconds: expires, operator };
+pub async fn invite(peer: &Client, Invite { uses, expires, operator, read_only, wait }: Invite) -> Result<()> {
+    let invite = operate::Invite { uses, expires_seconds: expires, operator, read_only };
     let Invited { ticket, expires } = peer.post(&wait.path("invite"), &invite).await?;
-    let uses = count(uses, if operator { "operator" } else { "peer" });
+    let uses = count(
+        uses,
+        if operator {
+            "operator"
+        } else if read_only {
+            "reader"
+        } else {
+            "peer"
+        },
+    );
     eprintln!("This admits {uses} until {}, with `driftline join TICKET`. Keep it secret.", date(expires));
     if ticket.parse().is_ok_and(|ticket: driftline_node::Ticket| ticket.inviter.is_some()) {
         eprintln!(

@@ -79,7 +79,10 @@ fn standing(status: &Status) -> String {
         State::Joining if status.epoch == 0 => "is joining, and has not been let in by a member yet".into(),
         State::Joining => "is joining".into(),
         State::Member if status.operator => format!("is a member and an operator, in epoch {}", status.epoch),
+        State::Member if status.read_only => format!("is a member that can only read, in epoch {}", status.epoch),
         State::Member => format!("is a member, in epoch {}", status.epoch),
+        State::Removed if status.read_only => format!("was removed{how}. It returns by itself once in contact"),
+        State::Rejoining if status.read_only => "is returning to the fleet".into(),
         State::Removed => format!("was removed{how}. It returns by itself once in contact, and you can go on writing"),
         State::Rejoining => "is returning to the fleet. You can go on writing".into(),
         State::Retired => format!("was retired{how}. It cannot return; `driftline export` saves what it holds"),
@@ -93,6 +96,9 @@ fn note(Warning { topic, text }: &Warning) -> String {
 }
 
 fn edits(status: &Status, fleet: &Fleet) -> String {
+    if status.read_only && status.carries_for.is_empty() {
+        return "It makes none.".into();
+    }
     let reach = match status.reach {
         _ if matches!(status.state, State::Retired | State::Revoked) => "The fleet takes no more of them".into(),
         _ if status.stranded > 0 => format!("{} will be sent again after catching up", count(status.stranded, "edit")),

@@ -53,6 +53,7 @@ pub struct Member {
     #[schema(schema_with = schema::one_of::<Standing>)]
     pub standing: Standing,
     pub operator: bool,
+    pub read_only: bool,
     pub voter: bool,
     pub acked: u64,
     pub in_contact: bool,
@@ -236,7 +237,8 @@ fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
             up_kbit: profile.up_kbit,
             down_kbit: profile.down_kbit,
             standing: member.standing,
-            operator: member.operator,
+            operator: member.is_operator(),
+            read_only: member.is_reader(),
             voter: ledger.voters().contains(&member.id),
             acked: ledger.row(member.id).0,
             in_contact,

@@ -11,6 +11,7 @@ use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::random;
 use driftline_protocol::identity::{Invitation, PeerId, looks_like_a_key};
+use driftline_protocol::ledger::Rights;
 use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
@@ -69,11 +70,13 @@ pub struct Invite {
     pub expires_seconds: u32,
     /// Whether those who join with it are operators.
     pub operator: bool,
+    /// Whether they can only read.
+    pub read_only: bool,
 }
 
 impl Default for Invite {
     fn default() -> Invite {
-        Invite { uses: 1, expires_seconds: 7 * 86_400, operator: false }
+        Invite { uses: 1, expires_seconds: 7 * 86_400, operator: false, read_only: false }
     }
 }
 
@@ -92,12 +95,17 @@ pub(super) async fn invite(
     Query(wait): Query<Wait>,
     Body(it): Body<Invite>,
 ) -> Answer<Invited> {
+    let rights = match (it.operator, it.read_only) {
+        (true, true) => return Err(Code::Malformed.because("an operator cannot be read-only")),
+        (true, false) => Rights::Operate,
+        (false, true) => Rights::Read,
+        (false, false) => Rights::Write,
+    };
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
     // The council is not asked for a ticket that could name nobody to dial.
     let now = app.engine.inspect(move |node| node.ticket(invitation).map(|_| node.clock.wall())).await?;
-    let Invite { uses, operator, .. } = it;
-    let _ =
-        submit(&app, wait, Motion::Invite { ticket: invitation.into(), uses, asked: now, expires, operator }).await?;
+    let Invite { uses, .. } = it;
+    let _ = submit(&app, wait, Motion::Invite { ticket: invitation.into(), uses, asked: now, expires, rights }).await?;
     let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }

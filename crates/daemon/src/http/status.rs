@@ -27,6 +27,10 @@ pub struct Status {
     pub site: String,
     pub key: String,
     pub operator: bool,
+    /// It was invited only to read.
+    #[serde(default)]
+    #[schema(required)]
+    pub read_only: bool,
     pub version: String,
     pub uptime_seconds: u64,
     /// For an edit to name. It changes when the peer restarts or sleeps.
@@ -163,7 +167,8 @@ impl Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
             key: hex(&node.profile.key.0),
-            operator: me.is_some_and(|me| me.operator),
+            operator: me.is_some_and(|me| me.is_operator()),
+            read_only: me.is_some_and(|me| me.is_reader()),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: node.clock.started.elapsed().as_secs(),
             run: RunTag(node.peer.run()),

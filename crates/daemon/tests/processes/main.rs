@@ -22,6 +22,7 @@ mod mistakes;
 mod names;
 mod paths;
 mod privacy;
+mod readers;
 mod retries;
 mod saved_files;
 mod search;

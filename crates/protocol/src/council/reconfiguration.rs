@@ -117,7 +117,7 @@ impl Reconfiguration<'_> {
         let unfit: PeerSet =
             lagging.map(|(peer, _)| peer).chain(self.leaving.iter().chain(ledger.voters()).copied()).collect();
         // A peer that went on under the old council is in contact, but can acknowledge nothing of a restored one.
-        let members = ledger.roster().members();
+        let members = ledger.roster().members().filter(|member| member.may_sit());
         let has_caught_up = members.filter(|member| ledger.row(member.id) >= member.admitted.max(ledger.restored()));
         has_caught_up.map(|member| member.id).filter(|&peer| turn.reaches(peer) && !unfit.contains(peer)).collect()
     }

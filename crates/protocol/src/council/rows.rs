@@ -74,9 +74,13 @@ impl Rows {
     }
 
     /// Whether there is now something to send.
-    pub fn merge(&mut self, ledger: &Ledger, row: Row) -> bool {
+    pub fn merge(&mut self, ledger: &Ledger, mut row: Row) -> bool {
         if !ledger.lacks(&row) {
             return false;
+        }
+        if ledger.roster().is_reader(row.member) {
+            // No cut will ever have an edit that a reader says it has made.
+            row.owed = row.owed.spans().filter(|ids| PeerId::author_of(ids.start.stream) != row.member).collect();
         }
         match self.held.get_mut(&row.member) {
             Some((held, sent)) if held.acknowledged >= row.acknowledged => {

@@ -191,7 +191,7 @@ impl Voter {
 
     /// An idle council looks like a dead one, so it decides something for an operator who has read all that it has.
     pub fn note_listener(&mut self, turn: &Turn, from: PeerId, read: Index) {
-        if read == turn.ledger.index() && turn.ledger.roster().get(from).is_some_and(|it| it.operator) {
+        if read == turn.ledger.index() && turn.ledger.roster().get(from).is_some_and(|it| it.is_operator()) {
             self.election.expect_work(turn.now);
             self.leader.iter_mut().for_each(|leader| leader.doubted_at = Some(read));
         }

@@ -95,6 +95,9 @@ impl Documents {
         edit_id: Option<&str>,
     ) -> Result<Authored, Rejection> {
         let me = self.parts.me.ok_or(Rejection::Joining)?;
+        if self.parts.progress.readers.contains(me) {
+            return Err(Rejection::ReadOnly);
+        }
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
         let stranded = self.shown(doc).index < self.parts.stability.stable()
@@ -131,6 +134,12 @@ impl Documents {
         self.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
         Ok(Authored { revision, ids, intent, dead: None })
+    }
+
+    /// As a changed program might, until the next reading of the ledger.
+    #[cfg(test)]
+    pub fn forget_readers(&mut self) {
+        self.parts.progress.readers = Default::default();
     }
 
     /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.

@@ -28,6 +28,7 @@ pub struct Progress {
     write_offs: Vec<WriteOff>,
     has_caught_up: bool,
     revoked: PeerSet,
+    pub(super) readers: PeerSet,
 }
 
 impl Progress {
@@ -49,8 +50,8 @@ impl Progress {
         let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
         let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
         let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
-        let (newest, write_offs, revoked) = Default::default();
-        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, revoked }
+        let (newest, write_offs, revoked, readers) = Default::default();
+        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, revoked, readers }
     }
 
     /// How far the documents on this disk have heeded the ledger.
@@ -123,6 +124,12 @@ impl Progress {
             .iter()
             .filter(|peer| peer.standing == Standing::Revoked)
             .for_each(|it| self.revoked.insert(it.id));
+        ledger.roster().iter().filter(|peer| peer.is_reader()).for_each(|it| self.readers.insert(it.id));
+    }
+
+    /// Whether this change's author can only read. No sound peer has such a change, or one that depends on it.
+    pub fn is_by_a_reader(&self, ids: Span) -> bool {
+        self.readers.contains(PeerId::author_of(ids.start.stream))
     }
 
     /// Whether this change's author is revoked, and no cut has it. Then none ever will.

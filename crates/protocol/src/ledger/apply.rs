@@ -12,7 +12,7 @@ use super::marks::{FEWEST_KEPT, MOST_KEPT, extended};
 use super::motion::Motion;
 use super::policy::Policy;
 use super::position::{Age, Position};
-use super::roster::Founder;
+use super::roster::{Founder, Rights};
 use super::state::{Dated, Head, Ledger, Settings, Warning, is_council, site_with_majority};
 use super::table::AckTable;
 use super::transition::Transition;
@@ -48,7 +48,8 @@ impl Ledger {
             ..Ledger::default()
         };
         let mut founding = Transition { ledger: &mut ledger, follows: Index(0) };
-        let peers = members.into_iter().map(|member| founding.enrol(member.profile, member.operator)).collect();
+        let rights = |operator| if operator { Rights::Operate } else { Rights::Write };
+        let peers = members.into_iter().map(|member| founding.enrol(member.profile, rights(member.operator))).collect();
         founding.begin_epoch(EpochKind::Founded, peers, None, String::new());
         ledger.voters =
             Dated { changed: index, value: choose_voters(&ledger, |_| true, |_| Some(Attendance::default())) };
@@ -200,7 +201,7 @@ fn checkpoint(ledger: &mut Ledger, proposal: CheckpointProposal) -> Option<()> {
 fn change_voters(ledger: &mut Ledger, voters: Vec<PeerId>) {
     let joining = voters.iter().filter(|voter| !ledger.voters().contains(voter)).count();
     let leaving = ledger.voters().iter().filter(|voter| !voters.contains(voter)).count();
-    if joining + leaving == 1 && is_council(&voters, |voter| ledger.roster.is_member(voter)) {
+    if joining + leaving == 1 && is_council(&voters, |voter| ledger.roster.may_sit(voter)) {
         *ledger.voters.change(ledger.head.position.index) = voters;
     }
 }

@@ -4,7 +4,7 @@
 //! That earns it only a hearing. Its ledger must then admit it, and is checked like any other.
 
 use super::epoch::EpochKind;
-use super::roster::Standing;
+use super::roster::{Rights, Standing};
 use super::state::{Ledger, may_honour, warrants_of};
 use super::warrant::{Keys, Warrant};
 use crate::identity::{Key, PeerId};
@@ -62,7 +62,7 @@ impl Credentials {
     pub(crate) fn prove(&self, ledger: &Ledger, key: &Key) -> bool {
         let Some((own, oldest)) = self.0.first().zip(self.0.last()) else { return false };
         let invite = &oldest.warrant.order;
-        let operator = ledger.roster.get(invite.from).filter(|by| by.operator && by.standing != Standing::Revoked);
+        let operator = ledger.roster.get(invite.from).filter(|by| by.is_operator() && by.standing != Standing::Revoked);
         let mut issuer = operator.filter(|_| may_honour(ledger, invite)).map(|by| by.profile.key);
         own.key == *key
             && self.0.len() <= MAX_ADMISSIONS
@@ -71,7 +71,7 @@ impl Credentials {
                     issuer.is_some_and(|key| warrant.order.is_genuine(&Issuer { fleet: ledger.fleet, key }));
                 let is_new = is_issued && ledger.roster.by_key(key).is_none();
                 let terms = is_new.then(|| warrant.admits(key, warrants_of(&ledger.history))).flatten();
-                issuer = terms.as_ref().filter(|terms| terms.operator).map(|_| *key);
+                issuer = terms.as_ref().filter(|terms| terms.rights == Rights::Operate).map(|_| *key);
                 terms.is_some()
             })
     }

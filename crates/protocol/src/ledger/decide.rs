@@ -106,7 +106,7 @@ impl Transition<'_> {
     fn admit(&mut self, profile: Profile, proof: TicketProof) -> Option<()> {
         let warrant = self.ledger.warrant_for(&profile.key, proof)?;
         let terms = warrant.order.terms()?;
-        let peer = self.enrol(profile, terms.operator);
+        let peer = self.enrol(profile, terms.rights);
         self.inherit_seat(peer);
         self.begin_epoch(EpochKind::Joined, vec![peer], Some(warrant), String::new());
         let is_used_up = terms.are_used_up(warrants_of(&self.ledger.history));
@@ -118,7 +118,8 @@ impl Transition<'_> {
     /// An operator names a voter by its name, so a laptop that takes over the name takes over the seat.
     fn inherit_seat(&mut self, heir: PeerId) {
         let name = |peer| self.ledger.roster.get(peer).map(|peer| &peer.profile.name);
-        if let Some(seat) = self.ledger.pinned_voters().iter().position(|&voter| name(voter) == name(heir)) {
+        let seat = self.ledger.pinned_voters().iter().position(|&voter| name(voter) == name(heir));
+        if let Some(seat) = seat.filter(|_| self.ledger.roster.may_sit(heir)) {
             self.ledger.settings.change(self.ledger.head.position.index).pinned[seat] = heir;
         }
     }

@@ -93,7 +93,7 @@ pub struct Epoch {
 impl Epoch {
     /// The seal that it must have after that one. It also covers what never changes in the `lines` of its peers.
     pub(super) fn seal_after(&self, seal: u64, lines: &[&Member]) -> u64 {
-        let peers = Vec::from_iter(lines.iter().map(|line| (line.profile.key, line.operator)));
+        let peers = Vec::from_iter(lines.iter().map(|line| (line.profile.key, line.rights)));
         u64::from_le_bytes(digest(&encode(&(Epoch { seal, ..self.clone() }, peers))))
     }
 

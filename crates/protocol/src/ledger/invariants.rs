@@ -12,7 +12,7 @@ impl Ledger {
         assert!(Index(0) < stable.index && stable.index <= newest.index, "stable is one of the checkpoints");
         assert!(newest.index <= index && self.news() <= newest.index, "no checkpoint lies ahead");
         assert!(newest.cut.includes(&stable.cut), "cuts only grow");
-        assert!(is_council(self.voters(), |voter| self.roster.is_member(voter)), "the voters are distinct members");
+        assert!(is_council(self.voters(), |voter| self.roster.may_sit(voter)), "the voters are distinct members");
         assert!(self.claims.is_sorted_by(|one, next| one.index < next.index), "no two claims share an index");
         assert!(self.newest_claim() <= index, "no claim lies ahead");
 

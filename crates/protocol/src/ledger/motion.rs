@@ -4,6 +4,7 @@
 
 use super::claim::Claim;
 use super::policy::Policy;
+use super::roster::Rights;
 use super::ticket::{TicketId, TicketProof};
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
@@ -25,8 +26,8 @@ pub enum Motion {
         asked: Wall,
         /// From when the council decides this.
         expires: Duration,
-        /// Whether they become operators.
-        operator: bool,
+        /// What they may do.
+        rights: Rights,
     },
     /// Any member may pass this on for a stranger.
     Join {
@@ -170,6 +171,9 @@ pub enum Denial {
     /// The text that was to be given up is gone, and the document has a new one.
     #[error("that document has been given up meanwhile, and begun anew; `driftline losses` has what it read here")]
     GivenUpSince,
+    /// It would give a reader a seat, or leave nobody else to have one.
+    #[error("a member that can only read cannot vote, and the fleet needs one that can")]
+    ReaderCannotVote,
 }
 
 /// The council's answer to one peer's last batch of motions.

@@ -22,7 +22,7 @@ impl Ledger {
         let restores =
             |sender: &Member| sender.standing == Standing::Removed && matches!(motion, Motion::Restore { .. });
         let sender = self.roster.get(from).filter(|it| it.is_member() || restores(it)).ok_or(Denial::NotMember)?;
-        let operator = require(sender.operator && on_behalf_of == from, Denial::NotOperator);
+        let operator = require(sender.is_operator() && on_behalf_of == from, Denial::NotOperator);
         match motion {
             Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
             Motion::Join { profile, proof } => match self.roster.by_key(&profile.key) {
@@ -41,15 +41,19 @@ impl Ledger {
             Motion::Retire { peers, reason } | Motion::Revoke { peers, reason } => {
                 operator.and(check_removal(&self.roster, peers, reason))?;
                 let stays = |peer: &Member| !peer.standing.is_final() && !peers.contains(&peer.id);
-                require(self.roster.iter().any(|peer| peer.operator && stays(peer)), Denial::LastOperator)
+                require(self.roster.iter().any(|peer| peer.is_operator() && stays(peer)), Denial::LastOperator)
             }
             Motion::SetVoters(voters) => {
                 operator.and(require(voters.len() <= MAX_PINNED_VOTERS, Denial::Invalid))?;
-                require(voters.iter().all(|&voter| self.roster.is_member(voter)), Denial::NoSuchPeer)
+                require(voters.iter().all(|&voter| self.roster.is_member(voter)), Denial::NoSuchPeer)?;
+                require(voters.iter().all(|&voter| self.roster.may_sit(voter)), Denial::ReaderCannotVote)
             }
             Motion::SetPolicy(policy) => operator.and(require(policy.is_valid(), Denial::Invalid)),
             Motion::Claim(claim) => require(
-                claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renumbered),
+                claim.by == from
+                    && !claim.ids.spans().any(|ids| self.roster.is_reader(PeerId::author_of(ids.start.stream)))
+                    && claim.given_up.is_none()
+                    && claim.ids.includes(&claim.renumbered),
                 Denial::Invalid,
             ),
             Motion::GiveUp { doc, .. } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
@@ -99,7 +103,8 @@ fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
 fn check_removal(roster: &Roster, peers: &[PeerId], reason: &str) -> Result<(), Denial> {
     require(reason.len() <= MAX_REASON_BYTES && peers.len() <= roster.len(), Denial::Invalid)?;
     require(peers.iter().all(|&peer| roster.get(peer).is_some()), Denial::NoSuchPeer)?;
-    require(roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)
+    require(roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)?;
+    require(roster.iter().any(|member| member.may_sit() && !peers.contains(&member.id)), Denial::ReaderCannotVote)
 }
 
 fn require(condition: bool, otherwise: Denial) -> Result<(), Denial> {

@@ -31,12 +31,25 @@ impl Standing {
     }
 }
 
+/// What a member may do. Its ticket decides that, for good.
+///
+/// The first two have the bytes of `false` and `true`, on which the signatures and hashes of earlier builds rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rights {
+    /// Read and write every document.
+    Write,
+    /// Also invite and remove peers, and change the settings.
+    Operate,
+    /// Only read. It holds, acknowledges and passes on the edits of others like any member, and has no seat.
+    Read,
+}
+
 /// A peer that a fleet begins with.
 #[derive(Clone, Debug)]
 pub struct Founder {
     /// What it says of itself.
     pub profile: Profile,
-    /// See [`Member::operator`].
+    /// See [`Rights::Operate`].
     pub operator: bool,
 }
 
@@ -47,8 +60,8 @@ pub struct Member {
     pub id: PeerId,
     /// What it last said of itself.
     pub profile: Profile,
-    /// Whether it may invite and remove peers, and change the settings.
-    pub operator: bool,
+    /// What it may do.
+    pub rights: Rights,
     /// Whether it is a member now.
     pub standing: Standing,
     /// Its newest admission.
@@ -132,6 +145,21 @@ impl Member {
         self.former_sites.note_change(&earlier.profile.site, &self.profile.site);
     }
 
+    /// See [`Rights::Operate`].
+    pub fn is_operator(&self) -> bool {
+        self.rights == Rights::Operate
+    }
+
+    /// See [`Rights::Read`].
+    pub fn is_reader(&self) -> bool {
+        self.rights == Rights::Read
+    }
+
+    /// Whether it could be a voter.
+    pub fn may_sit(&self) -> bool {
+        self.is_member() && !self.is_reader()
+    }
+
     /// Whether cleanup waits for it.
     pub fn is_member(&self) -> bool {
         self.standing == Standing::Member
@@ -182,6 +210,16 @@ impl Roster {
     pub fn metered(&self) -> PeerSet {
         let sites = BTreeSet::from_iter(self.members().filter(|it| it.profile.metered).map(|it| &it.profile.site));
         self.iter().filter(|it| it.profile.metered || sites.contains(&it.profile.site)).map(|it| it.id).collect()
+    }
+
+    /// Whether this peer can only read.
+    pub fn is_reader(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(Member::is_reader)
+    }
+
+    /// Whether this peer could be a voter.
+    pub fn may_sit(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(Member::may_sit)
     }
 
     /// Counts former members too.

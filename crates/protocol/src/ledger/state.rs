@@ -409,7 +409,7 @@ pub(crate) fn is_used_up(ledger: &Ledger, proof: TicketProof) -> bool {
 
 /// A ticket is only as good as the operator who issued it.
 fn stands_behind(ledger: &Ledger, ticket: &Ticket) -> bool {
-    ledger.roster.get(ticket.invite.from).is_some_and(|by| by.operator && by.standing != Standing::Revoked)
+    ledger.roster.get(ticket.invite.from).is_some_and(|by| by.is_operator() && by.standing != Standing::Revoked)
 }
 
 pub(super) fn warrants_of(epochs: &[Epoch]) -> impl Iterator<Item = &Warrant> {

@@ -60,13 +60,13 @@ impl Succession<'_> {
         };
         let mut new_keys = BTreeSet::new();
         let is_the_same_peer = |line: &Member| match self.ledger.roster.get(line.id) {
-            Some(old) => (old.profile.key, old.operator) == (line.profile.key, line.operator),
+            Some(old) => (old.profile.key, old.rights) == (line.profile.key, line.rights),
             None => self.ledger.roster.by_key(&line.profile.key).is_none() && new_keys.insert(line.profile.key),
         };
         self.lines.keys().chain(standings.keys()).all(follows_epochs)
             && self.lines.values().copied().all(is_the_same_peer)
             && self.lines.values().all(|line| self.admission_of(line.id) == Some(line.admitted))
-            && self.voters.iter().all(|&voter| self.line(voter).is_some_and(Member::is_member))
+            && self.voters.iter().all(|&voter| self.line(voter).is_some_and(Member::may_sit))
             && (self.expels(reader) || !self.lines.values().any(|line| line.is_withheld()))
     }
 
@@ -114,7 +114,7 @@ impl Succession<'_> {
         };
         let as_operator = |peer: PeerId| {
             let (standing, _) = standings.get(&peer).copied().or(self.standing_before(peer))?;
-            self.line(peer)?.operator.then_some(standing)
+            self.line(peer)?.is_operator().then_some(standing)
         };
         let is_in_office = |peer: PeerId| as_operator(peer).is_some_and(|standing| !standing.is_final());
         let leaves_an_operator = || {
@@ -127,7 +127,7 @@ impl Succession<'_> {
             (EpochKind::Joined, _, [line]) => {
                 let earlier = warrants_of(&self.ledger.history).chain(warrants_of(&self.epochs[..at]));
                 as_operator(order.from).is_some_and(|standing| standing != Standing::Revoked)
-                    && warrant.admits(&line.profile.key, earlier).is_some_and(|terms| terms.operator == line.operator)
+                    && warrant.admits(&line.profile.key, earlier).is_some_and(|terms| terms.rights == line.rights)
             }
             (EpochKind::Removed, Motion::Remove { peers, reason }, _)
             | (EpochKind::Retired, Motion::Retire { peers, reason }, _)

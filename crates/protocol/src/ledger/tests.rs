@@ -6,6 +6,7 @@ use crate::change::Index;
 use crate::config::Config;
 use crate::identity::{Invitation, Secret};
 use crate::identity::{PeerId, Profile};
+use crate::ledger::Rights;
 use crate::store::{MemoryDisk, Store, encode};
 use crate::time::Wall;
 use driftline_text::Version;
@@ -105,7 +106,7 @@ fn invite_with(invitation: Invitation, uses: u32) -> Motion {
         uses,
         asked: Wall::default(),
         expires: Duration::from_secs(100),
-        operator: false,
+        rights: Rights::Write,
     }
 }
 
@@ -166,7 +167,7 @@ fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() 
                 uses: 1,
                 asked: Wall::default(),
                 expires: Duration::ZERO,
-                operator: true,
+                rights: Rights::Operate,
             },
         );
         assert_eq!(ledger.ask(1, 1, joining(profile(3), OTHER)), Some(Ok(())));
@@ -451,10 +452,10 @@ fn an_expelled_key_never_returns_whoever_relays_its_ledger() {
         |it| it.readmit(PeerId(9)),
         |it| line(it, 9).standing = Standing::Member,
         |it| line(it, 7).profile.key = profile(77).key,
-        |it| line(it, 7).operator = true,
-        |it| _ = it.enrol(profile(77), true),
+        |it| line(it, 7).rights = Rights::Operate,
+        |it| _ = it.enrol(profile(77), Rights::Operate),
         |it| {
-            let twin = it.enrol(profile(9), true);
+            let twin = it.enrol(profile(9), Rights::Operate);
             it.begin_epoch(EpochKind::Joined, vec![twin], None, String::new());
         },
         // Another epoch under the true seal.
@@ -469,7 +470,7 @@ fn an_expelled_key_never_returns_whoever_relays_its_ledger() {
             assert_eq!(ship.hear(&update, passage(1, 8)), Err(BadUpdate::Forged), "forgery {number}");
         }
         let (mut ship, update) = forged(expulsion.clone(), |it| {
-            let accomplice = it.enrol(profile(77), true);
+            let accomplice = it.enrol(profile(77), Rights::Operate);
             it.begin_epoch(EpochKind::Joined, vec![accomplice], None, String::new());
         });
         assert_eq!(ship.hear(&update, passage(1, 8)), Err(BadUpdate::Forged));
@@ -600,7 +601,7 @@ fn a_give_up_that_was_asked_before_another_was_read_spares_the_new_text() {
 fn a_ticket_outlives_the_setting_of_a_slow_leaders_clock() {
     let (mut ledger, asked) = (found(3), Wall { unix_seconds: 30 * 86_400 });
     let expires = Duration::from_secs(100);
-    ledger.ask(0, 0, Motion::Invite { ticket: TICKET.into(), uses: 1, asked, expires, operator: false });
+    ledger.ask(0, 0, Motion::Invite { ticket: TICKET.into(), uses: 1, asked, expires, rights: Rights::Write });
     for (seconds, is_good) in [(100, true), (101, false)] {
         let (wall, age) = (Wall { unix_seconds: asked.unix_seconds + seconds }, ledger.age());
         let position = Position { index: Index(ledger.index().0 + 1), ..ledger.position() };

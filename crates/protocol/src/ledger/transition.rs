@@ -2,7 +2,7 @@
 
 use super::claim::{Claim, Claimed};
 use super::epoch::{Epoch, EpochKind};
-use super::roster::{Member, Standing};
+use super::roster::{Member, Rights, Standing};
 use super::state::Ledger;
 use super::warrant::{SignedMotion, Warrant};
 use crate::change::Index;
@@ -17,14 +17,14 @@ pub(super) struct Transition<'a> {
 }
 
 impl Transition<'_> {
-    /// Gives a peer, with whether it is an operator, its number. The epoch that follows admits it.
-    pub fn enrol(&mut self, profile: Profile, operator: bool) -> PeerId {
+    /// Gives a peer its number. The epoch that follows admits it.
+    pub fn enrol(&mut self, profile: Profile, rights: Rights) -> PeerId {
         let id = PeerId(u16::try_from(self.ledger.roster.len()).expect("joining checks for room"));
         let (standing, index, since) = (Standing::Member, self.ledger.index(), self.ledger.age());
         self.ledger.roster.put(Member {
             id,
             profile,
-            operator,
+            rights,
             standing,
             admitted: index,
             epoch: 0,

@@ -74,7 +74,7 @@ pub(crate) fn choose_voters(
 }
 
 fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
-    let mut members: Vec<&Member> = ledger.roster.members().collect();
+    let mut members: Vec<&Member> = ledger.roster.members().filter(|member| member.may_sit()).collect();
     members.sort_by_key(|member| Reverse(kbit(member)));
     let (usual_kbit, metered) = (median_kbit(ledger), ledger.roster.metered());
     let candidates = members.iter().enumerate().filter_map(|(place, &member)| {

@@ -5,6 +5,7 @@
 
 use super::motion::Motion;
 use super::position::Age;
+use super::roster::Rights;
 use super::ticket::{TicketId, TicketProof};
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Secret, Signature};
@@ -48,8 +49,8 @@ impl SignedMotion {
 
     /// If it is an invitation.
     pub(super) fn terms(&self) -> Option<Terms> {
-        let Motion::Invite { ticket, uses, operator, .. } = self.motion else { return None };
-        Some(Terms { ticket, uses, operator })
+        let Motion::Invite { ticket, uses, rights, .. } = self.motion else { return None };
+        Some(Terms { ticket, uses, rights })
     }
 }
 
@@ -57,7 +58,7 @@ impl SignedMotion {
 pub(super) struct Terms {
     pub ticket: TicketId,
     pub uses: u32,
-    pub operator: bool,
+    pub rights: Rights,
 }
 
 /// One peer's undecided motions.

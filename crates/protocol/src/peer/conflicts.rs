@@ -19,7 +19,7 @@ pub(super) enum Before {
 
 /// Must come before each edit, and in each poll.
 pub(super) fn advance(peer: &mut Peer, before: Before) {
-    let Some(me) = peer.me().filter(|me| !me.standing.is_final()).map(|me| me.id) else { return };
+    let Some(me) = peer.me().filter(|me| !me.standing.is_final() && !me.is_reader()).map(|me| me.id) else { return };
     let Peer { env, replica: Replica { documents, reports, recovery, seals, .. }, council, links, network, .. } = peer;
     let Some(ledger) = council.ledger() else { return };
     // A ship's crew keep each other fresh.
@@ -49,11 +49,7 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
 
 /// The edit, if one is needed, and the removal of the seals are in one commit.
 pub(super) fn settle(peer: &mut Peer, id: ConflictId, text: Option<&str>) -> Result<Reply, Rejection> {
-    if peer.me().is_some_and(|me| me.standing.is_final()) {
-        return Err(Rejection::Revoked);
-    } else if super::may_only_read(peer) {
-        return Err(Rejection::Joining);
-    }
+    super::filing::require_standing(peer, false)?;
     advance(peer, Before::Edit);
     let (env, Replica { documents, reports, recovery, seals, .. }) = (&mut peer.env, &mut peer.replica);
     let Settlement { doc, splice, lines } = seals.reader.settlement(env, documents, id, text)?;

@@ -140,8 +140,10 @@ impl Peer {
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
-        let seals =
-            self.me().filter(|me| !me.standing.is_final()).map_or(Time::NEVER, |_| self.replica.seals.deadline());
+        let seals = self
+            .me()
+            .filter(|me| !me.standing.is_final() && !me.is_reader())
+            .map_or(Time::NEVER, |_| self.replica.seals.deadline());
         let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
         let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
         let tickets = self.submissions.asking.deadline.into_iter().chain([self.own_tickets.deadline()]);

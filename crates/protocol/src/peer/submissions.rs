@@ -48,7 +48,8 @@ impl Question {
 
     /// Has it asked soon, for a ticket that the ledger lacks. Says whether the answer could be yes.
     pub fn raise(&mut self, now: Time, ledger: &Ledger, proof: TicketProof) -> bool {
-        let may_invite = ledger.roster().get(self.inviter).is_some_and(|it| it.operator && !it.standing.is_final());
+        let may_invite =
+            ledger.roster().get(self.inviter).is_some_and(|it| it.is_operator() && !it.standing.is_final());
         self.due = (may_invite && !is_used_up(ledger, proof)).then_some(now);
         self.due.is_some()
     }

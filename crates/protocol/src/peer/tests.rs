@@ -3,12 +3,14 @@
 mod given_up;
 mod hidden;
 mod limits;
+mod readers;
 mod replica;
 mod reverts;
 
 use super::*;
 use crate::api::{Output, Request, RequestId, RevertSign};
 use crate::identity::{Invitation, PeerId};
+use crate::ledger::Rights;
 use crate::ledger::tests::{config, profile, remove, revoke};
 use crate::ledger::{Founder, Motion, Policy, Position};
 use crate::network::Channel;
@@ -189,7 +191,7 @@ fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_re
         uses: 1,
         asked: Wall::default(),
         expires: Duration::from_secs(3600),
-        operator: false,
+        rights: Rights::Write,
     };
     site.peers[0].submit(site.now, RequestId(0), Motion::SetVoters(vec![PeerId(0)]));
     site.peers[0].submit(site.now, RequestId(1), invite);
@@ -235,7 +237,7 @@ fn a_revoked_operators_ticket_holds_no_newcomers_place() {
         uses: 1,
         asked: Wall::default(),
         expires: Duration::from_secs(3600),
-        operator: false,
+        rights: Rights::Write,
     };
     site.peers[ROGUE].submit(site.now, RequestId(1), invite(stolen));
     site.peers[0].submit(site.now, RequestId(1), invite(invitation));

@@ -14,6 +14,7 @@ mod modems;
 mod names;
 mod orders;
 mod outcomes;
+mod readers;
 mod settings;
 mod trace;
 mod verdict;
@@ -114,6 +115,7 @@ struct Machine {
     frozen: Option<Vec<Packet>>,
     /// Its disk has been damaged on purpose.
     is_damaged: bool,
+    is_reader: bool,
     /// What it has said since the checker last looked at it.
     unchecked: Vec<Output>,
     orders: orders::Orders,
@@ -196,6 +198,7 @@ impl Fleet {
                 client: Client::default(),
                 frozen: None,
                 is_damaged: false,
+                is_reader: false,
                 unchecked: Vec::new(),
                 orders: orders::Orders::default(),
                 told: outcomes::Told::default(),

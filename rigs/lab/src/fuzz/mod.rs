@@ -3,6 +3,7 @@
 mod backups;
 mod corrections;
 mod places;
+mod readers;
 mod removal_races;
 mod storm;
 mod voyages;
@@ -59,6 +60,11 @@ pub fn run_backups(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for people who correct one text while they are apart.
 pub fn run_corrections(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || corrections::run(seed, trace))
+}
+
+/// Like [`run_seed`], for fleets in which some members can only read.
+pub fn run_readers(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || readers::run(seed, trace))
 }
 
 /// Most fleets have none, and some have no other.

@@ -39,6 +39,7 @@ impl<'a> RemovalRaces<'a> {
     ) -> Option<Self> {
         let mut ships = Some(fleet.in_good_standing()).filter(|peers| peers.len() >= 3)?;
         ships.shuffle(rng);
+        ships.sort_by_key(|&peer| !fleet.is_reader(peer));
         let seats = if ships.len() > 5 && rng.random() { 3 } else { 1 };
         let mut council = ships.split_off(ships.len() - seats);
         council.sort_unstable();
@@ -165,6 +166,9 @@ impl<'a> RemovalRaces<'a> {
         let mut typed = Vec::new();
         for &peer in crew {
             let Some(now) = self.fleet.read(peer, doc) else { return };
+            if self.fleet.is_reader(peer) {
+                continue;
+            }
             let words = self.writers.fresh_text(1);
             let patch = Splice {
                 position: self.rng.random_range(0..=now.text.chars().count()),

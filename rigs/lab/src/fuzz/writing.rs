@@ -43,6 +43,9 @@ impl Writers {
 
     /// One client request.
     pub fn write(&mut self, rng: &mut SmallRng, fleet: &mut Fleet, peer: usize, doc: &str) {
+        if fleet.is_reader(peer) {
+            return fleet.tempt(peer, doc);
+        }
         let Some(now) = fleet.read(peer, doc) else { return fleet.create(peer, doc) };
         let (mut length, first) = (now.text.chars().count(), self.written);
         let is_saved = match rng.random_range(0..20) {

@@ -2,6 +2,7 @@
 
 use super::{FleetSetup, Host};
 use driftline_protocol::api::{Rejection, Reply, Request, RequestId};
+use driftline_protocol::ledger::Rights;
 use driftline_protocol::ledger::{Ledger, Motion, Policy};
 use driftline_protocol::naming::{NAMES_LABEL, has_the_names, pinned, sealed_by};
 use driftline_protocol::time::Time;
@@ -16,6 +17,7 @@ pub enum Order {
     Retire(Vec<usize>),
     Revoke(Vec<usize>),
     Invite(usize),
+    InviteReader(usize),
     SetVoters(Vec<usize>),
     SetPolicy(Policy),
     RestoreCouncil,
@@ -52,14 +54,14 @@ impl Order {
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
             Order::GiveUp(_) | Order::BeginAnew(_) => return None,
-            Order::Invite(peer) => {
+            Order::Invite(peer) | Order::InviteReader(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite {
                     ticket: setup.invitation(*peer).into(),
                     uses: 1,
                     asked: Default::default(),
                     expires,
-                    operator: true,
+                    rights: if matches!(self, Order::Invite(_)) { Rights::Operate } else { Rights::Read },
                 }
             }
         })

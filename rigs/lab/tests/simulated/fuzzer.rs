@@ -21,3 +21,9 @@ fn the_first_seeds_with_backups_put_back_pass() {
     let tally = fuzz::run(0..200, fuzz::run_backups, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
 }
+
+#[test]
+fn the_first_seeds_with_readers_pass() {
+    let tally = fuzz::run(0..20, fuzz::run_readers, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty(), "{tally}");
+}

@@ -4,6 +4,7 @@ use super::fleet::{Fleet, id};
 use super::peer::{Peer, profile};
 use super::{HOUR, MINUTE, SECOND, remove};
 use crate::identity::{Invitation, Profile};
+use crate::ledger::Rights;
 use crate::ledger::tests::joining;
 use crate::ledger::{Motion, Policy};
 use crate::store::MemoryDisk;
@@ -71,7 +72,7 @@ fn a_member_stands_in_for_a_named_voter_until_another_laptop_takes_its_name() {
                 uses: 1,
                 asked: Default::default(),
                 expires: HOUR,
-                operator: false
+                rights: Rights::Write
             }
         ),
         Ok(())

@@ -4,6 +4,7 @@ use super::fleet::{Fleet, id};
 use super::peer::{Peer, profile};
 use super::{HOUR, MINUTE, SECOND, remove};
 use crate::identity::Invitation;
+use crate::ledger::Rights;
 use crate::ledger::tests::joining;
 use crate::ledger::{BadUpdate, Denial, Motion};
 use crate::store::MemoryDisk;
@@ -25,7 +26,7 @@ fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
                 uses: 9,
                 asked: Default::default(),
                 expires: HOUR,
-                operator: false
+                rights: Rights::Write
             }
         ),
         Ok(())
@@ -52,7 +53,7 @@ fn a_founder_restored_to_when_it_voted_alone_decides_nothing_until_it_has_caught
                 uses: 1,
                 asked: Default::default(),
                 expires: HOUR,
-                operator: false
+                rights: Rights::Write
             }
         ),
         Ok(())

@@ -26,8 +26,8 @@ fn in_the_operators_name(ledger: &Ledger, motion: Motion) -> SignedMotion {
     ledger.sign(0, 0, motion).signed(&secret(LIAR), ledger)
 }
 
-fn admit(it: &mut Transition, order: SignedMotion, proof: TicketProof, operator: bool) {
-    let peer = it.enrol(profile(77), operator);
+fn admit(it: &mut Transition, order: SignedMotion, proof: TicketProof, rights: Rights) {
+    let peer = it.enrol(profile(77), rights);
     it.begin_epoch(EpochKind::Joined, vec![peer], Some(Warrant { order, handover: Some(proof.signature) }), "".into());
 }
 
@@ -55,21 +55,22 @@ fn heard(ledger: &Ledger, forge: impl FnOnce(&mut Transition)) -> [Result<bool, 
 
 #[test]
 fn no_forged_ledger_admits_or_appoints_anyone() {
-    let forgeries: [fn(&mut Transition); 8] = [
+    let forgeries: [fn(&mut Transition); 9] = [
         |it| {
-            let peer = it.enrol(profile(77), false);
+            let peer = it.enrol(profile(77), Rights::Write);
             it.begin_epoch(EpochKind::Joined, vec![peer], None, String::new());
         },
-        |it| admit(it, it.ledger.sign(LIAR, LIAR, invite_with(OTHER, 1)), proof(OTHER, 77), false),
-        |it| admit(it, in_the_operators_name(it.ledger, invite_with(OTHER, 1)), proof(OTHER, 77), false),
+        |it| admit(it, it.ledger.sign(LIAR, LIAR, invite_with(OTHER, 1)), proof(OTHER, 77), Rights::Write),
+        |it| admit(it, in_the_operators_name(it.ledger, invite_with(OTHER, 1)), proof(OTHER, 77), Rights::Write),
         // It holds the secret of a ticket that is used up, or of one for an ordinary member.
-        |it| admit(it, seen(it, EpochKind::Joined).order, proof(TICKET, 77), false),
-        |it| admit(it, open_invite(it), proof(OTHER, 77), true),
+        |it| admit(it, seen(it, EpochKind::Joined).order, proof(TICKET, 77), Rights::Write),
+        |it| admit(it, open_invite(it), proof(OTHER, 77), Rights::Operate),
+        |it| admit(it, open_invite(it), proof(OTHER, 77), Rights::Read),
         // It has only been a newcomer's host.
-        |it| admit(it, open_invite(it), proof(OTHER, 78), false),
-        |it| admit(it, open_invite(it), proof(TICKET, 77), false),
+        |it| admit(it, open_invite(it), proof(OTHER, 78), Rights::Write),
+        |it| admit(it, open_invite(it), proof(TICKET, 77), Rights::Write),
         |it| {
-            let peers = [77, 78].map(|number| it.enrol(profile(number), false)).to_vec();
+            let peers = [77, 78].map(|number| it.enrol(profile(number), Rights::Write)).to_vec();
             let warrant = Warrant { order: open_invite(it), handover: Some(proof(OTHER, 77).signature) };
             it.begin_epoch(EpochKind::Joined, peers, Some(warrant), String::new());
         },
@@ -77,7 +78,7 @@ fn no_forged_ledger_admits_or_appoints_anyone() {
     for (number, forge) in forgeries.into_iter().enumerate() {
         assert_eq!(heard(&home(), forge), [Err(BadUpdate::Forged); 2], "forgery {number}");
     }
-    assert_eq!(heard(&home(), |it| admit(it, open_invite(it), proof(OTHER, 77), false)), [Ok(true); 2]);
+    assert_eq!(heard(&home(), |it| admit(it, open_invite(it), proof(OTHER, 77), Rights::Write)), [Ok(true); 2]);
 }
 
 #[test]
@@ -112,7 +113,7 @@ fn a_revoked_operators_signature_is_void() {
     assert_eq!(ledger.ask(0, 0, revoke(2)), Some(Ok(())));
     let forgeries: [fn(&mut Transition); 2] = [
         |it| expel(it, EpochKind::Revoked, 8, Some(it.ledger.sign(2, 2, revoke(8)))),
-        |it| admit(it, it.ledger.sign(2, 2, invite(1)), proof(TICKET, 77), false),
+        |it| admit(it, it.ledger.sign(2, 2, invite(1)), proof(TICKET, 77), Rights::Write),
     ];
     forgeries.into_iter().for_each(|forge| assert_eq!(heard(&ledger, forge), [Err(BadUpdate::Forged); 2]));
 }
@@ -127,7 +128,10 @@ fn a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_
     ledger.ask(3, 3, invite_with(OTHER, 1));
     assert_eq!(ledger.ask(0, 0, Motion::Retire { peers: vec![PeerId(3)], reason: String::new() }), Some(Ok(())));
     for order in [expired, late, ledger.sign(3, 3, invite(1))] {
-        assert_eq!(heard(&ledger, |it| admit(it, order.clone(), proof(TICKET, 77), false))[0], Err(BadUpdate::Fork));
+        assert_eq!(
+            heard(&ledger, |it| admit(it, order.clone(), proof(TICKET, 77), Rights::Write))[0],
+            Err(BadUpdate::Fork)
+        );
         // Nor can one forged ledger put it among the tickets, for the next to use.
         let plant = |it: &mut Transition| {
             let tickets = &mut it.ledger.settings.change(it.ledger.head.position.index).tickets;
@@ -135,7 +139,7 @@ fn a_ticket_that_has_expired_or_was_signed_after_a_retirement_is_refused_by_all_
         };
         assert_eq!(heard(&ledger, plant)[0], Err(BadUpdate::Fork));
     }
-    assert_eq!(heard(&ledger, |it| admit(it, open_invite(it), proof(OTHER, 77), false)), [Ok(true); 2]);
+    assert_eq!(heard(&ledger, |it| admit(it, open_invite(it), proof(OTHER, 77), Rights::Write)), [Ok(true); 2]);
 }
 
 /// The ledger of a peer that has believed one more entry, and what the liar made of that.
@@ -314,13 +318,13 @@ fn what_the_warrants_cost() {
 }
 
 /// Peers 10 and on have joined, each invited by the one before. Returns the ledger as it was after each.
-fn generations(count: u16, operator: bool) -> Vec<Ledger> {
+fn generations(count: u16, rights: Rights) -> Vec<Ledger> {
     let mut ledgers = vec![found(10)];
     for number in 10..10 + count {
         let (mut ledger, invitation) = (ledgers.last().unwrap().clone(), Invitation([number as u8; 16]));
         let (by, mut motion) = (if number == 10 { 0 } else { number - 1 }, invite_with(invitation, 1));
-        if let Motion::Invite { operator: appoints, expires, .. } = &mut motion {
-            (*appoints, *expires) = (operator, Duration::from_secs(30 * 86_400));
+        if let Motion::Invite { rights: appoints, expires, .. } = &mut motion {
+            (*appoints, *expires) = (rights, Duration::from_secs(30 * 86_400));
         }
         assert_eq!([motion, joining(profile(number), invitation)].map(|it| ledger.ask(by, by, it)), [Some(Ok(())); 2]);
         ledgers.push(ledger);
@@ -334,7 +338,7 @@ fn is_recognised(ship: &Ledger, home: &Ledger, of: u16, by: u16) -> bool {
 
 #[test]
 fn credentials_lead_from_an_old_roster_through_five_operators_and_fit_in_a_packet() {
-    let ledgers = generations(6, true);
+    let ledgers = generations(6, Rights::Operate);
     assert!(ledgers[1..6].iter().all(|ship| is_recognised(ship, &ledgers[6], 15, 15)));
     assert!(!is_recognised(&ledgers[1], &ledgers[6], 15, 77), "they are of no use to another key");
     let bytes = encode(&Credentials::of(&ledgers[6], &profile(15).key)).len();
@@ -344,17 +348,22 @@ fn credentials_lead_from_an_old_roster_through_five_operators_and_fit_in_a_packe
 #[test]
 #[should_panic(expected = "it stays a stranger")]
 fn known_issue_credentials_do_not_lead_through_six_operators() {
-    let ledgers = generations(6, true);
+    let ledgers = generations(6, Rights::Operate);
     assert!(is_recognised(&ledgers[0], &ledgers[6], 15, 15), "it stays a stranger");
 }
 
 #[test]
 fn no_credentials_pass_that_no_operator_in_office_stands_behind() {
-    let ship = generations(1, false).pop().unwrap();
+    let ship = generations(1, Rights::Write).pop().unwrap();
     let passes = |ship: &Ledger, order: SignedMotion, invitation| {
         let mut forgery = ship.clone();
         forgery.record(0, Record::Tick);
-        admit(&mut Transition { ledger: &mut forgery, follows: ship.index() }, order, proof(invitation, 77), false);
+        admit(
+            &mut Transition { ledger: &mut forgery, follows: ship.index() },
+            order,
+            proof(invitation, 77),
+            Rights::Write,
+        );
         is_recognised(ship, &forgery, 77, 77)
     };
     assert!(passes(&ship, ship.sign(0, 0, invite(1)), TICKET));
@@ -362,7 +371,7 @@ fn no_credentials_pass_that_no_operator_in_office_stands_behind() {
     assert!(!passes(&ship, in_the_operators_name(&ship, invite(1)), TICKET));
     assert!(!passes(&ship, ship.history[1].warrant.clone().unwrap().order, Invitation([10; 16])), "used up");
     for expulsion in [revoke(10), Motion::Retire { peers: vec![PeerId(10)], reason: String::new() }] {
-        let mut ship = generations(1, true).pop().unwrap();
+        let mut ship = generations(1, Rights::Operate).pop().unwrap();
         assert_eq!(ship.ask(0, 0, expulsion), Some(Ok(())));
         assert!(!passes(&ship, ship.sign(10, 10, invite(1)), TICKET));
     }
@@ -370,7 +379,7 @@ fn no_credentials_pass_that_no_operator_in_office_stands_behind() {
     // An ordinary member that the ship has not heard of cannot vouch for another.
     let mut forgery = ship.clone();
     let order = ship.sign(10, 10, invite(1));
-    admit(&mut Transition { ledger: &mut forgery, follows: ship.index() }, order, proof(TICKET, 77), false);
+    admit(&mut Transition { ledger: &mut forgery, follows: ship.index() }, order, proof(TICKET, 77), Rights::Write);
     assert!(is_recognised(&found(10), &forgery, 10, 10) && !is_recognised(&found(10), &forgery, 77, 77));
 }
 

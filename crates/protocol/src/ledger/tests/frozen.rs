@@ -6,6 +6,7 @@
 
 use super::*;
 use crate::identity::Instance;
+use crate::ledger::Rights;
 
 /// Peer 5 claims nine ids, of which some had moved or were gone, and spares two targets in "log".
 const CLAIM: &[u8] = &[
@@ -32,7 +33,7 @@ fn live_through_everything(ledger: &mut Ledger) -> Vec<u32> {
         uses: 2,
         asked: Wall { unix_seconds: 3 },
         expires: Duration::new(100, 4),
-        operator: true,
+        rights: Rights::Operate,
     };
     let motions = [
         (0, 0, invitation, Ok(())),

@@ -6,7 +6,7 @@ import { count, names, number, splitName, utc } from "../format";
 import { Empty } from "../parts/empty";
 import { useLoaded, useTitle } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
-import { isFinal, status } from "../peer/status";
+import { mayWrite, status } from "../peer/status";
 import type { Changes, Document, EarlierVersion } from "../peer/types";
 import { docLink, historyLink, replaceRoute, route } from "../route";
 import { EraseDialog, RestoreDialog } from "./dialogs";

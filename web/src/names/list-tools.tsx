@@ -29,7 +29,7 @@ export function ListTools({ folder, size }: { folder: string; size: number }) {
         </>
       )}
       <a href="#/trash">Trash</a>
-      {!folder && (
+      {!folder && mayWrite.value && (
         <button class="quiet" onClick={() => setAsking("go-back")}>
           Go back in time
         </button>

@@ -16,6 +16,7 @@ export type Code =
   | "bad-host"
   | "bad-origin"
   | "revoked"
+  | "read-only"
   | "not-operator"
   | "no-such-document"
   | "no-such-edit"
@@ -354,6 +355,7 @@ export interface Member {
   local_address: string | null;
   name: string;
   operator: boolean;
+  read_only: boolean;
   site: string;
   standing: "member" | "removed" | "retired" | "revoked";
   up_kbit: number;
@@ -407,6 +409,7 @@ export interface Holdings {
 export interface Invite {
   expires_seconds?: number;
   operator?: boolean;
+  read_only?: boolean;
   uses?: number;
 }
 
@@ -596,6 +599,7 @@ export interface Status {
   operator: boolean;
   problem: string | null;
   reach: "this-peer" | "another-site" | "everyone";
+  read_only: boolean;
   reads_wait: boolean;
   refused: boolean;
   removal: Removal | null;

@@ -15,11 +15,18 @@ use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
 
-/// Whether this peer may change anything.
-pub(super) fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> {
+/// Fails for a peer that will never change anything.
+pub(super) fn require_writer(peer: &Peer) -> Result<(), Rejection> {
     match peer.me() {
         Some(me) if me.standing.is_final() => Err(Rejection::Revoked),
         Some(me) if me.is_reader() => Err(Rejection::ReadOnly),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn require_standing(peer: &Peer, needs_operator: bool) -> Result<(), Rejection> {
+    require_writer(peer)?;
+    match peer.me() {
         Some(me) if needs_operator && !me.is_operator() => Err(Rejection::NotOperator),
         _ if super::may_only_read(peer) => Err(Rejection::Joining),
         _ => Ok(()),

@@ -158,7 +158,9 @@ fn startup_folder(it: &Subject) -> Plan {
     let folder = if it.folder.ends_with('\\') { format!("{}.", it.folder) } else { it.folder.clone() };
     let [program, folder] = [&it.program, &folder].map(|word| word.replace('%', "%%"));
     // The first line has the rest read as UTF-8.
-    let script = |verb| format!("@chcp 65001 >nul\r\n@\"{program}\" {verb} --dir \"{folder}\" >nul || pause\r\n");
+    let script = |verb| {
+        format!("@chcp 65001 >nul\r\n@\"{program}\" {verb} --dir \"{folder}\" >nul\r\n@if errorlevel 1 pause\r\n")
+    };
     let name = format!("Driftline{}.cmd", it.suffix);
     let files = vec![(programs.join("Startup").join(&name), script("start")), (programs.join(name), script("open"))];
     Plan { files, has_launcher: true, ..Plan::default() }

@@ -64,6 +64,12 @@ pub struct Authored {
     pub dead: Option<Change>,
 }
 
+/// As a changed program might, until the next reading of the ledger.
+#[cfg(test)]
+pub fn forget_readers(documents: &mut Documents) {
+    documents.parts.progress.readers = Default::default();
+}
+
 impl Documents {
     /// Takes a change from a neighbour, who has sent everything that it depends on.
     pub fn receive(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Arrival {
@@ -134,12 +140,6 @@ impl Documents {
         self.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
         Ok(Authored { revision, ids, intent, dead: None })
-    }
-
-    /// As a changed program might, until the next reading of the ledger.
-    #[cfg(test)]
-    pub fn forget_readers(&mut self) {
-        self.parts.progress.readers = Default::default();
     }
 
     /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.

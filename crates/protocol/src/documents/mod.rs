@@ -67,6 +67,8 @@ mod view;
 mod visible;
 
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
+#[cfg(test)]
+pub use changes::forget_readers;
 pub use changes::{Arrival, Patches};
 pub use chapters::open_chapter;
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};

@@ -23,7 +23,7 @@ fn what_a_reader_writes_reaches_nobody_and_holds_up_no_cleanup() {
     let doc = documents.catalog.find("log").unwrap();
     let graffiti = || vec![Splice { position: 3, deleted: 0, inserted: " GRAFFITI".into() }].into();
     assert_eq!(recovery.issue(env, documents, doc, graffiti(), None).err(), Some(crate::api::Rejection::ReadOnly));
-    documents.forget_readers();
+    crate::documents::forget_readers(documents);
     recovery.issue(env, documents, doc, graffiti(), None).unwrap();
     site.peers[reader].spread_events();
 

@@ -4,7 +4,7 @@ import { useMemo, useState } from "preact/hooks";
 import { CopyButton } from "../parts/copy-button";
 import { once, useAction } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
-import { mayWrite, noteSaved, status } from "../peer/status";
+import { mayWrite, noteSaved } from "../peer/status";
 import type { Saved } from "../peer/types";
 import { passageLink } from "../route";
 import { browserStore, Shelf } from "../storage";

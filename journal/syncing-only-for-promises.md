@@ -31,3 +31,24 @@ The simulator's disk reports a sync only when its time is up. The checker counts
 The simulated typist names no base, so it follows the changes that are still held at the gate.
 
 One story failed, and showed [a race that had been there before](bugs/write-off-on-a-word-from-before-a-retirement.md).
+
+## 600 peers on one disk
+
+`peak-short` cut down to 55 s and 400 documents, with no outages, and a surge of 15 s that makes 60% of the edits. Real processes on 32 idle cores, three runs each in turns.
+The new build also has seals and history, which the old lacks, so the processor time is not that of this change alone.
+
+| | d614c6e3 | With the gate, and a fixed pace for showing |
+|---|--:|--:|
+| `delay_p50`, s | 2.4, 2.4, 2.7 | 1.3, 1.4, 1.3 |
+| `delay_p99` before the surge, by slices, s | 2.6 to 3.7 | 1.5 to 1.9 |
+| `delay_p99`, s | 4.3, 4.2, 4.5 | 4.1, 3.8, 3.7 |
+| Save, p50, ms | 296, 288, 350 | 118, 122, 114 |
+| `save_p99`, ms | 701, 657, 735 | 512, 467, 414 |
+| Cores under load, all peers | 10.9, 11.9, 11.2 | 15.4, 16.1, 15.1 |
+| Largest peer, MiB | 64, 62, 64 | 68, 68, 67 |
+
+We had expected the disk to have room to spare. A median save of 118 ms says that it was still full. By our reckoning ten syncs a second of two files on 600 peers is about all that it can do.
+So a sync that only shows others' edits now also waits for eight times as long as syncs have lately taken, within the 200 ms. That has not been timed on 600 peers.
+
+In the surge every peer has a typist, and so a promise under way for much of the time. It then holds all its packets, and not only those with its own edit.
+That is our guess for the surge's delay, and the next thing to try: hold an own edit back from the links until it is durable, and let the rest pass.

@@ -1,6 +1,6 @@
 //! One real peer that holds 2,000 documents: its start, resident size and saves, and then its search.
 //!
-//!     cargo bench -p driftline [-- search]
+//!     cargo bench -p driftline --bench peer [-- search]
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/processes/station.rs"]

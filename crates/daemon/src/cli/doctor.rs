@@ -69,6 +69,7 @@ impl Doctor {
                 }
             }
         }
+        let busy = super::words::busy("Reading all of the folder");
         if has_data {
             let unreadable = BadPages::find(&data);
             diagnosis.damage.extend(disk::findings(&data, &unreadable)?.into_iter().map(Damage::from));
@@ -87,6 +88,7 @@ impl Doctor {
             }
             diagnosis.salvaged_files = Some(out.files);
         }
+        drop(busy);
         self.format.print(&diagnosis, |diagnosis| self.in_words(diagnosis))?;
         ensure!(diagnosis.damage.is_empty(), "the folder is damaged");
         Ok(())

@@ -1,6 +1,6 @@
 //! `ls`, `cat` and `search`.
 
-use super::words::{count, date, harmless, harmless_lines, table};
+use super::words::{count, date, harmless, harmless_lines, table, while_busy};
 use super::{Format, conflicts, print};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed};
@@ -18,7 +18,7 @@ pub fn note_unless(confirmed: bool) {
 
 pub async fn list(peer: &Client, format: Format) -> Result<()> {
     note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
-    format.print(&peer.get::<Vec<Listed>>("/v1/docs").await?, |all| {
+    format.print(&while_busy("Listing", peer.get::<Vec<Listed>>("/v1/docs")).await?, |all| {
         let rows = all.iter().map(|it| {
             let conflicts =
                 if it.conflicts > 0 { format!("  {}", count(it.conflicts, "conflict")) } else { String::new() };
@@ -42,7 +42,7 @@ pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
     for doc in damaged {
         eprintln!("note: {} is damaged here, and is not searched", harmless(&doc));
     }
-    let mut found: Vec<Found> = peer.get(&path).await?;
+    let mut found: Vec<Found> = while_busy("Searching", peer.get(&path)).await?;
     for Found { name, .. } in found.extract_if(.., |found| found.unread) {
         eprintln!("note: this peer waits for the rest of {}, which is not searched", harmless(&name));
     }

@@ -79,8 +79,28 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [
 
 /// Drawn only on a terminal.
 pub fn progress(doing: &'static str, documents: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len} documents, {eta} left");
-    ProgressBar::new(documents as u64).with_message(doing).with_style(style.expect("the template is right"))
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len} documents, {elapsed} gone, {eta} left");
+    ticking(ProgressBar::new(documents as u64).with_message(doing).with_style(style.expect("the template is right")))
+}
+
+/// The same for work whose length is not known. It goes when it is dropped.
+pub fn busy(doing: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg}, {elapsed}").expect("the template is right");
+    ticking(ProgressBar::new_spinner().with_message(doing).with_style(style))
+}
+
+/// Shows [`busy`] until `work` is done.
+pub async fn while_busy<T>(doing: &'static str, work: impl Future<Output = T>) -> T {
+    let _shown = busy(doing);
+    work.await
+}
+
+/// So that one long step does not look like a hang.
+fn ticking(bar: ProgressBar) -> ProgressBar {
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(std::time::Duration::from_millis(250));
+    }
+    bar
 }
 
 #[test]

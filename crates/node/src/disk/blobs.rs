@@ -23,7 +23,7 @@ pub const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pie
 pub const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
 /// How many commits there have been. Of a table and a parity that disagree, it says which is the newer.
 pub const COMMITS: TableDefinition<(), u64> = TableDefinition::new("commits");
-/// The hash of each piece and tail. Only a rebuilding reads it, to know which values are in use when their own trees do not say.
+/// The hash of each piece and tail. A rebuilding reads it, to know which values are in use when their own trees do not say.
 pub const SUMS: TableDefinition<(u64, u32), u64> = TableDefinition::new("value-sums");
 /// Among the sums, a tail has this in place of a piece's number.
 pub const TAIL: u32 = u32::MAX;
@@ -45,6 +45,15 @@ pub struct Blobs {
     slack_bytes: u64,
 }
 
+/// How closely a table is checked as it is opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    /// By the parity alone.
+    AsPagesAreRead,
+    /// redb also goes through all of it, several times.
+    WholeTree,
+}
+
 type Batch = BTreeMap<u64, Option<Blob>>;
 
 /// A commit that another thread is making.
@@ -63,8 +72,8 @@ impl Blobs {
     }
 
     /// None if redb finds any of its pages damaged.
-    pub fn open(path: &Path, file: ProtectedFile) -> Result<Option<Blobs>, DiskError> {
-        match Blobs::unchecked(path, file.clone()).and_then(Blobs::check) {
+    pub fn open(path: &Path, file: ProtectedFile, check: Check) -> Result<Option<Blobs>, DiskError> {
+        match Blobs::unchecked(path, file.clone()).and_then(|blobs| blobs.check(check)) {
             Err(DiskError::Damaged(_)) if file.has_failed() => Err(DiskError::Unreadable(super::BLOBS.into())),
             Err(DiskError::Damaged(_)) => Ok(None),
             checked => checked.map(Some),
@@ -83,13 +92,19 @@ impl Blobs {
         })
     }
 
-    fn check(mut self) -> Result<Blobs, DiskError> {
-        let is_checked = self.file.is_in_memory();
+    fn check(mut self, check: Check) -> Result<Blobs, DiskError> {
+        let is_checked = self.file.is_in_memory() || check == Check::AsPagesAreRead;
         self.keys = self.guarded(|database| {
             if !is_checked {
                 alone(database).check_integrity()?;
             }
-            database.begin_read()?.open_table(TAILS)?.iter()?.map(|entry| Ok(entry?.0.value())).collect()
+            // The tails have the same keys, but among megabytes of values.
+            let (sums, mut keys) = (database.begin_read()?.open_table(SUMS)?, FxHashSet::default());
+            for entry in sums.iter()? {
+                let (key, piece) = entry?.0.value();
+                keys.extend((piece == TAIL).then_some(key));
+            }
+            Ok(keys)
         })?;
         Ok(self)
     }

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 pub const PAGE_BYTES: usize = 4096;
 pub type Page = [u8; PAGE_BYTES];
@@ -48,6 +49,11 @@ impl Pages {
 
     pub fn count(&self) -> usize {
         self.len.div_ceil(PAGE_BYTES as u64) as usize
+    }
+
+    /// None if the file system does not say.
+    pub fn modified(&self) -> Option<SystemTime> {
+        self.file.as_ref()?.metadata().ok()?.modified().ok()
     }
 
     /// The file, if writes go to it.

@@ -12,11 +12,16 @@ use redb::{BackendError, StorageBackend};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{fmt, io};
+use std::time::{Duration, SystemTime};
+use std::{fmt, io, thread};
 
 /// A round writes all of the parity twice, so a usual flush should fit into one.
 pub const MOST_WAITING_PAGES: usize = 3072;
 const PAGES_PER_WRITE: usize = 16;
+/// A smaller table is read through at every start, which takes a few milliseconds.
+pub const LEAST_PAGES_TO_TRUST: usize = 2048;
+/// The longest that the usual file systems give two writes the same time.
+const TIME_GRAIN: Duration = Duration::from_millis(20);
 
 /// A handle: clones are the same file. Only one thread at a time may write.
 #[derive(Clone)]
@@ -38,7 +43,7 @@ struct Files {
 impl ProtectedFile {
     /// `parity` is that of the pages as they are.
     pub fn new(pages: Pages, mut parity: Parity, parity_file: ParityFile) -> io::Result<ProtectedFile> {
-        parity.label.is_closed = false;
+        (parity.label.is_closed, parity.label.modified) = (false, 0);
         let (waiting, filled) = Default::default();
         let files = Files { pages, parity, parity_file, waiting, filled, scrubbed: 0, has_failed: false };
         let file = ProtectedFile(Arc::new(Mutex::new(files)));
@@ -244,6 +249,10 @@ impl Files {
     }
 }
 
+pub fn nanos_of(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+}
+
 fn sync(file: &File) -> io::Result<()> {
     #[cfg(test)]
     super::tests::drive::before_write(file)?;
@@ -303,7 +312,14 @@ impl StorageBackend for ProtectedFile {
         if self.has_failed() || !self.files().waiting.is_empty() {
             return Ok(());
         }
-        self.files().parity.label.is_closed = true;
+        let mut files = self.files();
+        files.parity.label.is_closed = true;
+        if let Some(modified) = files.pages.modified().filter(|_| files.pages.count() >= LEAST_PAGES_TO_TRUST) {
+            // So that any later write changes it.
+            thread::sleep(TIME_GRAIN.saturating_sub(modified.elapsed().unwrap_or_default()));
+            files.parity.label.modified = nanos_of(modified);
+        }
+        drop(files);
         Ok([Side::Before, Side::After].into_iter().try_for_each(|side| self.write_parity(side))?)
     }
 }

@@ -1,10 +1,10 @@
-//! Comparing a whole file with its parity, as each start does.
+//! Comparing a whole file with its parity, as a start does unless the file is just as it was left.
 
 use super::bad_pages::BadPages;
 use super::pages::{PAGE_BYTES, Page, Pages, Writes, ZEROS};
 use super::parity::{Label, Parity, STRIPES, xor};
 use super::parity_file::{ParityFile, Side, parity_of};
-use super::protected::ProtectedFile;
+use super::protected::{ProtectedFile, nanos_of};
 use super::{BLOBS, failure};
 use driftline_protocol::store::DiskError;
 use std::io;
@@ -34,6 +34,23 @@ struct Mend {
     number: usize,
     found: Page,
     mended: Page,
+}
+
+/// Opens a file that was closed, and has not been written since, without reading it. Each page is still checked when it is
+/// read, and by the scrub. One that cannot be mended then leaves the file unclosed, for the next start to survey.
+pub fn open_if_untouched(path: &Path) -> io::Result<Option<ProtectedFile>> {
+    let (pages, parity_file) = (Pages::open(path, Writes::InPlace)?, ParityFile::open(path, Writes::InPlace)?);
+    let stored = parity_file.read();
+    let is_untouched = |parity: &Parity| {
+        let Label { is_closed, modified, .. } = parity.label;
+        is_closed
+            && pages.modified().map(nanos_of).is_some_and(|it| it == modified && it > 0)
+            && pages.count() == parity.pages()
+            && pages.page(0).as_ref() == Some(parity.first_page())
+    };
+    let is_whole = stored.are_both_whole && stored.unreadable.is_empty();
+    let parity = stored.newest.map(|(_, parity)| parity).filter(|parity| is_whole && is_untouched(parity));
+    parity.map(|parity| ProtectedFile::new(pages, parity, parity_file)).transpose()
 }
 
 impl Survey {
@@ -73,6 +90,12 @@ impl Survey {
     /// Not counting a first page that a crash has kept from following its copy.
     pub fn damaged_pages(&self) -> usize {
         self.mends.iter().filter(|mend| mend.number > 0 || self.side == Some(Side::After)).count()
+    }
+
+    /// Every page is as redb wrote it, and no round was under way.
+    pub fn is_spotless(&self) -> bool {
+        let is_settled = self.side == Some(Side::After) && !self.is_parity_damaged;
+        is_settled && !self.is_in_doubt() && !self.would_change()
     }
 
     /// Only redb can say whether the file is sound, or would be. The parity may even be of another day than the file. To

@@ -4,12 +4,12 @@
 //! is left, what can still be read is copied to a new file, and the old one is set aside as it was found.
 
 use super::bad_pages::BadPages;
-use super::blobs::Blobs;
+use super::blobs::{Blobs, Check};
 use super::pages::Writes;
 use super::parity_file::parity_of;
 use super::protected::ProtectedFile;
 use super::remains::{Remains, has_an_old_header};
-use super::survey::Survey;
+use super::survey::{Survey, open_if_untouched};
 use super::{BLOBS, aside, failure, rename};
 use driftline_protocol::store::DiskError;
 use std::fs;
@@ -44,6 +44,11 @@ fn remove(path: &Path) -> io::Result<()> {
 pub fn open(data: &Path, lost: &BadPages) -> Result<Blobs, DiskError> {
     let path = data.join(BLOBS);
     finish_renames(data).map_err(failure)?;
+    if let Some(file) = open_if_untouched(&path).map_err(failure)?
+        && let Ok(Some(blobs)) = Blobs::open(&path, file, Check::AsPagesAreRead)
+    {
+        return Ok(blobs);
+    }
     if let Some(blobs) = open_if_sound(&path, Writes::InPlace, lost)? {
         return Ok(blobs);
     }
@@ -54,6 +59,7 @@ pub fn open(data: &Path, lost: &BadPages) -> Result<Blobs, DiskError> {
 
 pub fn open_if_sound(path: &Path, writes: Writes, lost: &BadPages) -> Result<Option<Blobs>, DiskError> {
     let survey = Survey::of(path, writes, lost)?;
+    let check = if survey.is_spotless() { Check::AsPagesAreRead } else { Check::WholeTree };
     let file = match judge(path, &survey, lost)? {
         Verdict::Unsound => return Ok(None),
         Verdict::Accept => survey.accept(),
@@ -64,7 +70,7 @@ pub fn open_if_sound(path: &Path, writes: Writes, lost: &BadPages) -> Result<Opt
             survey.mend()
         }
     };
-    Blobs::open(path, file.map_err(failure)?)
+    Blobs::open(path, file.map_err(failure)?, check)
 }
 
 pub fn remains(path: &Path, lost: &BadPages) -> Result<Remains, DiskError> {
@@ -84,7 +90,7 @@ pub fn judge(path: &Path, survey: &Survey, lost: &BadPages) -> Result<Verdict, D
         if !survey.has_parity() && has_an_old_header(&file) {
             return Ok(None);
         }
-        Blobs::open(path, file)?.map(|mut blobs| blobs.commits()).transpose()
+        Blobs::open(path, file, Check::WholeTree)?.map(|mut blobs| blobs.commits()).transpose()
     };
     let mended = commits_after(Survey::mend)?;
     let as_it_is = if survey.would_change() { commits_after(Survey::accept)? } else { mended };

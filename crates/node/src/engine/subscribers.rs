@@ -22,6 +22,8 @@ const MAX_AWAITS: usize = 100_000;
 const STATE_PERIOD: Duration = Duration::from_millis(500);
 /// Going through the awaited edits may take one part in this many of the time.
 const AWAITS_SHARE: u32 = 20;
+/// How often those are looked for too that the peer does not hold, since a base or a preview may show them.
+const ALL_AWAITS_PERIOD: Duration = Duration::from_millis(100);
 
 /// Names one client's subscription to one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -139,6 +141,7 @@ pub struct Subscribers {
     count: u64,
     states: Job,
     awaits: Job,
+    all_awaits: Job,
 }
 
 impl Subscribers {
@@ -285,19 +288,26 @@ impl Subscribers {
     pub fn review(&mut self, now: Instant, peer: &Inspector, stirred: bool) {
         self.states.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.watches.is_empty());
         self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
+        self.all_awaits.wanted |= self.awaits.wanted;
         if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
             self.find_states(peer);
             self.states = Job { wanted: false, not_before: Some(now + STATE_PERIOD) };
         }
         if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
-            self.find_shown(peer);
+            self.find_shown(|doc, ids| peer.have().covers(ids) && peer.shows(doc, ids));
             self.awaits = Job { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
+        }
+        if self.all_awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
+            let started = Instant::now();
+            self.find_shown(|doc, ids| peer.shows(doc, ids));
+            let pause = ALL_AWAITS_PERIOD.max(started.elapsed() * AWAITS_SHARE);
+            self.all_awaits = Job { wanted: false, not_before: Some(now + pause) };
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.states.deadline(now).into_iter().chain(self.awaits.deadline(now)).min()
+        [&self.states, &self.awaits, &self.all_awaits].into_iter().filter_map(|job| job.deadline(now)).min()
     }
 
     fn find_states(&mut self, peer: &Inspector) {
@@ -315,9 +325,9 @@ impl Subscribers {
         }
     }
 
-    fn find_shown(&mut self, peer: &Inspector) {
+    fn find_shown(&mut self, shows: impl Fn(&str, Span) -> bool) {
         for Subscriber { found, awaits, .. } in self.all.values_mut() {
-            let shown = awaits.extract_if(.., |(doc, ids, _)| peer.shows(doc, *ids));
+            let shown = awaits.extract_if(.., |(doc, ids, _)| shows(doc, *ids));
             found.extend(shown.map(|(.., tag)| News::Shown(tag)));
         }
     }

@@ -1,7 +1,7 @@
 //! Deciding when compacting a journal or purging a view is worth its cost, and doing that a little at a time.
 //!
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
-//! every document is done. A *review* lists the work, and *steps* with pauses between them go through the list.
+//! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
 use crate::change::DocId;
 use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, purge_view, review_views};
@@ -21,6 +21,8 @@ const SMALL_BASE_BYTES: u64 = 1 << 20;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
+/// How long a few lines may wait to be moved into a large base. Only a base without a journal is compared with neighbours'.
+const FEW_LINES_WAIT: Duration = Duration::from_secs(24 * 3600);
 /// How long a view may go unpurged, and how long work that could not be done is put off.
 const REVIEW_WAIT: Duration = VIEW_IDLE_AFTER;
 /// How long after a checkpoint it is put to use.
@@ -98,15 +100,16 @@ impl Compactor {
         self.review_at = Time::NEVER;
         let is_quiet = is_quiet(documents);
         self.was_busy = !is_quiet;
-        let is_due =
-            |meta: &Metadata| !meta.is_damaged() && !meta.is_clean() && (is_quiet || pays(env, documents, meta));
+        let is_due = |meta: &Metadata| {
+            !meta.is_damaged() && !meta.is_clean() && !can_wait(env, meta) && (is_quiet || pays(env, documents, meta))
+        };
         self.to_compact =
             documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
         self.flush_after |= is_quiet && !self.to_compact.is_empty();
         let patience = if is_quiet { Duration::ZERO } else { REVIEW_WAIT };
         let views = review_views(env, documents, patience);
         self.to_purge.extend(views.to_purge);
-        if views.is_unfinished {
+        if views.is_unfinished || documents.catalog.iter().any(|(_, meta)| !meta.is_clean() && can_wait(env, meta)) {
             self.review_later(env.now);
         }
         self.step_at = self.step_at.min(env.now);
@@ -166,6 +169,13 @@ impl Compactor {
 /// Whether all that this peer holds is stable, and may be purged.
 fn is_quiet(documents: &Documents) -> bool {
     documents.progress.purged().cut.includes(documents.have())
+}
+
+/// Whether a compaction would write a large base again, with no marker to drop and little to add.
+fn can_wait(env: &Env, meta: &Metadata) -> bool {
+    let (base, journal) = (&meta.base, &meta.journal);
+    let is_slight = base.live_bytes > SMALL_BASE_BYTES && journal.bytes < base.live_bytes / REPLAY_COST.pow(2);
+    is_slight && base.markers + journal.deleted == 0 && env.now - meta.dirty_since < FEW_LINES_WAIT
 }
 
 /// Whether a compaction is worth its cost even under load.

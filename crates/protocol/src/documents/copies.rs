@@ -149,7 +149,7 @@ impl Documents {
         let is_due = |view: &View| {
             !view.shed.is_weighed && view.document.markers() > view.shed.left + view.document.live_bytes() as u64 / 256
         };
-        for doc in Vec::from_iter(self.parts.views.iter().filter(|(_, view)| is_due(view)).map(|(doc, _)| doc)) {
+        for doc in self.parts.views.unweighed(is_due) {
             if self.parts.views.trims_paid <= env.now + TRIM_CREDIT {
                 self.trim_view(env, doc);
             }

@@ -254,6 +254,9 @@ impl Documents {
         let Some(view) = self.parts.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
         (view.changed, view.shed.is_weighed) = (env.now, false);
+        if edit_id.is_some() {
+            view.awaits_edits_until = env.now + TIME_TO_PATCH;
+        }
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.identity.text(), meta.revision, edit_id.map(String::from));
             let runs = self.parts.renumberings.first_runs(view.document.runs_added_by(&splices));

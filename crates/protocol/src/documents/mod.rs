@@ -44,6 +44,7 @@ mod dates;
 mod demand;
 mod digest;
 mod display;
+mod eviction;
 mod history;
 mod invariants;
 mod inventory;

@@ -4,12 +4,13 @@
 //! The base keeps them all. Its view *sheds* them, and is built again whole if a change names one. Such a view is small,
 //! and takes a pass through every marker to make, so it is kept even when nobody is using it.
 
+use super::eviction::{Candidate, Candidates, Pool};
 use super::history::History;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::time::Time;
 use driftline_text::{Document, Footings, PurgeCursor, Splice};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How long after its last use an unwatched view is idle.
@@ -20,6 +21,10 @@ pub(super) const TIME_TO_PATCH: Duration = Duration::from_secs(60);
 const LIGHT_HISTORY_BYTES: usize = 4 << 10;
 /// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
 const SHED_BUDGETS: usize = 2;
+/// To load such a view takes longer than to save an edit.
+const HEAVY_BYTES: usize = 256 << 10;
+/// So many heavy views may stay beyond the budget while clients edit them in turns.
+const MOST_IN_TURNS: usize = 16;
 
 /// Whether a view keeps up with the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +72,13 @@ pub struct View {
     pub shed: Shed,
     /// A hidden document is used in turns with another, so neither may crowd the other out.
     pub(super) is_hidden: bool,
+    /// A client has edited it lately, and may go on.
+    pub(super) awaits_edits_until: Time,
+    /// It had only just been evicted when it was built.
+    was_missed: bool,
+    /// How the cache has it, and whether it may have changed since.
+    listed: Option<Candidate>,
+    is_touched: bool,
 }
 
 impl View {
@@ -85,7 +97,18 @@ impl View {
             purging: None,
             shed: Shed::default(),
             is_hidden: false,
+            awaits_edits_until: now,
+            was_missed: false,
+            listed: None,
+            is_touched: false,
         }
+    }
+
+    /// None while it is watched.
+    fn candidate(&self) -> Option<Candidate> {
+        let ordinary = if self.has_shed() { Pool::Shed } else { Pool::Whole };
+        let pool = if self.is_hidden { Pool::Hidden } else { ordinary };
+        (self.watchers == 0).then_some(Candidate { pool, used: self.used, weight: self.weight })
     }
 
     /// Including those that it has shed.
@@ -140,6 +163,15 @@ impl View {
 /// All the views, of which the unwatched keep within a budget.
 pub struct Views {
     open: BTreeMap<DocId, Box<View>>,
+    /// Those that may have changed since they were listed below. Some may have gone.
+    touched: Vec<DocId>,
+    candidates: Candidates,
+    /// The candidates that are heavy, or large for the budget.
+    heavy: BTreeSet<DocId>,
+    /// Those that may have changed since they were held against their room.
+    unweighed: BTreeSet<DocId>,
+    /// The last heavy ones that had to make room, and when.
+    evicted: VecDeque<(DocId, Time)>,
     budget_bytes: usize,
     /// When one of them may have become idle.
     review_at: Time,
@@ -149,7 +181,8 @@ pub struct Views {
 
 impl Views {
     pub(super) fn new(budget_bytes: usize) -> Views {
-        Views { open: BTreeMap::new(), budget_bytes, review_at: Time::NEVER, trims_paid: Time::default() }
+        let (open, touched, candidates, heavy, unweighed, evicted, trims_paid) = Default::default();
+        Views { open, touched, candidates, heavy, unweighed, evicted, budget_bytes, review_at: Time::NEVER, trims_paid }
     }
 
     /// It builds none, and does not count as a use.
@@ -159,7 +192,9 @@ impl Views {
 
     /// Like [`Views::get`].
     pub(super) fn get_mut(&mut self, doc: DocId) -> Option<&mut View> {
-        self.open.get_mut(&doc).map(|view| &mut **view)
+        let view = self.open.get_mut(&doc)?;
+        self.touched.extend((!std::mem::replace(&mut view.is_touched, true)).then_some(doc));
+        Some(view)
     }
 
     /// In order of their documents' numbers.
@@ -202,41 +237,73 @@ impl Views {
         self.review_at = self.review_at.min(now + VIEW_IDLE_AFTER);
     }
 
-    pub(super) fn insert(&mut self, doc: DocId, view: Box<View>) {
-        self.open.insert(doc, view);
+    pub(super) fn insert(&mut self, doc: DocId, mut view: Box<View>) {
+        view.was_missed |= self.evicted.iter().any(|&(gone, at)| gone == doc && view.used < at + TIME_TO_PATCH);
+        view.is_touched = true;
+        self.touched.push(doc);
+        assert!(self.open.insert(doc, view).is_none(), "a document has one view");
     }
 
     pub(super) fn take(&mut self, doc: DocId) -> Option<Box<View>> {
-        self.open.remove(&doc)
+        let mut view = self.open.remove(&doc)?;
+        view.listed.take().into_iter().for_each(|listed| self.candidates.remove(doc, listed));
+        self.heavy.remove(&doc);
+        Some(view)
+    }
+
+    /// Those that are `due` among the views that have changed since they were last found not to be.
+    pub(super) fn unweighed(&mut self, is_due: impl Fn(&View) -> bool) -> Vec<DocId> {
+        self.list_touched();
+        self.unweighed.retain(|doc| self.open.get(doc).is_some_and(|view| is_due(view)));
+        self.unweighed.iter().copied().collect()
+    }
+
+    fn list_touched(&mut self) {
+        for doc in self.touched.drain(..) {
+            let Some(view) = self.open.get_mut(&doc) else { continue };
+            view.is_touched = false;
+            self.unweighed.extend((!view.shed.is_weighed).then_some(doc));
+            let candidate = view.candidate();
+            if candidate == view.listed {
+                continue;
+            }
+            std::mem::replace(&mut view.listed, candidate).into_iter().for_each(|old| self.candidates.remove(doc, old));
+            candidate.into_iter().for_each(|new| self.candidates.add(doc, new));
+            match candidate.is_some_and(|it| it.weight > HEAVY_BYTES.min(self.budget_bytes / 2)) {
+                true => self.heavy.insert(doc),
+                false => self.heavy.remove(&doc),
+            };
+        }
     }
 
     /// Evicts unwatched views, those longest unused first, until the rest and `bytes` more fit the budget.
     /// A view that is too large for the budget would never outlast the building of another, so that no patch to a busy
     /// document could be placed. One such view is spared while it awaits patches.
+    /// Heavy views that clients edit in turns are spared too, like watched ones, or each edit would load one.
     pub(super) fn make_room_for(&mut self, now: Time, bytes: usize) {
-        let awaiting = self.iter().filter(|(_, view)| view.watchers == 0 && view.awaits_patches_until > now);
-        let large = awaiting.filter(|(_, view)| view.weight > self.budget_bytes / 2);
-        let spared = large.max_by_key(|(_, view)| view.weight).map(|(doc, _)| doc);
-        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), spared, |view| !view.has_shed() && !view.is_hidden);
-        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, spared, |view| view.has_shed() && !view.is_hidden);
+        self.list_touched();
+        let heavy = || self.heavy.iter().map(|&doc| (doc, &self.open[&doc]));
+        let large = heavy().filter(|(_, view)| view.awaits_patches_until > now && view.weight > self.budget_bytes / 2);
+        let largest = large.max_by_key(|(_, view)| view.weight).map(|(doc, _)| doc);
+        let in_turns =
+            heavy().filter(|&(doc, view)| view.was_missed && view.awaits_edits_until > now && Some(doc) != largest);
+        let spared = in_turns.map(|(doc, _)| doc).take(MOST_IN_TURNS).chain(largest);
+        let spared = Vec::from_iter(spared.filter_map(|doc| Some((doc, self.open[&doc].listed?))));
+        let rooms =
+            [(Pool::Whole, self.budget_bytes.saturating_sub(bytes)), (Pool::Shed, self.budget_bytes * SHED_BUDGETS)];
+        for doc in rooms.map(|(pool, room_bytes)| self.candidates.beyond(pool, room_bytes, &spared)).concat() {
+            if self.open[&doc].weight > HEAVY_BYTES {
+                self.evicted.truncate(MOST_IN_TURNS - 1);
+                self.evicted.push_front((doc, now));
+            }
+            self.evict(doc);
+        }
     }
 
     /// The views of hidden documents have a budget of their own.
     pub(super) fn make_room_for_hidden(&mut self, bytes: usize) {
-        self.evict_down_to((self.budget_bytes / 2).saturating_sub(bytes), None, |view| view.is_hidden);
-    }
-
-    fn evict_down_to(&mut self, room_bytes: usize, spared: Option<DocId>, counts: impl Fn(&View) -> bool) {
-        let unwatched = self.iter().filter(|&(doc, view)| view.watchers == 0 && counts(view) && Some(doc) != spared);
-        let mut unwatched = Vec::from_iter(unwatched.map(|(doc, view)| (view.used, doc, view.weight)));
-        unwatched.sort_unstable();
-        let mut total = unwatched.iter().map(|&(.., bytes)| bytes).sum::<usize>();
-        for (_, doc, bytes) in unwatched {
-            if total <= room_bytes {
-                break;
-            }
-            total -= bytes;
-            self.evict(doc);
-        }
+        self.list_touched();
+        let room_bytes = (self.budget_bytes / 2).saturating_sub(bytes);
+        self.candidates.beyond(Pool::Hidden, room_bytes, &[]).into_iter().for_each(|doc| self.evict(doc));
     }
 }

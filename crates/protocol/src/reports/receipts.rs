@@ -1,6 +1,6 @@
 //! Which client edits have been saved, so that a retry takes effect once and a report can judge its edit.
 //!
-//! Receipts are filed in bundles, and only a four-byte hint of each stays in memory. They age by this peer's running
+//! Receipts are filed in bundles, and only a five-byte hint of each stays in memory. They age by this peer's running
 //! time, which can only fall short of real time, so a wrong wall clock cannot expire one early.
 
 use crate::api::Revision;
@@ -47,7 +47,7 @@ impl Receipt {
 
 struct Bundle {
     number: u32,
-    hints: FxHashSet<u32>,
+    hints: FxHashSet<Hint>,
     ids: First<Version>,
     first_seconds: u64,
     last_seconds: u64,
@@ -73,9 +73,13 @@ pub struct Receipts {
     started: (Time, u64),
 }
 
-fn hint(doc: DocId, id: &str) -> u32 {
+/// A new id whose hint is known costs the reading of a bundle. With four bytes and five million receipts, one in 860 was.
+type Hint = [u8; 5];
+
+fn hint(doc: DocId, id: &str) -> Hint {
     let hash = FxBuildHasher.hash_one((doc, id));
-    (hash >> 32 ^ hash) as u32
+    let [bytes @ .., _, _, _] = (hash >> 40 ^ hash).to_le_bytes();
+    bytes
 }
 
 impl Receipts {

@@ -13,6 +13,8 @@ use std::time::Duration;
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 /// The least time between two syncs that are made only to show others' edits.
 const SHOWING_PACE: Duration = Duration::from_millis(100);
+/// Such a sync also lets a slow disk rest for so many times as long as it takes, since each may hold up a save.
+const SHOWING_REST: u32 = 8;
 
 /// A point in a peer's writes. It is durable once all writes before it are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,14 +44,18 @@ pub struct Syncs {
     /// When the open frame goes at the latest.
     due_by: Time,
     may_show_at: Time,
+    /// Since when syncs have been under way, and how long that has lasted of late.
+    busy_since: Option<Time>,
+    usual_time: Duration,
     /// The writes that are being made only keep what another peer has sent.
     pub(crate) is_relaying: bool,
 }
 
 impl Syncs {
     pub(super) fn new() -> Syncs {
-        let (written, begun, durable, promised, urgency, may_show_at, is_relaying) = Default::default();
-        Syncs { written, begun, durable, promised, urgency, due_by: Time::NEVER, may_show_at, is_relaying }
+        let (written, begun, durable, promised, urgency, may_show_at, busy_since, usual_time) = Default::default();
+        let (due_by, is_relaying) = (Time::NEVER, false);
+        Syncs { written, begun, durable, promised, urgency, due_by, may_show_at, busy_since, usual_time, is_relaying }
     }
 
     /// The end of all writes so far.
@@ -98,20 +104,28 @@ impl Syncs {
 
     /// Gives the open frame to the disk if it is due, and waits for nothing.
     pub(super) fn begin_if_due(&mut self, now: Time, wal: &mut Wal, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        self.time_the_disk(now);
         if self.written > self.begun {
             self.due_by = self.due_by.min(now + LONGEST_WAIT);
         }
         if self.deadline() <= now {
-            if self.urgency == Urgency::Shown {
-                self.may_show_at = now + SHOWING_PACE;
-            }
+            let least = if self.urgency == Urgency::Shown { SHOWING_PACE } else { Duration::ZERO };
+            self.may_show_at =
+                self.may_show_at.max(now + least.max(self.usual_time * SHOWING_REST).min(2 * LONGEST_WAIT));
+            self.busy_since.get_or_insert(now);
             wal.append_frame(disk)?;
             if Rule::SyncFirst.holds() {
                 disk.begin_log_sync()?;
             }
             self.note_begun();
         }
-        self.note_progress(disk)
+        self.note_progress(disk).map(|()| self.time_the_disk(now))
+    }
+
+    fn time_the_disk(&mut self, now: Time) {
+        if let Some(since) = self.busy_since.take_if(|_| self.durable == self.begun) {
+            self.usual_time = (self.usual_time + (now - since).min(LONGEST_WAIT)) / 2;
+        }
     }
 
     pub(super) fn note_progress(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
@@ -127,7 +141,7 @@ impl Syncs {
     pub(super) fn finish(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
         if self.durable < self.begun {
             disk.sync_log()?;
-            self.durable = self.begun;
+            (self.durable, self.busy_since) = (self.begun, None);
         }
         Ok(())
     }
@@ -147,7 +161,7 @@ impl Syncs {
 
     pub(super) fn note_all_durable(&mut self) {
         self.note_begun();
-        self.durable = self.begun;
+        (self.durable, self.busy_since) = (self.begun, None);
     }
 
     fn note_begun(&mut self) {

@@ -1,6 +1,7 @@
 //! What a document takes once it is at rest.
 
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_protocol::api::Request;
 use driftline_text::Splice;
 use std::time::Duration;
 
@@ -23,4 +24,41 @@ fn an_open_document_gives_its_history_back_at_rest() {
     assert!(fleet.run_until(is_small));
     assert!(fleet.edit_from(reader, &current, Splice { position: 0, deleted: 0, inserted: "Day 2. ".into() }));
     fleet.assert_promises_kept();
+}
+
+fn lone_peer(documents: &[&str], lines: usize) -> Fleet {
+    let documents = documents.iter().map(|name| (name.to_string(), "Wind 40 kn.\n".repeat(lines))).collect();
+    let mut fleet =
+        Fleet::new(Plan { documents, memory_budget_bytes: 1 << 20, audit_chance: 0.0, ..Plan::new(&[0], "") });
+    fleet.settle();
+    fleet
+}
+
+#[test]
+fn large_documents_stay_in_memory_only_while_they_are_edited_in_turns() {
+    let logs = ["wind", "ice", "swell"];
+    let mut fleet = lone_peer(&logs, 60_000);
+    let mut views_after_a_round = |round: u32| {
+        for doc in logs {
+            let append = Request::Append { doc: doc.into(), id: round.to_string(), text: "Calm.\n".into() };
+            assert!(fleet.ask(0, &append).unwrap().is_ok());
+        }
+        fleet.inspect(0, |inspector| inspector.views().len()).unwrap()
+    };
+    let [first, .., last] = [0, 1, 2, 3].map(&mut views_after_a_round);
+    assert_eq!((first, last), (1, 3));
+    assert!(fleet.run_until(|fleet| fleet.inspect(0, |inspector| inspector.views().is_empty()) == Some(true)));
+}
+
+#[test]
+fn one_more_line_leaves_a_large_base_alone_and_a_delete_does_not() {
+    let mut fleet = lone_peer(&[Fleet::LOG], 100_000);
+    let base_bytes = |fleet: &mut Fleet| fleet.inspect(0, |inspector| inspector.folded_bytes()).unwrap();
+    let before = base_bytes(&mut fleet);
+    fleet.append(0, "Calm.\n");
+    fleet.settle();
+    assert_eq!(base_bytes(&mut fleet), before);
+    fleet.splice(0, 0..1, "");
+    fleet.settle();
+    assert_eq!((base_bytes(&mut fleet), fleet.markers(0)), (before + 5, 0));
 }

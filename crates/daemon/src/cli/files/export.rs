@@ -7,6 +7,7 @@ use super::names::{Paths, document_of};
 use super::unseen::after_update;
 use super::{Outcome, compare, finish_all, renames};
 use crate::cli::documents::note_unless;
+use crate::cli::words::while_busy;
 use crate::client::Client;
 use crate::http::documents::{Compared, Listed};
 use crate::http::fleet::Fleet;
@@ -49,7 +50,7 @@ pub(super) enum Purpose {
 
 impl Export {
     pub async fn run(&self, peer: &Client) -> Result<()> {
-        let all: Vec<Listed> = peer.get("/v1/docs").await?;
+        let all: Vec<Listed> = while_busy("Listing", peer.get("/v1/docs")).await?;
         note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
         let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
         let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };

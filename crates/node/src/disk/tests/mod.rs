@@ -4,6 +4,7 @@ mod copies;
 mod damage;
 pub mod drive;
 mod failing;
+mod starts;
 
 use super::*;
 use driftline_protocol::store::{Kind, Store};

@@ -7,12 +7,14 @@ use crate::http::status::Status;
 use anyhow::Result;
 use driftline_node::Folder;
 use driftline_node::ids::RunTag;
+use driftline_node::problem::{Code, Problem};
+use std::cell::Cell;
 use std::fs::File;
 
 pub struct Destination<'a> {
     pub peer: &'a Client,
     pub key: String,
-    pub run: RunTag,
+    pub run: Cell<RunTag>,
     pub is_confirmed: bool,
     pub fleet: Fleet,
     _turn: File,
@@ -25,7 +27,21 @@ impl Destination<'_> {
         take_turn(&turn, "another import on this peer")?;
         let fleet = peer.get("/v1/fleet").await?;
         let Status { key, run, confirmed: is_confirmed, .. } = peer.get("/v1/status?members=false").await?;
-        Ok(Destination { peer, key, run, is_confirmed, fleet, _turn: turn })
+        Ok(Destination { peer, key, run: Cell::new(run), is_confirmed, fleet, _turn: turn })
+    }
+
+    /// Whether a request was refused only because the peer has slept or started again since. If so, takes its new run.
+    pub async fn has_new_run(&self, error: &anyhow::Error) -> Result<bool> {
+        if !error.downcast_ref().is_some_and(|it: &Problem| it.code == Code::RunEnded && !it.maybe_saved_before) {
+            return Ok(false);
+        }
+        // What was decided of this peer at the start does not hold for one that has to catch up first.
+        let Status { key, run, confirmed, .. } = self.peer.get("/v1/status?members=false").await?;
+        let is_as_before = key == self.key && confirmed >= self.is_confirmed;
+        if is_as_before {
+            self.run.set(run);
+        }
+        Ok(is_as_before)
     }
 
     /// The fleet has members at other sites, and none of them is in contact.

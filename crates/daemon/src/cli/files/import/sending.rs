@@ -16,7 +16,7 @@ use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Compared, Edition, Saved};
 use crate::http::status::Status;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use driftline_node::ids::{Ids, Patch, RevisionTag};
+use driftline_node::ids::{Ids, Patch, RevisionTag, RunTag};
 use driftline_node::passage::Passage;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random, since_1970};
@@ -75,7 +75,7 @@ impl Importer<'_> {
                 edition,
                 sent: is_change.then(|| Sent {
                     id: unused_id.take().unwrap_or_else(|| format!("import-{}", hex(&random::<12>()))),
-                    run: Some(self.destination.run),
+                    run: Some(self.destination.run.get()),
                     inserted: patches.iter().map(|Patch(_, _, inserted)| inserted.chars().count() as u64).sum(),
                     unix_seconds: since_1970().as_secs(),
                     parts,
@@ -89,6 +89,7 @@ impl Importer<'_> {
                         break;
                     }
                 }
+                Err(error) if tries < MAX_TRIES && self.destination.has_new_run(&error).await? => tries += 1,
                 Err(error) => match Problem::code_of(&error) {
                     Some(Code::TooLarge) if budget > MAX_LINE_BYTES => budget /= 2,
                     Some(Code::BaseTooOld) if tries < MAX_TRIES => tries += 1,
@@ -114,14 +115,30 @@ impl Importer<'_> {
                 self.with_bases(|bases| bases.withdraw(self.file))?;
             }
             note_edit(next, &sent, saved?);
+            let mut run = sent.run;
             for (id, bytes) in sent.parts(next.text.len()) {
-                let part = json!({"id": id, "run": sent.run, "text": next.text[bytes.clone()]});
-                let saved = self.post(next, "append", &part).await;
+                let saved = self.append_part(next, &id, &next.text[bytes.clone()], &mut run).await;
                 let ids = saved.map_err(|error| anyhow!("only some of it is in; import it again: {error:#}"))?;
                 note_part(next, bytes.start, ids);
             }
         }
         self.with_bases(|bases| bases.accept(self.file, next))
+    }
+
+    /// A new `run` is written down before a part is sent in it.
+    async fn append_part(&self, base: &Base, id: &str, text: &str, run: &mut Option<RunTag>) -> Result<Ids> {
+        for _ in 0..MAX_TRIES {
+            match self.post(base, "append", &json!({"id": id, "run": run, "text": text})).await {
+                Err(error) if self.destination.has_new_run(&error).await? => *run = Some(self.destination.run.get()),
+                saved => return saved,
+            }
+            self.with_bases(|bases| {
+                let Some(mut proposed) = bases.proposed(self.file)? else { return Ok(()) };
+                proposed.sent.iter_mut().for_each(|sent| sent.run = *run);
+                bases.propose(self.file, &proposed)
+            })?;
+        }
+        bail!("the peer keeps starting again")
     }
 
     async fn post(&self, base: &Base, request: &str, body: &Value) -> Result<Ids> {

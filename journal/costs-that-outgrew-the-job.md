@@ -1,0 +1,21 @@
+# Costs that outgrew the job
+
+Each of these was fine at the size that we had tested, and far worse at ten times that. `cargo bench -p driftline --bench growth` now times every command and request at both.
+
+| Cliff | Cause | Cure | What else we weighed |
+|---|---|---|---|
+| An unchanged export of 20,000 documents cost 80 times that of 2,000. | Each load sorted all views, and each poll went through them all. | The cache keeps its order of eviction. Any view that is lent out for a change is listed again before the next question. | Updating the order at each of a dozen places that change a view. One that was forgotten would have gone unseen. |
+| Two logs of 30 MB were loaded in turn, for each line. | Each evicted the other. | Up to 16 heavy views stay, if they were missed within a minute of their eviction, and a client goes on editing them. | Sparing every view that was just edited. An import of large files would then keep 16 of them. |
+| One line added to a log of 100 MB had every peer write it again. A removed ship then fetched all of it. | Once the fleet was quiet, every journal was compacted. | A base over 1 MB waits up to a day, if there is no marker to drop and the journal is under a 64th of it. | Waiting for good. Only a base with no journal is compared with the neighbours'. |
+| Millions of separate appends slowed down. | Receipts had hints of four bytes. With five million, one new id in 860 read a bundle of 100,000. This is reckoned, not timed. | Five bytes. | Eight, at half as much memory again. |
+
+One deleted character still has a large base written again, on the peer's own thread.
+
+## A start
+
+A start read 311 MB of a folder of 54 MB: once to compare the table with its parity, several times in redb's own check, and once more through the small values, for their keys.
+
+- redb's check is left out if every page matches its checksum, and no round was under way. It can then find nothing that redb did not write.
+- The keys come from the table of hashes, which has no values.
+- The comparison is left out if the table was closed cleanly, and its time of change is the one that the parity recorded then. So a copy, a restore or an edit by another program is still read through.
+  Rot is found when its page is read, or by the scrub, at 750 MB a day. Tables under 8 MiB are always read through.

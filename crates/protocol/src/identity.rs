@@ -217,6 +217,12 @@ impl PeerSet {
         self.bits.iter_mut().zip(&other.bits).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
+    /// The peers that only one of the two has.
+    pub fn symmetric_difference(&self, other: &PeerSet) -> PeerSet {
+        let byte = |set: &PeerSet, at: usize| set.bits.get(at).copied().unwrap_or(0);
+        Vec::from_iter((0..self.bits.len().max(other.bits.len())).map(|at| byte(self, at) ^ byte(other, at))).into()
+    }
+
     /// How many peers it has.
     pub fn len(&self) -> usize {
         self.bits.iter().map(|byte| byte.count_ones() as usize).sum()

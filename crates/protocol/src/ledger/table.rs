@@ -3,6 +3,10 @@
 //! Every peer is sent this table with every checkpoint, so it is kept the way it travels. Most members share one or two
 //! values, and a site falls behind together, so 600 rows are a few distinct values and a few dozen runs.
 
+mod news;
+
+pub(crate) use news::{TableCoder, TableNews};
+
 use super::position::Age;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -52,19 +56,23 @@ impl AckTable {
     /// The table that follows this one. `news` is the new checkpoint, if it has any.
     pub fn next(&self, rows: &[Index], news: Option<Index>, age: Age) -> AckTable {
         let (news, news_age) = news.map_or((self.news, self.news_age), |news| (news, age));
+        AckTable { age, news, news_age, ..AckTable::default() }.with_rows(rows, |acknowledged| {
+            let behind_since = (acknowledged < news).then(|| self.behind_since(acknowledged).unwrap_or(news_age));
+            AckState { acknowledged, behind_since }
+        })
+    }
+
+    /// One with the same dates.
+    fn with_rows(&self, rows: &[Index], ack: impl Fn(Index) -> AckState) -> AckTable {
         let same = rows.chunk_by(|a, b| a == b);
         let mut values: Vec<Index> = same.clone().map(|run| run[0]).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));
         values.dedup();
-        let ack = |&acknowledged: &Index| {
-            let behind_since = (acknowledged < news).then(|| self.behind_since(acknowledged).unwrap_or(news_age));
-            AckState { acknowledged, behind_since }
-        };
         let runs = same.scan(0, |end, run| {
             *end += run.len() as u32;
             Some((*end, values.partition_point(|&value| value > run[0]) as u32))
         });
-        AckTable { age, news, news_age, acks: values.iter().map(ack).collect(), runs: runs.collect() }
+        AckTable { acks: values.iter().copied().map(ack).collect(), runs: runs.collect(), ..*self }
     }
 
     /// A row that nobody had takes its time from the next newer one, which errs on the side of patience.

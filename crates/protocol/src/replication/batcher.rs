@@ -11,6 +11,7 @@ use super::dates::{CLOSELY, ROUGHLY};
 use super::large_change::LargeChange;
 use super::low_priority::{LowPriorityQueue, Place};
 use super::message::{CheckpointRef, Message};
+use super::patience::{Patience, Price, Reader};
 use super::shared::SharedCheckpoints;
 use super::their_parts::TheirParts;
 use crate::change::{Change, DocId};
@@ -36,10 +37,6 @@ const SLOWEST_PACE: Duration = Duration::from_secs(1);
 const LOCAL_PACE: Duration = Duration::from_millis(250);
 /// Where bytes are cheap, someone who is waiting waits no longer than this.
 const HURRIED_PACE: Duration = Duration::from_millis(40);
-/// How long the first change of a batch waits for others on a metered leaf's link: on its way to someone who has it open,
-/// and from its author. With two crossings and a lost packet, that is under ten seconds.
-const METERED_WAIT: Duration = Duration::from_millis(4500);
-const METERED_UPWARD_WAIT: Duration = Duration::from_secs(1);
 /// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
 const FAST_LINK_BATCHES: usize = 32;
 /// The rate that carries a thin link's full batch in a second.
@@ -79,15 +76,6 @@ impl Medium {
     }
 }
 
-/// Who may have a change's document open, beyond this link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reader {
-    /// Anyone, since a parent never says.
-    Above,
-    Below,
-    Nobody,
-}
-
 pub struct Batcher {
     pub link: LinkId,
     pub medium: Medium,
@@ -112,8 +100,9 @@ pub struct Batcher {
     last_batch: Time,
     /// Someone is likely to be waiting for what has gathered.
     is_hurried: bool,
-    /// What has gathered leaves no sooner, unless another packet does. Zero except on a metered leaf's link.
+    /// What has gathered leaves no sooner, unless another packet does.
     held_until: Time,
+    patience: Patience,
 }
 
 impl Batcher {
@@ -136,6 +125,7 @@ impl Batcher {
             last_batch: Time::default(),
             is_hurried: false,
             held_until: Time::default(),
+            patience: Patience::default(),
         }
     }
 
@@ -246,12 +236,12 @@ impl Batcher {
 
     /// Adds a change that has just been made, or has just arrived, to the live batch.
     pub fn push_news(&mut self, doc: DocId, change: &Change, reader: Reader, cx: &mut LinkContext) {
-        let until = match reader {
-            _ if !cx.network.is_metered_leaf(self.link) => Time::default(),
-            Reader::Above => cx.now + METERED_UPWARD_WAIT,
-            Reader::Below => cx.now + METERED_WAIT,
-            Reader::Nobody => Time::NEVER,
+        let price = match self.medium {
+            _ if cx.network.is_metered_leaf(self.link) => Price::Money,
+            Medium::Thin => Price::Room,
+            Medium::Local | Medium::Fast => Price::Nothing,
         };
+        let until = self.patience.until(cx.now, reader, price);
         let held_until = if self.batch_bytes() == 0 { until } else { self.held_until.min(until) };
         self.push(doc, change, cx);
         self.held_until = held_until;
@@ -283,6 +273,9 @@ impl Batcher {
         self.warn_if_behind(network);
         if self.batch_bytes() > 0 {
             network.unhurried(self.held_until, |network| self.live.flush(network));
+            if !self.is_hurried {
+                self.patience.note_unwanted_batch(now);
+            }
             (self.last_batch, self.is_hurried) = (now, false);
         }
         self.end_warning(network);

@@ -19,7 +19,7 @@ use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
 use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
-use crate::ledger::Bookmark;
+use crate::ledger::{Bookmark, TableCoder};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
@@ -103,6 +103,8 @@ pub struct Link {
     pub(super) common_cuts: CommonCuts,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
+    pub(super) table_told: TableCoder,
+    pub(super) table_heard: TableCoder,
     pub(super) held_back: HeldBack,
     /// The neighbour has come to want a document, since [`Replication`](super::Replication) last looked.
     pub(super) has_new_wish: bool,
@@ -146,6 +148,8 @@ impl Link {
             presumption: Presumption::default(),
             common_cuts: CommonCuts::default(),
             backlog: Backlog::default(),
+            table_told: TableCoder::default(),
+            table_heard: TableCoder::default(),
             held_back: HeldBack::default(),
             has_new_wish: false,
         };

@@ -29,7 +29,8 @@ const NEWS_LAPSES_IN: Duration = Duration::from_secs(120);
 pub enum News {
     Above {
         lineage: Lineage,
-        contact: Runs,
+        /// Who has come into contact or gone out of it, since the last of these on this link.
+        changed: Runs,
     },
     Beneath(Runs),
     Advice(Advice),
@@ -95,6 +96,7 @@ pub struct NewsSent {
     told_at: Time,
     /// Runs ahead of the clock by one idle gap for each piece of news.
     spent_until: Time,
+    contact: PeerSet,
     pub way_out: Option<bool>,
     pub crew_path: Vec<PeerId>,
 }
@@ -112,6 +114,7 @@ pub struct NewsHeard {
     stalled_since: Option<Time>,
     asked: u32,
     answered: u32,
+    contact: PeerSet,
 }
 
 impl NewsHeard {
@@ -131,6 +134,12 @@ impl NewsHeard {
 
     pub fn note_answer(&mut self, number: u32) {
         self.answered = number;
+    }
+
+    /// Who is in contact, after a [`News::Above`]. Every one must be followed, whether or not it is believed.
+    pub fn follow_contact(&mut self, changed: &Runs) -> PeerSet {
+        self.contact = self.contact.symmetric_difference(&changed.peers());
+        self.contact.clone()
     }
 
     pub fn is_current(&self) -> bool {
@@ -157,7 +166,6 @@ pub struct Branch {
     as_root: Lineage,
     beneath: PeerSet,
     contact: PeerSet,
-    contact_runs: Runs,
     spans_sites: bool,
     upward: NewsCount,
     downward: NewsCount,
@@ -176,7 +184,6 @@ impl Branch {
             lineage,
             beneath: PeerSet::default(),
             contact: PeerSet::default(),
-            contact_runs: Runs::default(),
             spans_sites: false,
             upward: NewsCount::default(),
             downward: NewsCount::default(),
@@ -241,7 +248,7 @@ impl Branch {
             self.lost_contact_at = now;
         }
         if contact != self.contact {
-            (self.contact_runs, self.contact) = (Runs::of(&contact), contact);
+            self.contact = contact;
             self.downward.other += 1;
         }
         if lineage != self.lineage {
@@ -332,12 +339,13 @@ impl Branch {
         news_sent.spent_until =
             (news_sent.spent_until.max(now) + IDLE_NEWS_GAP).min(now + IDLE_NEWS_GAP * (IDLE_NEWS_BURST + 1));
         news_sent.told_at = now;
-        match (listener.is_parent, listener.is_guest) {
-            (true, _) => News::Beneath(Runs::of(&self.beneath)),
-            (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },
-            (false, true) => {
-                News::Above { lineage: Lineage { path: Vec::new(), ..self.lineage }, contact: Runs::default() }
-            }
-        }
+        let (lineage, contact) = match (listener.is_parent, listener.is_guest) {
+            (true, _) => return News::Beneath(Runs::of(&self.beneath)),
+            (false, false) => (self.lineage.clone(), self.contact.clone()),
+            (false, true) => (Lineage { path: Vec::new(), ..self.lineage }, PeerSet::default()),
+        };
+        let changed = Runs::of(&contact.symmetric_difference(&news_sent.contact));
+        news_sent.contact = contact;
+        News::Above { lineage, changed }
     }
 }

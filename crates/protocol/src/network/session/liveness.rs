@@ -5,6 +5,7 @@
 //! because the wait for the next probe is added to every edit that an outage held up.
 
 use super::rtt::Rtt;
+use crate::lulls::Lulls;
 use crate::network::wire::Urgency;
 use crate::time::Time;
 use std::time::Duration;
@@ -15,6 +16,8 @@ const LOCAL_KEEPALIVE: Duration = Duration::from_secs(10);
 /// A silence of this many ordinary gaps between packets is worth a ping.
 const SUSPICIOUS_GAPS: u64 = 4;
 const SHORTEST_SILENCE_MICROS: u64 = 600_000;
+/// Where traffic comes in bursts, a silence is nearly always the end of one.
+const SHORTEST_BURSTY_SILENCE_MICROS: u64 = 4_000_000;
 /// With shorter gaps than this, a suspicious silence is nearly always a failure.
 const STREAMING_GAP_MICROS: u64 = 300_000;
 /// With shorter gaps than this, people are likely to be waiting when the link comes back.
@@ -66,6 +69,8 @@ pub struct Liveness {
     lag: Duration,
     heard_at: Time,
     mean_gap_micros: u64,
+    /// None inside a site, where a needless ping costs nothing.
+    lulls: Option<Lulls>,
     /// A steady flow of packets has stopped. That is known a round trip before any acknowledgement is late.
     is_hushed: bool,
     overdue_at: Time,
@@ -88,6 +93,7 @@ impl Liveness {
             lag: Duration::ZERO,
             heard_at: now,
             mean_gap_micros: BUSY_GAP_MICROS / 2,
+            lulls: (!local).then(|| Lulls::beginning(now)),
             is_hushed: false,
             overdue_at: Time::NEVER,
             awaited_since: Time::NEVER,
@@ -120,7 +126,11 @@ impl Liveness {
 
     /// Packets come so steadily that a short silence is a sign of failure.
     fn is_streaming(&self) -> bool {
-        self.dials && !self.is_metered && self.mean_gap_micros < STREAMING_GAP_MICROS
+        self.dials && !self.is_metered && self.mean_gap_micros < STREAMING_GAP_MICROS && !self.is_bursty()
+    }
+
+    fn is_bursty(&self) -> bool {
+        self.lulls.as_ref().is_some_and(Lulls::is_bursty)
     }
 
     pub fn allow_for(&mut self, lag: Duration) {
@@ -150,6 +160,8 @@ impl Liveness {
     pub fn hear(&mut self, now: Time) -> bool {
         let gap = now - self.heard_at;
         self.heard_at = now;
+        let note = if self.is_overdue() { Lulls::excuse_gap } else { Lulls::note };
+        self.lulls.iter_mut().for_each(|lulls| note(lulls, now));
         if !self.is_suspect() {
             self.mean_gap_micros = (15 * self.mean_gap_micros + gap.min(self.keepalive).as_micros() as u64) / 16;
         } else if self.state == State::Alive {
@@ -203,7 +215,8 @@ impl Liveness {
         if self.is_suspect() || (is_asking && !is_streaming) {
             return Time::NEVER;
         }
-        let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(SHORTEST_SILENCE_MICROS));
+        let shortest_micros = if self.is_bursty() { SHORTEST_BURSTY_SILENCE_MICROS } else { SHORTEST_SILENCE_MICROS };
+        let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(shortest_micros));
         let silence = if self.dials && !self.is_metered { silence.min(self.keepalive) } else { self.keepalive };
         self.heard_at + if is_streaming { silence + self.lag } else { silence }
     }

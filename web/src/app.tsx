@@ -7,6 +7,7 @@ import { DocumentsPage, focusSearch } from "./documents/documents-page";
 import { EditorPage } from "./editor/editor-page";
 import { FleetPage } from "./fleet/fleet-page";
 import { HistoryPage } from "./history/history-page";
+import { LinkPage } from "./link/link-page";
 import { CollisionsPage } from "./names/collisions-page";
 import { editorKey } from "./names/open-document";
 import { TrashPage } from "./names/trash-page";
@@ -67,6 +68,7 @@ function TopBar() {
           <nav aria-label="Pages">
             {tab("/", "Documents", ["/", "/doc", "/history", "/trash", "/collisions"].includes(path))}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
+            {tab("/link", "Link", path === "/link")}
             {peer.conflicts > 0 && tab("/conflicts", "Conflicts", path === "/conflicts")}
             {peer.reports + peer.reorderings > 0 && tab("/report", "Report", path === "/report")}
             {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
@@ -107,6 +109,7 @@ function Page() {
   if (path === "/collisions") return <CollisionsPage />;
   if (path === "/conflicts") return <ConflictsPage />;
   if (path === "/fleet") return <FleetPage />;
+  if (path === "/link") return <LinkPage />;
   if (path === "/report") return <ReportPage />;
   return <DocumentsPage />;
 }

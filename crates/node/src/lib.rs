@@ -21,6 +21,7 @@
 #![deny(missing_docs)]
 
 pub mod chronicle;
+pub mod bill;
 pub mod disk;
 pub mod engine;
 pub mod folder;

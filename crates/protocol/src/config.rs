@@ -13,6 +13,8 @@ pub struct Config {
     pub secret: Secret,
     /// The driver finds the addresses out as it runs. While the profile has no local one, those in the roster stand.
     pub guesses_address: bool,
+    /// Nothing is to be sent to another site, or taken from one, until [`Peer::set_silent`](crate::Peer::set_silent) says so.
+    pub is_silent: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
     pub contacts: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
@@ -156,6 +158,7 @@ impl Config {
             profile,
             secret: Secret([0; 32]),
             guesses_address: false,
+            is_silent: false,
             contacts: Vec::new(),
             invitation: None,
             invited_at: Index(0),

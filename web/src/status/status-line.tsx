@@ -14,6 +14,13 @@ const LABELS = {
   everyone: "Held by everyone",
 };
 
+const SILENCES = {
+  paused: "The link is paused",
+  "out-of-budget": "Out of budget",
+  "near-budget": "Near the budget",
+  "off-schedule": "Outside the schedule",
+};
+
 /** A save takes a few milliseconds. One that takes longer than this is pointed out. */
 const SLOW_MS = 250;
 /** "Saving…" stays this long after the peer's answer, so that the line does not flicker from one key to the next. */
@@ -82,6 +89,7 @@ function Connection() {
   if (contact.value === "silent") return line("waiting", `Driftline is not running, or not answering. ${keeping}`);
   if (!peer) return null;
   if (contact.value === "signed-out") return line("waiting", `Signed out. Run “driftline open” to go on. ${keeping}`);
+  if (peer.silence) return line("away", `${SILENCES[peer.silence]}. Keep writing: it will be sent later.`);
   if (peer.catch_up) {
     const { left, total, seconds_left } = peer.catch_up;
     return (

@@ -18,6 +18,7 @@ mod run;
 pub(crate) mod service;
 mod setup;
 mod status;
+mod usage;
 pub(crate) mod words;
 
 use crate::demo::Demo;
@@ -115,6 +116,16 @@ enum Command {
     Losses(losses::Losses),
     /// Begin damaged documents anew on every peer, with what can be read here, when nobody has a good copy
     GiveUp(losses::GiveUp),
+    /// Say how many bytes this site's link has carried, by day and month
+    Usage(Format),
+    /// Show or set the most that this site may use in a month
+    Budget(usage::Budget),
+    /// Show or set the times of day at which this site uses its link
+    Schedule(usage::Schedule),
+    /// Have this site send nothing to any other; editing goes on
+    Pause,
+    /// End a pause, or near the budget catch up once more today
+    Resume,
     /// List the roster and its history, and who holds up cleanup
     Members(Format),
     /// Print a ticket with which another peer can join
@@ -212,6 +223,11 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Reports(format) => reports::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
         Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,
+        Command::Usage(format) => usage::usage(&peer.await?, format).await,
+        Command::Budget(budget) => usage::budget(&peer.await?, budget).await,
+        Command::Schedule(schedule) => usage::schedule(&peer.await?, schedule).await,
+        Command::Pause => usage::switch(&peer.await?, "pause").await,
+        Command::Resume => usage::switch(&peer.await?, "resume").await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,

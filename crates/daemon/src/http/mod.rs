@@ -23,6 +23,7 @@ pub mod sign_in;
 mod socket;
 pub mod status;
 mod stop;
+pub mod usage;
 pub mod waits;
 pub mod warnings;
 mod websocket;
@@ -115,6 +116,11 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(status::memory))
         .routes(routes!(status::holdings))
         .routes(routes!(status::history))
+        .routes(routes!(usage::usage))
+        .routes(routes!(usage::set_budget))
+        .routes(routes!(usage::set_schedule))
+        .routes(routes!(usage::pause))
+        .routes(routes!(usage::resume))
         .routes(routes!(metrics::metrics))
         .routes(routes!(fleet::fleet))
         .routes(routes!(operate::invite))

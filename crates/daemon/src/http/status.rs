@@ -3,10 +3,11 @@
 use super::attempts::{Attempt, attempts};
 use super::waits::{Wait, waits};
 use super::warnings::{Topic, Warning};
-use super::{Answer, App, Body, cleanup, losses};
+use super::{Answer, App, Body, cleanup, losses, usage};
 use crate::cli::words::{count, list};
 use axum::Json;
 use axum::extract::{self, Query};
+use driftline_node::bill::Silence;
 use driftline_node::engine::{NodeView, Sample};
 use driftline_node::ids::{Ids, RunTag};
 use driftline_node::schema;
@@ -76,6 +77,8 @@ pub struct Status {
     /// Renames and deletions that have crossed, and that nobody has settled.
     pub collisions: usize,
     pub catch_up: Option<CatchUp>,
+    /// Why this site sends nothing to any other, if that is on purpose.
+    pub silence: Option<Silence>,
     pub in_contact: usize,
     /// Its own included.
     pub sites_in_contact: usize,
@@ -198,6 +201,7 @@ impl Status {
                 total: health.behind_at_first.max(health.behind),
                 seconds_left: node.history.seconds_left(health.behind),
             }),
+            silence: node.silence,
             in_contact: node.peer.network().contact().len().max(1),
             sites_in_contact: sites.len(),
             member_count: ledger.roster().members().count(),
@@ -217,7 +221,8 @@ impl Status {
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,
         };
-        Status { warnings: warnings(&status, are_authors_elsewhere, &problems), ..status }
+        let warnings = warnings(&status, are_authors_elsewhere, &problems).into_iter().chain(usage::warning(node));
+        Status { warnings: warnings.collect(), ..status }
     }
 }
 

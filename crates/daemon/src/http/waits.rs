@@ -41,7 +41,9 @@ pub fn waits(node: &NodeView) -> Vec<Wait> {
         }
     }
     groups.sort_by_key(|(reason, ..)| !reason.cause.is_problem());
-    groups.into_iter().map(|(reason, what, lasted)| Wait::of(node, &reason, what, lasted)).collect()
+    let mut waits = groups.into_iter().map(|(reason, what, lasted)| Wait::of(node, &reason, what, lasted)).collect();
+    super::usage::explain_silence(node, &mut waits);
+    waits
 }
 
 impl Wait {
@@ -81,7 +83,7 @@ fn name_of(node: &NodeView, key: &Key) -> String {
 }
 
 /// "Delivery and cleanup wait".
-fn subject(what: &[Work]) -> String {
+pub(super) fn subject(what: &[Work]) -> String {
     let nouns = what.iter().map(|work| match work {
         Work::Delivery => "delivery",
         Work::Cleanup => "cleanup",

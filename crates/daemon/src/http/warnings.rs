@@ -23,6 +23,7 @@ pub enum Topic {
     Conflicts,
     Reports,
     Collisions,
+    Budget,
 }
 
 impl Topic {
@@ -32,6 +33,7 @@ impl Topic {
             Topic::Losses => Some("driftline losses"),
             Topic::Collisions => Some("driftline collisions"),
             Topic::Conflicts => Some("driftline conflicts"),
+            Topic::Budget => Some("driftline usage"),
             Topic::Reports => Some("driftline reports"),
             Topic::Problem | Topic::Damaged | Topic::LastCopy | Topic::Carried | Topic::ReadsWait => None,
         }

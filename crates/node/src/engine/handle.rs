@@ -2,6 +2,7 @@
 
 use super::NodeView;
 use super::subscribers::{Outbox, SubscriberId};
+use crate::bill::Order;
 use crate::ids::{Ids, RevisionTag};
 use crate::live::LiveRequest;
 use crate::problem::{Code, Problem};
@@ -31,6 +32,7 @@ pub enum Command {
     /// The subscriber's next request is to wait until the last field is dropped.
     Live(SubscriberId, Arc<str>, LiveRequest, Option<oneshot::Sender<()>>),
     Refuse(SubscriberId, Problem),
+    RuleTheLink(Order, Answer<()>),
     SetWallOffset(i64, Answer<()>),
 }
 
@@ -106,6 +108,11 @@ impl Handle {
     /// Tells a subscriber that its message made no sense.
     pub async fn refuse(&self, subscriber: SubscriberId, problem: Problem) {
         let _ = self.0.send(Command::Refuse(subscriber, problem)).await;
+    }
+
+    /// Changes the budget, the schedule or the pause of this peer's whole site.
+    pub async fn rule_the_link(&self, order: Order) -> Result<(), Problem> {
+        self.ask(|answer| Command::RuleTheLink(order, answer)).await
     }
 
     /// Sets the peer's wall clock wrong by so much, for tests.

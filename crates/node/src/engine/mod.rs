@@ -4,6 +4,7 @@
 //! The engine shares one thread with the HTTP server, since every request needs the peer anyway. The disk syncs on
 //! another, and the end of each sync brings a turn, which hands out what was waiting for it.
 
+mod billing;
 mod clients;
 mod clock;
 mod directory;
@@ -22,6 +23,7 @@ pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
 use crate::chronicle::{Chronicle, Keeper};
+use crate::bill::{self, Bill, Silence};
 use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
@@ -30,6 +32,7 @@ use crate::problem::{Code, Problem};
 use crate::transport::{Attempt, Event, Traffic, Transport, WIRE_FORMAT};
 use crate::{heap, random, upgrade};
 use anyhow::{Context, Result};
+use billing::Billing;
 use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
@@ -62,6 +65,7 @@ pub struct Engine {
     supervisor: Supervisor,
     wire: Wire,
     clock: Clock,
+    billing: Billing,
     clients: Clients,
     directory: Directory,
     history: History,
@@ -97,6 +101,10 @@ pub struct NodeView<'a> {
     pub contacts: &'a Contacts,
     /// To and from other sites, since its start.
     pub traffic: Traffic,
+    /// Its site's usage, and the rules for its link.
+    pub bill: &'a Bill,
+    /// Why it sends nothing to other sites, if that is so.
+    pub silence: Option<Silence>,
     /// What its user should know about the machine, in a sentence.
     pub trouble: Option<String>,
     /// The peer is a stand-in, which only serves reads.
@@ -176,8 +184,12 @@ impl Engine {
         if guesses_address {
             (profile.address, profile.local_address) = settings.addresses_by_guess(None);
         }
+        let billing = Billing::open(folder, settings, &profile.key, &clock);
+        profile.metered = billing.is_metered();
+        wire.transport.set_silent(Instant::now(), billing.silence.is_some());
         let config = Config {
             secret,
+            is_silent: billing.silence.is_some(),
             guesses_address,
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
@@ -205,6 +217,7 @@ impl Engine {
             wire,
             history: History::new(clock.started, clock_scale),
             clock,
+            billing,
             clients: Clients::default(),
             directory,
             commands,
@@ -256,7 +269,12 @@ impl Engine {
 
     fn deadline(&self) -> Instant {
         let now = Instant::now();
-        let others = [self.wire.deadline(), self.clients.subscribers.deadline(now), Some(self.history.deadline)];
+        let others = [
+            self.wire.deadline(),
+            self.clients.subscribers.deadline(now),
+            Some(self.history.deadline),
+            self.billing.deadline(),
+        ];
         let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
         if self.clients.have_asked || self.may_inspect() { now } else { deadline }
     }
@@ -299,6 +317,7 @@ impl Engine {
         commands.drain(..).for_each(|command| self.take_command(command));
         self.clients.sweep(&mut self.supervisor, self.clock.now());
         self.guard_restoration(now);
+        self.billing.enforce(&self.clock, &mut self.supervisor, &mut self.wire.transport);
         let durable = self.supervisor.durable();
         let committed = self.commit();
         let stirred = stirred || self.supervisor.durable() != durable;
@@ -323,6 +342,9 @@ impl Engine {
         for (arrived, event) in events {
             let time = self.clock.time(arrived);
             match (event, self.supervisor.working()) {
+                (Event::Packet { from, bytes }, _) if bill::is_gossip(&bytes) => {
+                    self.billing.hear(now, from, &bytes, &mut self.wire.transport)
+                }
                 (Event::Packet { from, bytes }, Ok(peer)) => {
                     peer.handle_packet(time, from, &bytes);
                     peer.take_newcomer().into_iter().for_each(|key| self.wire.transport.note_invited(key));
@@ -353,6 +375,10 @@ impl Engine {
             Command::Refuse(subscriber, why) => {
                 self.clients.subscribers.tell(subscriber, &FromPeer::error(None, None, why))
             }
+            Command::RuleTheLink(order, answer) => {
+                self.billing.obey(order, &self.clock);
+                let _ = answer.send(Ok(()));
+            }
             Command::SetWallOffset(seconds, answer) => {
                 self.clock.wall_offset_seconds = seconds;
                 self.keeper.chronicle.set_wall_offset(seconds);
@@ -371,6 +397,7 @@ impl Engine {
         // First, because the outputs may name a member that has only just joined.
         let read = self.read_roster();
         self.hand_out(outputs);
+        self.billing.settle(&self.clock, &mut self.wire.transport);
         read
     }
 
@@ -474,6 +501,8 @@ impl Engine {
             chronicle: &self.keeper.chronicle,
             contacts: &self.directory.contacts,
             traffic: self.wire.transport.traffic(),
+            bill: &self.billing.bill,
+            silence: self.billing.silence,
             trouble,
             disk_has_failed,
             transport: &self.wire.transport,
@@ -508,7 +537,7 @@ impl Engine {
             let (address, local_address) = self.settings.addresses_by_guess(guess);
             tracing::info!(address, local_address, "others are to dial this peer here");
             (self.profile.address, self.profile.local_address) = (address.clone(), local_address.clone());
-            self.supervisor.config.profile = self.profile.clone();
+            self.supervisor.config.profile = Profile { metered: self.billing.is_metered(), ..self.profile.clone() };
             if let Ok(peer) = self.supervisor.working() {
                 peer.set_addresses(address, local_address);
             }
@@ -548,6 +577,7 @@ impl Engine {
         closed.context("could not stop cleanly, though all that was saved is safe")?;
         self.wire.transport.close(Instant::now());
         self.wire.flush();
+        self.billing.close(&self.clock, &self.wire.transport);
         Ok(())
     }
 }

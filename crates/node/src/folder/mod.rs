@@ -31,6 +31,7 @@ const SETTINGS: &str = "config.toml";
 const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
+pub(crate) const LINK_RULES: &str = "link-rules.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
 const LINK: &str = "open.html";
@@ -241,14 +242,21 @@ impl Folder {
         Ok(())
     }
 
-    fn read(&self, file: &str) -> Result<String> {
+    pub(crate) fn read(&self, file: &str) -> Result<String> {
         self.require_peer()?;
         let path = self.path.join(file);
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// Private, and all or nothing unless the power fails.
+    pub(crate) fn write_unsynced(&self, file: &str, text: &str) -> Result<()> {
+        let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
+        let written = platform::create_private_file(&draft).and_then(|mut file| file.write_all(text.as_bytes()));
+        written.and_then(|()| fs::rename(&draft, &path)).with_context(|| format!("cannot write {}", path.display()))
+    }
+
     /// Private, durable, and all or nothing.
-    fn write(&self, file: &str, text: &str) -> Result<()> {
+    pub(crate) fn write(&self, file: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
         let write = || {
             let mut file = platform::create_private_file(&draft)?;

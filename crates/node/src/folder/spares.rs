@@ -1,18 +1,19 @@
-//! A checksummed spare beside each of the small files that a peer cannot start without.
+//! A checksummed spare beside each of the small files that a peer cannot do without.
 //!
 //! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is empty, is no longer
 //! text, or has changed although nobody has written to it.
 
-use super::{CONTACTS, Contacts, Folder, KEY, SETTINGS, TOKEN};
+use super::{CONTACTS, Contacts, Folder, KEY, LINK_RULES, SETTINGS, TOKEN};
+use crate::bill::Files;
 use crate::platform::{ChangeTime, change_time_at};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, ErrorKind};
 
-const FILES: [&str; 4] = [KEY, SETTINGS, TOKEN, CONTACTS];
+const FILES: [&str; 5] = [KEY, SETTINGS, TOKEN, CONTACTS, LINK_RULES];
 /// People have no reason to write to these.
-const NOT_EDITED: [&str; 2] = [KEY, CONTACTS];
+const NOT_EDITED: [&str; 3] = [KEY, CONTACTS, LINK_RULES];
 /// Another key differs in about 60 of its 64 digits.
 const MOST_DAMAGED_DIGITS: usize = 16;
 
@@ -63,7 +64,7 @@ impl Folder {
     }
 
     /// An older spare would make any later damage look like an edit.
-    pub(super) fn write_with_spare(&self, name: &str, text: &str) -> Result<()> {
+    pub(crate) fn write_with_spare(&self, name: &str, text: &str) -> Result<()> {
         self.write(name, text).and_then(|()| self.renew_spare(name))
     }
 
@@ -115,6 +116,7 @@ impl Folder {
             KEY => self.secret().is_ok(),
             SETTINGS => self.settings().is_ok(),
             TOKEN => self.token().is_ok(),
+            LINK_RULES => self.read(name).is_ok_and(|text| Files::are_rules(&text)),
             _ => self.contacts().is_ok(),
         }
     }
@@ -137,7 +139,7 @@ impl Folder {
 }
 
 /// They hold secrets too.
-pub fn spares() -> [String; 4] {
+pub fn spares() -> [String; FILES.len()] {
     FILES.map(spare_of)
 }
 

@@ -70,6 +70,15 @@ impl AddressBook {
         self.listings.get(key)
     }
 
+    /// Those that may be there, as far as is known without a lookup.
+    pub fn keys_at(&self, address: SocketAddr) -> impl Iterator<Item = Key> {
+        let is_it = move |text: &String| {
+            text.parse() == Ok(address) || self.lookups.get(text).is_some_and(|it| it.found.contains(&address))
+        };
+        let is_sighted = move |key| self.sightings.get(&key_prefix(key)).is_some_and(|it| it.contains(&address));
+        self.listings.iter().filter(move |(key, it)| it.addresses.iter().any(is_it) || is_sighted(key)).map(|it| *it.0)
+    }
+
     /// It is kept even if the key is unknown, since the roster that has it may come later.
     pub fn note_sighting(&mut self, prefix: KeyPrefix, address: SocketAddr) {
         if self.sightings.len() >= self.listings.len() + MAX_STRANGE_SIGHTINGS {

@@ -9,8 +9,9 @@ use std::ops::AddAssign;
 
 const UDP_ON_IPV4_BYTES: usize = 8 + 20;
 const UDP_ON_IPV6_BYTES: usize = 8 + 40;
-/// The length in front, a TLS record, TCP with its timestamps, and IPv4. TCP's own packets are not seen here.
-const TUNNEL_BYTES: usize = 2 + 22 + 32 + 20;
+/// The length in front, a TLS record, TCP with its timestamps, and IPv4. TCP's own packets are not seen here, so
+/// each datagram is taken to earn one acknowledgement.
+const TUNNEL_BYTES: usize = 2 + 22 + 2 * (32 + 20);
 
 /// Bytes since the start, headers included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

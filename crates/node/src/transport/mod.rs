@@ -11,6 +11,7 @@ mod connection;
 mod dialler;
 mod echo;
 mod meter;
+mod silence;
 mod tls;
 mod tuning;
 mod tunnel;
@@ -92,6 +93,8 @@ pub struct Transport {
     waiting: HashMap<Key, VecDeque<(Instant, Vec<u8>)>>,
     tunnels: Tunnels,
     meter: Meter,
+    /// See [`silence`].
+    is_silent: bool,
     reached: HashMap<Key, SocketAddr>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
@@ -135,6 +138,7 @@ impl Transport {
             waiting: HashMap::new(),
             tunnels: Tunnels::default(),
             meter: Meter::default(),
+            is_silent: false,
             reached: HashMap::new(),
             deadline: None,
             swept: None,
@@ -173,6 +177,9 @@ impl Transport {
     }
 
     pub fn send(&mut self, now: Instant, to: Key, bytes: Vec<u8>) {
+        if self.is_silent && !self.is_mate(&to) {
+            return;
+        }
         let Some(handle) = self.route(now, &to) else {
             if self.is_known(&to) {
                 let waiting = self.waiting.entry(to).or_default();
@@ -196,6 +203,9 @@ impl Transport {
     }
 
     pub fn handle_datagram(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
+        if self.is_silent_to(from.remote) {
+            return self.meter.beyond_the_site += Traffic::received(from.remote, bytes.len());
+        }
         let Some(echo) = Echo::decode(bytes) else { return self.handle_quic(now, from, bytes) };
         self.count_at(from.remote, Traffic::received(from.remote, bytes.len()));
         match echo {
@@ -360,6 +370,9 @@ impl Transport {
     }
 
     fn dial(&mut self, now: Instant, key: Key, need: Need) {
+        if self.is_silent && !self.is_mate(&key) {
+            return;
+        }
         self.dialler.want(now, key, need).into_iter().for_each(|step| self.take_step(now, step));
     }
 
@@ -440,7 +453,8 @@ impl Transport {
         while let Some(event) = connection.quic.poll_endpoint_events().filter(|event| !event.is_drained()) {
             self.endpoint.handle_event(handle, event).into_iter().for_each(|event| connection.quic.handle_event(event));
         }
-        while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
+        let is_mute = self.is_silent && connection.key.is_some_and(|key| !self.is_mate(&key));
+        while !is_mute && let Some(transmit) = connection.transmit(now, &mut self.buffer) {
             connection.uncounted += self.emit(transmit);
         }
         if connection.key.is_some() {

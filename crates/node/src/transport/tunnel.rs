@@ -93,6 +93,10 @@ impl Tunnels {
         self.open.is_empty()
     }
 
+    pub fn all(&self) -> Vec<TunnelId> {
+        self.open.keys().copied().collect()
+    }
+
     pub fn dialled(&self, id: TunnelId) -> Option<&(Key, String)> {
         self.open.get(&id)?.dialled.as_ref()
     }

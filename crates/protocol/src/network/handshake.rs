@@ -77,6 +77,11 @@ impl Handshake {
         }
     }
 
+    /// Whether that end of a link is at another site, by its own word.
+    pub fn is_elsewhere(&self, end: End) -> bool {
+        end.site != self.end.site
+    }
+
     pub fn joining(&self) -> Option<&Joining> {
         self.joining.as_ref()
     }
@@ -132,7 +137,7 @@ impl Handshake {
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
         let may_host = neighbours.topology.me().is_some() || neighbours.topology.may_be_told(&from);
-        if !may_host || makes_cycle || is_one_too_many {
+        if !may_host || makes_cycle || is_one_too_many || (neighbours.is_silent && self.is_elsewhere(end)) {
             return None;
         }
         self.joining.take_if(|joining| joining.key == from);

@@ -145,6 +145,9 @@ impl Network {
     /// Takes a packet that the transport has proved to be from that key.
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         self.lag.note_due(now);
+        if self.neighbours.is_silent_to(&from) {
+            return;
+        }
         match Packet::decode(bytes) {
             Some(Packet::Control(control)) => self.upkeep.handle_control(now, &mut self.neighbours, from, control),
             Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
@@ -225,6 +228,16 @@ impl Network {
         self.neighbours.links.iter_mut().for_each(|link| link.session.doubt(now));
     }
 
+    /// While it is silent, it deals only with peers at its own site.
+    pub fn set_silent(&mut self, now: Time, is_silent: bool) {
+        if is_silent {
+            self.neighbours.fall_silent();
+            self.neighbours.refresh_branch(now);
+        } else if std::mem::take(&mut self.neighbours.is_silent) {
+            self.upkeep.start_afresh(now, &mut self.neighbours);
+        }
+    }
+
     /// Ends a link whose other end sent garbage.
     pub fn drop_link(&mut self, now: Time, link: LinkId) {
         if let Some(key) = self.neighbours.links.get(link).map(|link| link.key) {
@@ -298,6 +311,11 @@ impl Network {
             let relays = if link.upward { self.neighbours.branch.spans_sites() } else { link.relays };
             link.session.is_metered() && !relays && link.peer.is_some() && self.neighbours.topology.me().is_some()
         })
+    }
+
+    /// Whether the roster has this peer's site as metered.
+    pub fn is_metered(&self) -> bool {
+        self.neighbours.topology.is_metered()
     }
 
     /// When its last packet came.

@@ -26,6 +26,8 @@ const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
 /// The link of an untrusted key ends after this much silence. A trusted one's never does.
 const UNTRUSTED_SILENCE: Duration = Duration::from_secs(300);
 
+const GOODBYES: usize = 2;
+
 /// What the other end of a link is to this peer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -45,6 +47,8 @@ pub struct Neighbours {
     pub unanswered: Unanswered,
     /// Edits would wait at this peer, until it has caught up.
     pub is_behind: bool,
+    /// Nothing is sent to another site, or taken from one.
+    pub is_silent: bool,
     parent: Option<LinkId>,
     /// The branch is out of date.
     is_reshaped: bool,
@@ -76,6 +80,7 @@ impl Neighbours {
             links: Links::new(config.profile.caps()[0]),
             unanswered: Unanswered::default(),
             is_behind: false,
+            is_silent: config.is_silent,
             parent: None,
             is_reshaped: true,
             upkeep_at: now,
@@ -147,7 +152,25 @@ impl Neighbours {
         if self.topology.trusts(key) { ReadAccess::Full } else { ReadAccess::FirstBytes(self.untrusted_bytes) }
     }
 
+    /// Whether this peer is silent, and that key is not known to be at its site.
+    pub fn is_silent_to(&self, key: &Key) -> bool {
+        self.is_silent && !self.topology.is_at_this_site(key) && self.links.by_key(key).is_none()
+    }
+
+    /// Ends the links with other sites. Nothing will repeat the goodbye, so it is said several times.
+    pub fn fall_silent(&mut self) {
+        let remote = self.links.iter().filter(|link| !link.session.is_local());
+        for (id, key, session) in Vec::from_iter(remote.map(|link| (link.id, link.key, link.session.id()))) {
+            self.forget_link(id);
+            (0..GOODBYES).for_each(|_| self.send_control(key, &Control::Reset { session: session.at_the_other_end() }));
+        }
+        self.is_silent = true;
+    }
+
     pub fn send_control(&mut self, key: Key, control: &Control) {
+        if self.is_silent_to(&key) {
+            return;
+        }
         let is_trusted = self.topology.trusts(&key);
         if !is_trusted {
             // One of its datagrams can hold a hundred packets, and each answer would be a datagram.

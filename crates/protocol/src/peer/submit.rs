@@ -85,6 +85,17 @@ impl Peer {
         self.keep_profile_current();
     }
 
+    /// See [`Profile::metered`](crate::identity::Profile::metered).
+    pub fn set_metered(&mut self, metered: bool) {
+        self.config.profile.metered = metered;
+        self.keep_profile_current();
+    }
+
+    /// A silent peer says goodbye to its neighbours at other sites, and then deals only with those at its own.
+    pub fn set_silent(&mut self, now: Time, is_silent: bool) {
+        self.network.set_silent(now, is_silent);
+    }
+
     pub(super) fn keep_profile_current(&mut self) {
         if self.has_twin() && !self.own_profile.has_clone() {
             self.own_profile.note_clone();

@@ -69,6 +69,7 @@ impl Fleet {
     }
 
     pub fn heal(&mut self) {
+        self.end_silences();
         self.connect(&Vec::from_iter(self.peers()));
     }
 

@@ -16,6 +16,7 @@ mod orders;
 mod outcomes;
 mod readers;
 mod settings;
+mod silence;
 mod trace;
 mod verdict;
 mod waits;
@@ -118,6 +119,10 @@ struct Machine {
     is_reader: bool,
     /// What it has said since the checker last looked at it.
     unchecked: Vec<Output>,
+    /// Its site is silent, and it has sent its last packet to another.
+    has_said_goodbye: bool,
+    /// How many packets other sites have sent it.
+    calls: u64,
     orders: orders::Orders,
     told: outcomes::Told,
     /// What the trace last said of it.
@@ -200,6 +205,8 @@ impl Fleet {
                 is_damaged: false,
                 is_reader: false,
                 unchecked: Vec::new(),
+                has_said_goodbye: false,
+                calls: 0,
                 orders: orders::Orders::default(),
                 told: outcomes::Told::default(),
                 traced: trace::Traced::default(),
@@ -366,6 +373,9 @@ impl Fleet {
         let Weather { latency, jitter, loss, duplicates, stragglers } = self.weather;
         let sites = [packet.from, packet.to].map(|peer| self.plan.sites[peer]);
         let is_local = sites[0] == sites[1];
+        if !is_local {
+            self.watch_silence(&packet);
+        }
         if self.is_cut(packet.from, packet.to) || self.rng.random_bool(loss) {
             return;
         }

@@ -164,7 +164,11 @@ impl Fleet {
     }
 
     pub(super) fn can_talk(&self, one: usize, other: usize) -> bool {
-        self.is_awake(one) && self.is_awake(other) && !self.is_cut(one, other) && !self.is_cut(other, one)
+        self.is_awake(one)
+            && self.is_awake(other)
+            && !self.is_cut(one, other)
+            && !self.is_cut(other, one)
+            && !self.is_silent_between(one, other)
     }
 
     fn would_host(&mut self, host: usize, guest: usize) -> bool {

@@ -96,3 +96,26 @@ fn a_fleet_with_no_other_site_still_has_a_council_and_a_tree() {
     assert_eq!((fleet.voters(0).unwrap().len(), fleet.markers(1)), (3, 0));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_silent_site_goes_on_by_itself_and_the_fleet_soon_stops_calling_even_if_its_goodbye_was_lost() {
+    for is_goodbye_lost in [false, true] {
+        let mut fleet = fleet();
+        if is_goodbye_lost {
+            fleet.isolate(&[GATEWAY, LAPTOP]);
+        }
+        fleet.silence(3);
+        fleet.connect(&Vec::from_iter(fleet.peers()));
+        fleet.append(LAPTOP, " Hut.");
+        fleet.append(SHORE, " Shore.");
+        fleet.run_for(Duration::from_secs(if is_goodbye_lost { 200 } else { 5 }));
+        let calls = |fleet: &Fleet| fleet.calls_to(GATEWAY) + fleet.calls_to(LAPTOP);
+        let before = calls(&fleet);
+        fleet.run_for(Duration::from_secs(3 * 3600));
+        assert_eq!((calls(&fleet), &*fleet.text(GATEWAY)), (before, "Day 1. Hut."));
+        fleet.end_silences();
+        fleet.run_for(Duration::from_secs(10));
+        assert!(fleet.text(SHORE).contains("Hut.") && fleet.text(LAPTOP).contains("Shore."));
+        fleet.assert_promises_kept();
+    }
+}

@@ -17,7 +17,6 @@ const MATES_FIRST_MILLIS: u64 = 50;
 const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
-const METERED_SEARCH_SLOWER: u32 = 20;
 const SECOND_TRY: Duration = Duration::from_millis(100);
 const ROLL_CALL_SITES: usize = 3;
 const HUB_ANSWERS_IN: Duration = Duration::from_millis(850);
@@ -48,9 +47,9 @@ fn backoff(since: Time, delay_millis: u64, shortest_millis: u64, longest_millis:
 }
 
 impl Backoff {
-    /// For a search that others can make for nothing.
-    fn metered(self) -> Backoff {
-        Backoff { longest: self.longest * METERED_SEARCH_SLOWER, ..self }
+    /// For a site that pays for each try. It begins as fast, and slows down to this many seconds, if it would not anyway.
+    fn metered(self, longest_seconds: u64) -> Backoff {
+        Backoff { longest: self.longest.max(Duration::from_secs(longest_seconds)), ..self }
     }
 }
 
@@ -181,6 +180,8 @@ impl Discovery {
                 (backoff(since, delay, 500, longest), backoff(since, delay, 500, 2 * longest))
             }
         };
+        let (often, in_turn) =
+            if place.topology.is_metered() { (often.metered(5), in_turn.metered(15)) } else { (often, in_turn) };
         let second_at = often.delay + SECOND_TRY;
         let once = Backoff { delay: second_at, shortest: FOR_EVER, longest: FOR_EVER, since };
         if round.is_due(&mut self.first_candidate, often) | round.is_due(&mut self.second_try, once) {
@@ -316,7 +317,11 @@ impl Discovery {
         } else {
             backoff(since, 10_000, 4000, 15_000)
         };
-        let backoff = if topology.is_metered() && place.parent.is_some() { backoff.metered() } else { backoff };
+        let backoff = match (topology.is_metered(), place.branch.minority_since()) {
+            (true, None) if !is_root => backoff.metered(6 * 3600),
+            (true, _) => backoff.metered(300),
+            (false, _) => backoff,
+        };
         let (members, removed) = (topology.members(), topology.removed());
         let is_anyone_absent = place.branch.contact().len() != members.len()
             || topology.strange_contacts().next().is_some()

@@ -52,6 +52,8 @@ pub struct Topology {
     by_key: FxHashMap<Key, Option<usize>>,
     /// Removed and not revoked, so they may have returned since this roster was read.
     removed: Vec<Key>,
+    /// The keys at the site that this peer's settings name, in any standing.
+    here: Vec<Key>,
     /// The keys at metered sites, in any standing.
     metered: FxHashSet<Key>,
     voters: Vec<PeerId>,
@@ -92,6 +94,7 @@ impl Topology {
             members: Vec::new(),
             by_key: FxHashMap::default(),
             removed: Vec::new(),
+            here: Vec::new(),
             metered: FxHashSet::default(),
             voters: Vec::new(),
             site: 0,
@@ -164,6 +167,7 @@ impl Topology {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
+        self.here = roster.iter().filter(|it| it.profile.site == self.profile.site).map(|it| it.profile.key).collect();
         self.metered = roster.metered().iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
@@ -259,9 +263,13 @@ impl Topology {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
     }
 
+    pub fn is_at_this_site(&self, key: &Key) -> bool {
+        self.here.contains(key)
+    }
+
     /// Whether this peer's site is.
     pub fn is_metered(&self) -> bool {
-        self.profile.metered || self.metered.contains(&self.profile.key)
+        self.metered.contains(&self.profile.key) || (self.profile.metered && self.me.is_none())
     }
 
     /// Whether that key's site is, or this peer's.

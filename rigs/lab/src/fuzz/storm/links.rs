@@ -62,6 +62,16 @@ impl Storm {
         true
     }
 
+    pub(super) fn silence(&mut self, peer: usize) -> bool {
+        self.fleet.silence(self.plan.sites[peer]);
+        true
+    }
+
+    pub(super) fn end_silences(&mut self, _: usize) -> bool {
+        self.fleet.end_silences();
+        true
+    }
+
     pub(super) fn maroon(&mut self, peer: usize) -> bool {
         let mut crew = self.crew_of(peer);
         // A crew that takes the council's majority along is never removed, which is the lesser half of the test.

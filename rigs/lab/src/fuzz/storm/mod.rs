@@ -51,6 +51,8 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: one-way cut", 4.0, 0.4, Storm::cut_one_way),
     ("fuzz: chain", 1.0, 0.25, Storm::chain),
     ("fuzz: partition", 3.0, 0.5, Storm::partition),
+    ("fuzz: silent site", 2.0, 0.2, Storm::silence),
+    ("fuzz: silence ends", 2.0, 0.5, Storm::end_silences),
     ("fuzz: vessel cut off and removed", 4.0, 0.8, Storm::maroon),
     ("fuzz: one peer back in contact", 4.0, 0.9, Storm::rescue),
     ("fuzz: heal", 2.0, 0.8, Storm::heal),

@@ -1,0 +1,151 @@
+//! A site's usage against a count at its link, and the rules that silence it.
+
+use crate::station::{Station, fleet, until};
+use driftline::http::usage::Usage;
+use driftline_node::Settings;
+use driftline_node::bill::Silence;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+/// The bytes that have left the hut and come to it, with the headers of UDP and IP.
+#[derive(Clone, Default)]
+struct Link(Arc<[AtomicU64; 2]>);
+
+impl Link {
+    /// A front for the `hub`, for one laptop to dial.
+    fn open(&self, hub: SocketAddr) -> SocketAddr {
+        let (socket, counts) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::downgrade(&self.0));
+        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        let front = socket.local_addr().unwrap();
+        std::thread::spawn(move || {
+            let (mut buffer, mut laptop) = ([0; 2048], front);
+            while let (received, Some(counts)) = (socket.recv_from(&mut buffer), counts.upgrade()) {
+                let Ok((len, from)) = received else { continue };
+                laptop = if from == hub { laptop } else { from };
+                counts[usize::from(from == hub)].fetch_add(len as u64 + 28, Ordering::Relaxed);
+                let _ = socket.send_to(&buffer[..len], if from == hub { laptop } else { hub });
+            }
+        });
+        front
+    }
+
+    fn bytes(&self) -> [u64; 2] {
+        [0, 1].map(|way| self.0[way].load(Ordering::Relaxed))
+    }
+
+    /// Waits for a second without a packet, which is 20 s of the peers' time, and then watches three keepalives fail to come.
+    async fn assert_falls_silent(&self) {
+        let quiet = async || {
+            let before = self.bytes();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            (self.bytes() == before).then_some(before)
+        };
+        let before = until("the link is quiet", quiet).await;
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        assert_eq!(self.bytes(), before);
+    }
+}
+
+/// A hub, and two laptops in a hut that reach it only through the link.
+async fn hub_and_hut(options: &str) -> (Station, [Station; 2], Link) {
+    let ([hub], link) = (fleet(["hub"], "Day 1.").await, Link::default());
+    hub.says("voters hub");
+    let mut hut = ["ada", "bo"].map(Station::new);
+    let mates = hut.each_ref().map(|it| (it.settings.name.clone(), it.settings.listen.to_string()));
+    for laptop in &mut hut {
+        let (ticket, Settings { name, listen, http, .. }) = (hub.says("invite"), &laptop.settings);
+        let place = format!("--name {name} --site hut --listen {listen} --http {http} --advertise none {options}");
+        laptop.says(&format!("join {ticket} {place}"));
+        let front = ("hub".into(), link.open(hub.settings.listen).to_string());
+        let addresses = mates.iter().cloned().chain([front]).collect();
+        laptop.folder.save_settings(&Settings { addresses, ..laptop.folder.settings().unwrap() }).unwrap();
+        laptop.start().await;
+        laptop.shows("Day 1.").await;
+    }
+    (hub, hut, link)
+}
+
+async fn usage(laptop: &Station) -> Usage {
+    laptop.client().get("/v1/usage").await.unwrap()
+}
+
+async fn is_silent(laptop: &Station, why: Option<Silence>) {
+    laptop.reaches("the site's rules have reached it", |status| status.silence == why).await;
+}
+
+fn noise(bytes: usize) -> String {
+    let mut rng = SmallRng::seed_from_u64(1);
+    (0..bytes).map(|_| rng.random_range('!'..='~')).collect()
+}
+
+#[tokio::test]
+async fn a_paused_site_sends_nothing_and_its_usage_is_the_links_even_after_a_kill() {
+    let (hub, [mut ada, mut bo], link) = hub_and_hut("").await;
+    let text = format!("Day 1.{}", noise(300_000));
+    hub.append("paste", &text[6..]).await.unwrap();
+    bo.shows(&text).await;
+
+    assert!(bo.says("pause").contains("paused"));
+    is_silent(&ada, Some(Silence::Paused)).await;
+    bo.append("paused", " Paused.").await.unwrap();
+    ada.shows(&format!("{text} Paused.")).await;
+    link.assert_falls_silent().await;
+    assert!(bo.says("status").contains("this site's link is paused. Edits made here have yet to leave."));
+
+    let before = link.bytes();
+    for laptop in [&mut ada, &mut bo] {
+        laptop.kill();
+        laptop.start().await;
+    }
+    link.assert_falls_silent().await;
+    assert_eq!(link.bytes(), before);
+    for laptop in [&ada, &bo] {
+        let counted = usage(laptop).await.days.iter().map(|day| day.bytes).sum::<u64>();
+        let carried: u64 = before.iter().sum();
+        assert!(counted.abs_diff(carried) < carried * 3 / 100, "{counted} counted, and {carried} carried");
+    }
+    ada.says("resume");
+    hub.shows(&format!("{text} Paused.")).await;
+    until("the site is as it was", async || (!usage(&ada).await.metered).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_budget_warns_then_rations_and_then_silences_until_it_is_raised() {
+    let (hub, [ada, bo], link) = hub_and_hut("--metered").await;
+    for (line, why) in [("budget 200", "is not a size"), ("budget 0MB", "pause"), ("schedule 6-7", "not a window")] {
+        ada.refuses(line, why);
+    }
+    let text = format!("Day 1.{}", noise(500_000));
+    hub.append("paste", &text[6..]).await.unwrap();
+    bo.shows(&text).await;
+    let used = until("it is counted", async || Some(usage(&ada).await.month).filter(|&used| used > 400_000)).await;
+
+    assert!(ada.says(&format!("budget {}B", used * 5 / 4)).contains("This site has used"));
+    ada.says(&format!("budget {}B", usage(&ada).await.month * 100 / 91));
+    is_silent(&bo, Some(Silence::NearBudget)).await;
+    link.assert_falls_silent().await;
+
+    assert!(bo.says("budget 100kB").contains("out of budget"));
+    hub.append("more", " More.").await.unwrap();
+    assert!(bo.says("resume").contains("out of budget"));
+    is_silent(&ada, Some(Silence::OutOfBudget)).await;
+    ada.says("budget none");
+    bo.shows(&format!("{text} More.")).await;
+}
+
+#[tokio::test]
+async fn a_site_is_silent_outside_its_schedule() {
+    let (hub, [ada, bo], link) = hub_and_hut("--metered").await;
+    let hour = ada.status().await.now / 3600;
+    let window = |from: u64, to: u64| format!("schedule {}:00-{}:00", (hour + from) % 24, (hour + to) % 24);
+    ada.says(&window(3, 4));
+    is_silent(&bo, Some(Silence::OffSchedule)).await;
+    assert_eq!(usage(&bo).await.silent_until, Some((hour + 3) * 3600));
+    hub.append("more", " More.").await.unwrap();
+    link.assert_falls_silent().await;
+    bo.says(&window(0, 2));
+    ada.shows("Day 1. More.").await;
+}

@@ -1,0 +1,90 @@
+use super::*;
+use crate::{Folder, Settings};
+use std::time::{Duration, Instant};
+
+/// So many days and minutes into 2027.
+fn wall(days: u64, minutes: u64) -> Wall {
+    Wall { unix_seconds: 1_798_761_600 + days * 86_400 + minutes * 60 }
+}
+
+fn time(seconds: u64) -> Time {
+    Time::default() + Duration::from_secs(seconds)
+}
+
+fn with_budget(bytes: u64) -> Bill {
+    let mut bill = Bill::new(&Key([1; 32]), time(0));
+    bill.obey(time(0), wall(0, 0), Order::Budget(Some(bytes)));
+    bill
+}
+
+fn tell(from: &Bill, to: &mut Bill) {
+    let mut gossip = Gossip::new(Instant::now());
+    gossip.set_neighbours(Instant::now(), vec![Key([2; 32])]);
+    gossip.speak(Instant::now(), wall(0, 0), from, |_, packet| {
+        assert!(is_gossip(&packet) && packet.len() <= driftline_protocol::network::MAX_PACKET_BYTES);
+        Gossip::hear(to, &packet);
+    });
+}
+
+#[test]
+fn a_pace_that_will_not_last_the_month_is_warned_of_at_once() {
+    let [mut fast, mut slow] = [(); 2].map(|()| with_budget(1000));
+    fast.count(wall(0, 0), 50);
+    slow.count(wall(0, 0), 30);
+    assert_eq!(fast.runs_out(wall(0, 1)).unwrap().to_string(), "2027-01-20");
+    assert!(fast.is_worth_a_warning(wall(0, 1)) && !slow.is_worth_a_warning(wall(0, 1)));
+}
+
+#[test]
+fn near_the_budget_it_catches_up_once_a_day_and_at_it_waits_for_the_next_month() {
+    let mut bill = with_budget(1000);
+    bill.count(wall(3, 1), 900);
+    bill.follow(time(100), wall(3, 1), Contact::Busy);
+    bill.follow(time(150), wall(3, 2), Contact::CaughtUp);
+    assert_eq!(bill.silence(time(150), wall(3, 2)), None);
+    bill.follow(time(210), wall(3, 3), Contact::CaughtUp);
+    assert_eq!(bill.silence(time(210), wall(3, 15)), Some(Silence::NearBudget));
+    assert_eq!(bill.silent_until(Silence::NearBudget, wall(3, 15)), Some(wall(4, 0)));
+    // With the link down, it tries for a minute in every fifteen.
+    let is_silent = [0, 1, 14, 15].map(|minute| bill.silence(time(9000), wall(4, minute)).is_some());
+    assert_eq!(is_silent, [false, true, true, false]);
+
+    bill.count(wall(4, 0), 100);
+    assert_eq!(bill.silence(time(9000), wall(30, 0)), Some(Silence::OutOfBudget));
+    assert_eq!(bill.silent_until(Silence::OutOfBudget, wall(30, 0)), Some(wall(31, 0)));
+    assert_eq!(bill.silence(time(9000), wall(31, 1)), None);
+}
+
+#[test]
+fn mates_add_up_their_bytes_and_the_later_order_counts_whatever_the_clocks_say() {
+    let (mut ada, mut bo) = (with_budget(1000), Bill::new(&Key([2; 32]), time(0)));
+    let windows = Vec::from_iter((0..48).map(|at| format!("{}:{}0-23:59", at / 2, at % 2)));
+    ada.obey(time(0), wall(9, 0), Order::Schedule(Schedule::parse(&windows).unwrap()));
+    ada.obey(time(0), wall(9, 0), Order::Pause);
+    (0..400).for_each(|day| ada.count(wall(day, 0), 1 << 50));
+    bo.count(wall(0, 0), 7);
+    (0..2).for_each(|_| tell(&ada, &mut bo));
+    assert_eq!((bo.month_bytes(wall(0, 0)), bo.silence(time(0), wall(0, 0))), ((31 << 50) + 7, Some(Silence::Paused)));
+    bo.obey(time(0), wall(1, 0), Order::Resume);
+    tell(&bo, &mut ada);
+    assert!(ada.rules == bo.rules && !ada.rules.paused.1 && ada.days().eq(bo.days()));
+}
+
+#[test]
+fn it_outlasts_a_kill_but_not_a_move_to_another_site() {
+    let home = tempfile::tempdir().unwrap();
+    let folder = Folder::new(&home.path().join("peer"));
+    folder.create(&Settings::new("ada", "hut")).unwrap();
+    let start = |site| {
+        let mut bill = Bill::new(&Key([1; 32]), time(0));
+        (Files::open(&folder, site, &mut bill), bill)
+    };
+    for day in [0, 5, 10] {
+        let (mut files, mut bill) = start("hut");
+        bill.obey(time(0), wall(day, 0), Order::Budget(Some(1000)));
+        bill.count(wall(day, 0), 100);
+        files.save(Instant::now() + Duration::from_secs(2), wall(day, 0), &bill, true);
+    }
+    let summary = |(_, bill): (Files, Bill)| (bill.month_bytes(wall(10, 0)), bill.budget());
+    assert_eq!([summary(start("hut")), summary(start("ship"))], [(300, Some(1000)), (0, None)]);
+}

@@ -1,0 +1,157 @@
+// What the site's link has carried, and the rules for it: a pause, a budget and a schedule.
+
+import type { ComponentChildren } from "preact";
+import { bytes } from "../format";
+import { useAction, useTitle } from "../parts/hooks";
+import { Sentence } from "../parts/sentence";
+import { ask, Problem } from "../peer/api";
+import { pollAgain, usePolled } from "../peer/polling";
+import type { Period, Usage } from "../peer/types";
+import { NoAnswer } from "../status/no-answer";
+import "./link.css";
+
+const MEGABYTE = 1e6;
+const DAYS_SHOWN = 31;
+
+export function LinkPage() {
+  const usage = usePolled<Usage>("/usage", 1500);
+  const action = useAction();
+  useTitle("Link");
+  if (!usage) return <NoAnswer />;
+  const order = (verb: string) => () => action.run(() => ask("POST", `/${verb}`).then(pollAgain));
+  const tile = (label: string, value: string, rest: ComponentChildren) => (
+    <div class="card">
+      <dt>{label}</dt>
+      <dd>
+        {value} <small>{rest}</small>
+      </dd>
+    </div>
+  );
+  return (
+    <div class="page fleet link">
+      <div class="heading">
+        <h1>This site’s link</h1>
+        {usage.silence === "near-budget" && <button onClick={order("resume")}>Catch up now</button>}
+        {usage.silence === "paused" ? (
+          <button class="primary" onClick={order("resume")}>
+            Resume
+          </button>
+        ) : (
+          <button onClick={order("pause")}>{action.isBusy ? "Pausing…" : "Pause"}</button>
+        )}
+      </div>
+      <p role="status">
+        <span class={`dot ${usage.silence ? "away" : "well"}`} /> <Sentence text={usage.summary} />
+      </p>
+      <Failure error={action.error} />
+      <dl class="tiles">
+        {tile("Today", bytes(usage.today), "in UTC")}
+        {tile("This month", bytes(usage.month), usage.budget ? `of ${bytes(usage.budget)}` : "with no budget")}
+        {tile("Next month", usage.renews, "")}
+        {tile("Typing shows", usage.metered ? "In ten seconds" : "At once", usage.metered ? "metered" : "not metered")}
+      </dl>
+      <div class="pair">
+        <BudgetForm key={`${usage.budget} ${usage.renews_on}`} usage={usage} />
+        <ScheduleForm key={usage.schedule.join()} usage={usage} />
+      </div>
+      <div class="pair">
+        <Bars title="By day" periods={usage.days.slice(-DAYS_SHOWN)} />
+        <Bars title="By month" periods={usage.months} />
+      </div>
+    </div>
+  );
+}
+
+function BudgetForm({ usage }: { usage: Usage }) {
+  function save(field: (name: string) => string) {
+    const size = field("megabytes") === "" ? null : Math.round(Number(field("megabytes")) * MEGABYTE);
+    if (size !== null && !(Number.isSafeInteger(size) && size >= 0))
+      throw new Problem("malformed", "Write a number of megabytes, such as 200 or 1.5.");
+    return ask("PUT", "/budget", { bytes: size, renews_on: Number(field("renews-on")) });
+  }
+  return (
+    <Rule title="Budget" save={save}>
+      <p class="faint">At nine tenths the site catches up once a day, and at all of it waits for the next month.</p>
+      <label>
+        Megabytes a month
+        <input
+          name="megabytes"
+          inputMode="decimal"
+          placeholder="No limit"
+          defaultValue={usage.budget ? String(usage.budget / MEGABYTE) : ""}
+        />
+      </label>
+      <label>
+        Renews on day
+        <input name="renews-on" type="number" min={1} max={28} required defaultValue={String(usage.renews_on)} />
+      </label>
+    </Rule>
+  );
+}
+
+function ScheduleForm({ usage }: { usage: Usage }) {
+  const save = (field: (name: string) => string) =>
+    ask("PUT", "/schedule", { windows: field("windows").replace(/\s*[-–]\s*/g, "-").match(/[^\s,]+/g) ?? [] });
+  return (
+    <Rule title="Schedule" save={save}>
+      <p class="faint">Outside these times the site sends nothing. For example: 06:00-06:30, 18:00-18:30</p>
+      <label>
+        Times of day, in UTC
+        <input name="windows" placeholder="Any time" defaultValue={usage.schedule.join(", ")} />
+      </label>
+    </Rule>
+  );
+}
+
+interface RuleProps {
+  title: string;
+  save: (field: (name: string) => string) => Promise<unknown>;
+  children: ComponentChildren;
+}
+
+function Rule({ title, save, children }: RuleProps) {
+  const action = useAction();
+  function submit(event: SubmitEvent) {
+    event.preventDefault();
+    const fields = new FormData(event.currentTarget as HTMLFormElement);
+    void action.run(async () => save((name) => String(fields.get(name)).trim()).then(pollAgain));
+  }
+  return (
+    <form class="card" onSubmit={submit}>
+      <h2>{title}</h2>
+      {children}
+      <Failure error={action.error} />
+      <button>Save the {title.toLowerCase()}</button>
+    </form>
+  );
+}
+
+function Failure({ error }: { error?: string }) {
+  if (!error) return null;
+  return (
+    <p class="error" role="alert">
+      {error}
+    </p>
+  );
+}
+
+function Bars({ title, periods }: { title: string; periods: Period[] }) {
+  const most = Math.max(1, ...periods.map((period) => period.bytes));
+  return (
+    <section class="card">
+      <h2>
+        {title} <span class="faint">both ways, headers included</span>
+      </h2>
+      {periods.length === 0 && <p class="faint">Nothing has crossed the link yet.</p>}
+      <ul class="bars">
+        {[...periods].reverse().map((period) => (
+          <li key={period.date}>
+            <span>{period.date}</span>
+            <progress max={most} value={period.bytes} aria-hidden="true" />
+            <span>{bytes(period.bytes)}</span>
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}

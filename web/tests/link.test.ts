@@ -1,0 +1,30 @@
+import { expect, test } from "vitest";
+import type { Usage } from "../src/peer/types";
+import { comesToSay, isUsable, visit } from "./support/browser";
+import { stationAndShip } from "./support/fleet";
+
+test("the link is paused and resumed, and given a budget and a schedule", async () => {
+  const { station, ship } = await stationAndShip();
+  const usage = () => ship.ask<Usage>("GET", "/usage");
+  const page = await visit(ship, "#/link");
+  await page.getByRole("button", { name: "Pause" }).click();
+  await comesToSay(page, "The link is paused. Keep writing");
+  await ship.create("log", "Written in silence.");
+  await page.getByRole("button", { name: "Resume" }).click();
+  await station.comesToShow("log", "Written in silence.");
+
+  await page.getByLabel("Megabytes a month").fill("lots");
+  await page.getByRole("button", { name: "Save the budget" }).click();
+  await comesToSay(page, "Write a number of megabytes");
+  await page.getByLabel("Megabytes a month").fill("200");
+  await page.getByRole("button", { name: "Save the budget" }).click();
+  await comesToSay(page, "of 200 MB");
+
+  await page.getByLabel("Times of day").fill("mornings");
+  await page.getByRole("button", { name: "Save the schedule" }).click();
+  await comesToSay(page, '"mornings" is not a window');
+  await page.getByLabel("Times of day").fill("0:00 - 12:00, 12:00-24:00");
+  await page.getByRole("button", { name: "Save the schedule" }).click();
+  await expect.poll(async () => (await usage()).schedule).toEqual(["00:00-12:00", "12:00-24:00"]);
+  await isUsable(page);
+});

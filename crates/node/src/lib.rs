@@ -20,8 +20,8 @@
 
 #![deny(missing_docs)]
 
-pub mod chronicle;
 pub mod bill;
+pub mod chronicle;
 pub mod disk;
 pub mod engine;
 pub mod folder;

@@ -22,8 +22,8 @@ pub use handle::Handle;
 pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
-use crate::chronicle::{Chronicle, Keeper};
 use crate::bill::{self, Bill, Silence};
+use crate::chronicle::{Chronicle, Keeper};
 use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;

@@ -333,13 +333,14 @@ impl Discovery {
         let is_called = (place.branch.minority_since().is_none() || !topology.is_metered())
             && members.iter().any(|member| member.has_address && place.branch.contact().contains(member.id));
         let is_absent = |member: &&RankedMember| {
-            let is_spared = is_called && member.is_metered && !topology.is_mate(member);
+            let is_spared = is_called && topology.is_metered_elsewhere(&member.key);
             !place.branch.contact().contains(member.id) && topology.can_dial(member) && !is_spared
         };
         // A contact that the roster lacks is a sign that the roster is old.
         round.solicit_in_turn(topology.strange_contacts(), 1, self.search.turn);
         // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.
-        round.solicit_in_turn(removed.iter().copied(), 1, self.search.turn);
+        let removed = removed.iter().copied().filter(|key| !(is_called && topology.is_metered_elsewhere(key)));
+        round.solicit_in_turn(removed, 1, self.search.turn);
         // Those that the gateway has failed to reach are still the likeliest way out.
         let planned = topology.candidates().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
         let steps = (0..members.len()).map(|_| {

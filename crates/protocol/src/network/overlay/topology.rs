@@ -272,6 +272,11 @@ impl Topology {
         self.metered.contains(&self.profile.key) || (self.profile.metered && self.me.is_none())
     }
 
+    /// Whether that key is at another site, and that is.
+    pub fn is_metered_elsewhere(&self, key: &Key) -> bool {
+        self.metered.contains(key) && !self.is_at_this_site(key)
+    }
+
     /// Whether that key's site is, or this peer's.
     pub fn is_metered_link(&self, key: &Key) -> bool {
         self.is_metered() || self.metered.contains(key)

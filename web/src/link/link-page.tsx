@@ -91,7 +91,12 @@ function BudgetForm({ usage }: { usage: Usage }) {
 
 function ScheduleForm({ usage }: { usage: Usage }) {
   const save = (field: (name: string) => string) =>
-    ask("PUT", "/schedule", { windows: field("windows").replace(/\s*[-–]\s*/g, "-").match(/[^\s,]+/g) ?? [] });
+    ask("PUT", "/schedule", {
+      windows:
+        field("windows")
+          .replace(/\s*[-–]\s*/g, "-")
+          .match(/[^\s,]+/g) ?? [],
+    });
   return (
     <Rule title="Schedule" save={save}>
       <p class="faint">Outside these times the site sends nothing. For example: 06:00-06:30, 18:00-18:30</p>

@@ -106,8 +106,19 @@ export type ReorderingKind = "swapped" | "guessed";
 
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "failed";
 
+export type Silence = "paused" | "out-of-budget" | "near-budget" | "off-schedule";
+
 export type Topic =
-  "problem" | "losses" | "damaged" | "last-copy" | "carried" | "reads-wait" | "conflicts" | "reports" | "collisions";
+  | "problem"
+  | "losses"
+  | "damaged"
+  | "last-copy"
+  | "carried"
+  | "reads-wait"
+  | "conflicts"
+  | "reports"
+  | "collisions"
+  | "budget";
 
 export interface Acknowledgement {
   acked: number;
@@ -145,6 +156,11 @@ export interface Blocker {
   since: number;
   site: string;
   warned: boolean;
+}
+
+export interface Budget {
+  bytes: number | null;
+  renews_on: number | null;
 }
 
 export interface CatchUp {
@@ -454,6 +470,11 @@ export interface Move {
   by: string | null;
 }
 
+export interface Period {
+  bytes: number;
+  date: string;
+}
+
 export interface Problem {
   code: Code;
   detail: string;
@@ -559,6 +580,10 @@ export interface Saved {
   version: Version;
 }
 
+export interface Schedule {
+  windows: string[];
+}
+
 export interface Settle {
   text: string | null;
 }
@@ -607,6 +632,7 @@ export interface Status {
   reports: number;
   reports_digest: string;
   run: Run;
+  silence: Silence | null;
   site: string;
   sites_in_contact: number;
   stable: number;
@@ -665,6 +691,24 @@ export interface Trashed {
   edited: boolean;
   identity: string;
   name: string;
+}
+
+export interface Usage {
+  budget: number | null;
+  days: Period[];
+  metered: boolean;
+  month: number;
+  months: Period[];
+  near_budget: boolean;
+  removal_at: number | null;
+  renews: string;
+  renews_on: number;
+  runs_out: string | null;
+  schedule: string[];
+  silence: Silence | null;
+  silent_until: number | null;
+  summary: string;
+  today: number;
 }
 
 export interface Voters {

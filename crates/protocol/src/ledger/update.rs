@@ -101,13 +101,6 @@ impl Ledger {
         Some(update_with(self, &rest))
     }
 
-    /// Whether all that has been recorded after `since` is checkpoints, which nobody is waiting for.
-    pub(crate) fn has_only_checkpoints_since(&self, since: Index) -> bool {
-        let epoch = self.history.last().map_or(Index(0), |epoch| epoch.index);
-        let changes = [self.decisions.changed, self.voters.changed, self.settings.changed];
-        [epoch, self.roster_index(), self.newest_claim()].into_iter().chain(changes).all(|index| index <= since)
-    }
-
     /// A ledger from an update since zero.
     pub fn from_update(update: &Update) -> Result<Ledger, BadUpdate> {
         let mut ledger = Ledger::default();
@@ -171,6 +164,13 @@ pub fn history_known_to<'a>(ledger: &'a Ledger, reader: &Key) -> impl Iterator<I
         let has_its_reason = epoch.number < expulsion || expels_it(epoch) || epoch.event == EpochKind::Returned;
         has_its_reason && !lines.any(Member::is_withheld)
     })
+}
+
+/// Whether all that has been recorded after `since` is checkpoints, which nobody is waiting for.
+pub(crate) fn has_only_checkpoints_since(ledger: &Ledger, since: Index) -> bool {
+    let epoch = ledger.history.last().map_or(Index(0), |epoch| epoch.index);
+    let changes = [ledger.decisions.changed, ledger.voters.changed, ledger.settings.changed];
+    [epoch, ledger.roster_index(), ledger.newest_claim()].into_iter().chain(changes).all(|index| index <= since)
 }
 
 fn update_with(ledger: &Ledger, rest: &Rest) -> Update {

@@ -22,7 +22,7 @@ const LAYERS: &[&[&str]] = &[
     &["api", "chronicle", "wait"],
     &["ledger", "disk_age"],
     &["store", "codec"],
-    &["config", "naming"],
+    &["config", "lulls", "naming"],
     &["change", "counts", "first", "identity", "job", "time"],
 ];
 

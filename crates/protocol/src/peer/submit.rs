@@ -94,6 +94,8 @@ impl Peer {
     /// A silent peer says goodbye to its neighbours at other sites, and then deals only with those at its own.
     pub fn set_silent(&mut self, now: Time, is_silent: bool) {
         self.network.set_silent(now, is_silent);
+        // The goodbyes must not wait for the disk, since the host lets no later packet out.
+        self.gate.empty_in_next_poll();
     }
 
     pub(super) fn keep_profile_current(&mut self) {

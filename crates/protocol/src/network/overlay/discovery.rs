@@ -15,8 +15,9 @@ const MATES_AT_ONCE: usize = 8;
 /// A peer with no parent first sees whether one at its own site will do.
 const MATES_FIRST_MILLIS: u64 = 50;
 const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
-/// Keeps the transport's connection to the spare open.
-const SPARE_GAP_MILLIS: u64 = 100_000;
+/// Keeps the transport's connection to the spare open, for which it must be used every five minutes.
+const SPARE_GAP_MILLIS: u64 = 240_000;
+const BETTER_GAP_MILLIS: u64 = 25_000;
 const SECOND_TRY: Duration = Duration::from_millis(100);
 const ROLL_CALL_SITES: usize = 3;
 const HUB_ANSWERS_IN: Duration = Duration::from_millis(850);
@@ -262,7 +263,7 @@ impl Discovery {
         let backoff = if is_better {
             // The place in the plan may be free in a moment, and is worth more than a lesser one.
             let delay = if topology.is_planned_parent(spare) { 0 } else { self.spare_delay_millis };
-            backoff(self.sought_since.max(self.placed_at), delay, 2000, SPARE_GAP_MILLIS / 4)
+            backoff(self.sought_since.max(self.placed_at), delay, 2000, BETTER_GAP_MILLIS)
         } else if topology.is_metered() {
             // A failover takes a handshake more.
             return;

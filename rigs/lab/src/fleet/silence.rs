@@ -17,9 +17,15 @@ impl Fleet {
     }
 
     pub fn end_silences(&mut self) {
-        for machine in self.machines.iter_mut().filter(|machine| machine.host.config.is_silent) {
-            machine.host.set_silent(self.now, false);
-            machine.has_said_goodbye = false;
+        self.resume_sites_of(&Vec::from_iter(self.peers()));
+    }
+
+    pub fn resume_sites_of(&mut self, group: &[usize]) {
+        for (machine, site) in self.machines.iter_mut().zip(&self.plan.sites) {
+            if machine.host.config.is_silent && group.iter().any(|&peer| self.plan.sites[peer] == *site) {
+                machine.host.set_silent(self.now, false);
+                machine.has_said_goodbye = false;
+            }
         }
     }
 
@@ -28,16 +34,20 @@ impl Fleet {
         self.machines[peer].calls
     }
 
+    /// A laptop that has moved to a silent site is no mate there until the roster says so.
     pub(super) fn is_silent_between(&self, one: usize, other: usize) -> bool {
-        self.plan.sites[one] != self.plan.sites[other]
+        (self.plan.sites[one] != self.plan.sites[other] || self.has_moved(one) || self.has_moved(other))
             && [one, other].iter().any(|&peer| self.machines[peer].host.config.is_silent)
+    }
+
+    fn has_moved(&self, peer: usize) -> bool {
+        self.setup.profiles[peer].address != self.profile(peer).address
     }
 
     /// Call it for each packet that sets out for another site. A laptop that has moved may still be taken for a mate.
     pub(super) fn watch_silence(&mut self, &Packet { from, to, is_from_twin, .. }: &Packet) {
         self.machines[to].calls += 1;
-        let has_moved = |peer: usize| self.setup.profiles[peer].address != self.profile(peer).address;
-        if self.machines[from].has_said_goodbye && !is_from_twin && !has_moved(from) && !has_moved(to) {
+        if self.machines[from].has_said_goodbye && !is_from_twin && !self.has_moved(from) && !self.has_moved(to) {
             self.machines[from].host.record.fail(self.now, format!("is silent, and sends a packet to {to}"));
         }
     }

@@ -120,6 +120,7 @@ impl Storm {
     fn bring_together(&mut self, group: &[usize]) {
         let group: Vec<usize> = group.iter().copied().filter(|&peer| peer < self.invited).collect();
         self.fleet.connect(&group);
+        self.fleet.resume_sites_of(&group);
         group.iter().for_each(|&peer| self.fleet.start(peer));
     }
 }

@@ -331,7 +331,8 @@ impl Discovery {
             return;
         }
         // A metered site pays for being called, and may be silent on purpose. If it can call this tree, it is left to.
-        let is_called = (place.branch.minority_since().is_none() || !topology.is_metered())
+        // Two metered trees must not leave it to each other, so one that is in doubt calls. A minority always is.
+        let is_called = !(topology.is_metered() && is_in_doubt)
             && members.iter().any(|member| member.has_address && place.branch.contact().contains(member.id));
         let is_absent = |member: &&RankedMember| {
             let is_spared = is_called && topology.is_metered_elsewhere(&member.key);

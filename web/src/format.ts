@@ -30,6 +30,10 @@ export function utc(moment: number): string {
   return `${new Date(moment * 1000).toISOString().slice(0, 16).replace("T", " ")} UTC`;
 }
 
+export function utcToTheSecond(moment: number): string {
+  return `${new Date(moment * 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
 export function names(all: string[], most = 4): string {
   const shown = all.length > most ? [...all.slice(0, most - 1), `${number(all.length - most + 1)} others`] : all;
   return new Intl.ListFormat("en-GB").format(shown);

@@ -304,6 +304,41 @@ test("conflicts, names and the trash", async () => {
   await shoot(page, "trashed");
 });
 
+test("history, and a colleague's caret", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create(DOC, LOG + "Nothing to report.\n".repeat(30));
+  await station.create("plans/resupply.md", "We go on Thursday.\n");
+  await station.ask("POST", `${docPath(DOC)}/looks`);
+  await expect.poll(() => ship.text(DOC)).toContain(LOG);
+  await ship.edit(DOC, [LOG.indexOf(RUNWAY), RUNWAY.length, ""], [LOG.indexOf("1.18"), 4, "1.21"]);
+  await expect.poll(() => station.text(DOC)).toContain("1.21");
+  await station.edit(DOC, [LOG.indexOf(" Thickness"), 0, " Two seals at the point."]);
+  const page = await openDoc(station, DOC);
+  await comesToSay(page, "New since you last looked");
+  await page.keyboard.press("ControlOrMeta+Home");
+  let keys = 0;
+  const typing = setInterval(() => ship.edit(DOC, [LOG.indexOf(" across"), keys++ % 2, keys % 2 ? "," : ""]), 1500);
+  await page.locator(".colleague").waitFor();
+  await shoot(page, "caret");
+  clearInterval(typing);
+  await page.getByText("New since you last looked").click();
+  await page.locator(".difference del").first().waitFor();
+  await shoot(page, "history-unseen");
+  await page.locator(".versions a").nth(-2).click();
+  await page.getByRole("button", { name: "Put back" }).first().waitFor();
+  await shoot(page, "history");
+  await page.getByRole("button", { name: "Restore this version" }).click();
+  await shoot(page, "history-restore");
+  await page.keyboard.press("Escape");
+  await page.getByRole("button", { name: "Erase history" }).click();
+  await shoot(page, "history-erase");
+  await page.goto(`${station.url}/#/`);
+  await page.getByRole("button", { name: "Go back in time" }).click();
+  await page.getByRole("button", { name: "See what would change" }).click();
+  await comesToSay(page, "This would restore");
+  await shoot(page, "go-back");
+});
+
 test("an upgrade, absent text and changes of order, made up from a real peer's answers", async () => {
   const { station } = await stationAndShip();
   const { identity } = await station.ask<Created>("PUT", docPath(DOC));

@@ -8,7 +8,7 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::naming::{Identity, is_hidden};
 use crate::time::Time;
-use driftline_text::{Document, Edit, Id, Splice, deleters};
+use driftline_text::{Document, Id, Splice, deleters, push_doomed_text};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,9 +36,13 @@ pub enum Note {
         change: Id,
         /// It deletes more than a typist's slip, so the text before it is worth listing.
         begins_version: bool,
+        /// It deletes more than [`LARGE_DELETE`], so its time must outlast a crash.
+        is_large_delete: bool,
     },
     /// Changes have left the journal.
     Chapter(Chapter),
+    /// The store has begun a flush. A crash no longer undoes the compactions so far, so their chapters should be durable too.
+    Flushed,
     /// All that the driver has of a document must go. Each start tells it again.
     Forget {
         /// Which document.
@@ -66,6 +70,7 @@ impl Checksum {
 }
 
 /// How a document's text got from one base to the next.
+#[derive(Clone)]
 pub struct Chapter {
     /// Which document.
     pub doc: Arc<str>,
@@ -99,6 +104,11 @@ pub struct Step {
 }
 
 impl Chapter {
+    /// Whether it is of a new base, which is durable with the next commit. A compaction is only with the next flush.
+    pub fn is_logged(&self) -> bool {
+        self.steps.last().is_none_or(|step| step.change.is_none())
+    }
+
     pub(crate) fn begin(doc: &Identity, base: &Document) -> Chapter {
         let (before, (steps, words, text, to, is_last)) = (Checksum::of(&base.text()), Default::default());
         Chapter { doc: doc.text(), before, steps, words, text, to, is_last }
@@ -106,17 +116,21 @@ impl Chapter {
 
     /// Does what [`Change::apply_to`] does, and takes it down.
     pub(crate) fn apply(&mut self, change: &Change, document: &mut Document) {
-        let (id, count, mut splices) = (change.edits[0].id(), self.steps.len(), Vec::new());
-        let author = Some(PeerId::author_of(id.stream));
+        let (id, count) = (change.edits[0].id(), self.steps.len());
+        let (author, mut splices) = (Some(PeerId::author_of(id.stream)), Vec::new());
         for edit in &change.edits {
-            let targets = edit.names().filter(|_| matches!(edit, Edit::Delete { .. }));
-            let stretches = targets.flat_map(|target| document.stretches_of(target));
-            let doomed = String::from_iter(stretches.filter_map(|stretch| document.slice(stretch).ok()));
+            let mut start = self.words.len();
+            push_doomed_text(document, edit, &mut self.words);
             let _garbage = document.apply_reporting(edit, &mut splices);
-            let mut doomed = doomed.as_str();
+            // An edit either deletes or inserts, so the words of its splices are in order.
             for Splice { position, deleted, inserted } in splices.drain(..) {
-                self.push(Some(id), author, position, take(&mut doomed, deleted), &inserted);
+                let deleted = take(&mut &self.words[start..], deleted).len();
+                self.words += &inserted;
+                start += deleted + inserted.len();
+                let [position, deleted, inserted] = [position, deleted, inserted.len()].map(|count| count as u32);
+                self.steps.push(Step { change: Some(id), author, position, deleted, inserted });
             }
+            self.words.truncate(start);
         }
         if self.steps.len() == count {
             self.push(Some(id), author, 0, "", "");
@@ -177,6 +191,9 @@ pub(crate) struct Chronicler {
     sink: Option<Sink>,
     /// By the documents' numbers.
     bursts: Vec<Option<Burst>>,
+    /// A chapter has been told since the store's last flush, which began this generation.
+    is_unflushed: bool,
+    generation: u32,
     /// How many chapters have left their document empty.
     pub emptyings: u64,
 }
@@ -192,8 +209,16 @@ impl Chronicler {
 
     pub fn tell(&mut self, note: Note) {
         self.emptyings += u64::from(matches!(&note, Note::Chapter(chapter) if chapter.text.is_empty()));
+        self.is_unflushed |= matches!(note, Note::Chapter(_));
         if let Some(sink) = &mut self.sink {
             sink(note);
+        }
+    }
+
+    /// After each commit.
+    pub fn note_generation(&mut self, generation: u32) {
+        if std::mem::replace(&mut self.generation, generation) != generation && std::mem::take(&mut self.is_unflushed) {
+            self.tell(Note::Flushed);
         }
     }
 
@@ -206,7 +231,7 @@ impl Chronicler {
         let slot = &mut self.bursts[doc.0 as usize];
         let burst = slot.take().filter(|burst| now - burst.last_key < TYPING_PAUSE);
         let (ids, deleted) = (change.span(), change.targets().fold(0, |sum, ids| ids.len.saturating_add(sum)));
-        if ids.len == 1 && deleted <= 1 {
+        if ids.len == 1 && (deleted == 1 || change.inserts()) {
             let goes_on = burst.filter(|burst| now - burst.began < LONGEST_BURST);
             *slot = Some(Burst { began: goes_on.map_or(now, |burst| burst.began), last_key: now });
             if goes_on.is_some() {
@@ -214,7 +239,12 @@ impl Chronicler {
             }
         }
         let begins_version = deleted > if burst.is_some() { LARGE_DELETE } else { 1 };
-        self.tell(Note::Arrived { doc: identity.text(), change: ids.start, begins_version });
+        self.tell(Note::Arrived {
+            doc: identity.text(),
+            change: ids.start,
+            begins_version,
+            is_large_delete: deleted > LARGE_DELETE,
+        });
     }
 
     /// Somebody has looked at the document, so what comes next must not pass for part of what they saw.

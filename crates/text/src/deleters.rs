@@ -1,7 +1,20 @@
-//! Who deleted what, for as long as the markers are there to say.
+//! What a history needs of deletes: the text that one is about to take, and who made each marker.
 
 use crate::document::FORGOTTEN;
-use crate::{Document, Id, Span};
+use crate::{Document, Edit, Id, Span};
+
+/// Appends the text that `edit` is about to delete, in the order of its splices.
+pub fn push_doomed_text(document: &mut Document, edit: &Edit, text: &mut String) {
+    let Edit::Delete { targets, .. } = edit else { return };
+    for &target in targets {
+        document.for_each_present(target, |document, place, run| {
+            if run.is_live() {
+                let position = document.sequence.position(place);
+                *text += &document.sequence.slice(position, run.live());
+            }
+        });
+    }
+}
 
 /// Cuts `ids` into stretches, each with its length and the delete that made markers of it. That is None where the characters
 /// are live, or where `document` has not even a marker.

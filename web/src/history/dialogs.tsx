@@ -1,7 +1,7 @@
 // Restoring a version, erasing a history, and taking every document back to a moment.
 
 import { useState } from "preact/hooks";
-import { count, number, utc } from "../format";
+import { count, number, utcToTheSecond } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
 import { ask, freshId } from "../peer/api";
@@ -22,7 +22,7 @@ export function RestoreDialog({ version, path, onDone, onClose }: Props & { vers
   const run = () => ask("POST", `${path}/restore`, { id, version: version.id }).then(onClose).then(onDone);
   return (
     <Dialog title="Restore this version" submit={{ label: "Restore", busyLabel: "Restoring…", run }} onClose={onClose}>
-      <p>Give the document the text that it had on {utc(version.at)}, on every laptop?</p>
+      <p>Give the document the text that it had on {utcToTheSecond(version.at)}, on every laptop?</p>
       <p class="faint">All that was written since is taken out, and stays in the history.</p>
     </Dialog>
   );

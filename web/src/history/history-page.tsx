@@ -2,7 +2,7 @@
 
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
-import { count, names, number, splitName, utc } from "../format";
+import { count, names, number, splitName, utcToTheSecond } from "../format";
 import { Empty } from "../parts/empty";
 import { useLoaded, useTitle } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
@@ -60,7 +60,7 @@ export function HistoryPage({ name }: { name: string }) {
                 href={historyLink(name, { version: version.id })}
                 aria-current={version === chosen ? "true" : undefined}
               >
-                <b>{utc(version.at)}</b>
+                <b>{utcToTheSecond(version.at)}</b>
                 <Tally {...version} />
                 <small>{whoMade(version)}</small>
               </a>
@@ -129,7 +129,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
   return (
     <section class="comparison card" aria-label="Changes">
       <div class="about">
-        <h2>{chosen ? utc(chosen.at) : "Since you last looked"}</h2>
+        <h2>{chosen ? utcToTheSecond(chosen.at) : "Since you last looked"}</h2>
         <span class="faint">{chosen && whoMade(chosen)}</span>
         {chosen && at > 0 && !isReadOnly && (
           <button class="primary" onClick={() => setRestoring(chosen)}>
@@ -153,7 +153,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
                 (it, index) =>
                   it !== chosen && (
                     <option value={it.id}>
-                      {index === 0 ? "the newest" : `${utc(it.at)} ${names(it.authors, 2)}`}
+                      {index === 0 ? "the newest" : `${utcToTheSecond(it.at)} ${names(it.authors, 2)}`}
                     </option>
                   ),
               )}

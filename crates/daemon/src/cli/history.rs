@@ -1,6 +1,6 @@
 //! `history` and `diff`.
 
-use super::words::{count, date, harmless, harmless_lines, list, table};
+use super::words::{count, harmless, harmless_lines, list, table};
 use super::{Format, print, say};
 use crate::client::{Client, document_path, segment};
 use crate::http::history::{Changes, EarlierText, EarlierVersion, Erased, Look, Part, PartKind};
@@ -62,13 +62,19 @@ impl History {
     }
 }
 
+/// In the form that `--since` and `--before` take.
+fn time(unix_seconds: u64) -> String {
+    let time = unix_seconds.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    time.unwrap_or(jiff::Timestamp::MAX).to_string()
+}
+
 fn list_of(versions: &[EarlierVersion]) -> String {
     let rows = versions.iter().map(|EarlierVersion { id, at, authors, added, deleted }| {
         let changes = [("typed", added), ("deleted", deleted)].into_iter().filter(|(_, number)| **number > 0);
         let changes = Vec::from_iter(changes.map(|(verb, number)| format!("{verb} {}", count(*number, "character"))));
         match authors.is_empty() {
-            true => [id.clone(), date(*at), String::new(), "the oldest text that this peer has".into()],
-            false => [id.clone(), date(*at), list(authors), changes.join(", ")],
+            true => [id.clone(), time(*at), String::new(), "the oldest text that this peer has".into()],
+            false => [id.clone(), time(*at), list(authors), changes.join(", ")],
         }
     });
     table(["version", "when", "who", "what"], rows)
@@ -164,5 +170,5 @@ fn credit(Part { kind, text, author, at, deletion }: &Part) -> String {
     };
     let verb = if *kind == PartKind::Added { "typed" } else { "deleted" };
     let way_back = deletion.as_ref().map(|id| format!(" (restore with --deletion {id})")).unwrap_or_default();
-    format!("# {} {verb} {what}, {}{way_back}\n", author.as_deref().unwrap_or_default(), date(at.unwrap_or_default()))
+    format!("# {} {verb} {what}, {}{way_back}\n", author.as_deref().unwrap_or_default(), time(at.unwrap_or_default()))
 }

@@ -4,7 +4,7 @@ use super::documents::Named;
 use super::{Answer, App};
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use driftline_node::chronicle::{Deed, Kind, Past, Point, VersionId};
+use driftline_node::chronicle::{Kind, Past, Point, VersionId};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Recent;
 use driftline_protocol::api::Request;
@@ -185,11 +185,10 @@ pub(super) async fn changes(
         Ok((old, past.compare(old, new).ok_or_else(no_such_version)?.parts))
     });
     let (old, parts) = compared.await?;
-    let deed_of = |kind: Kind| if let Kind::Added(deed) | Kind::Deleted(deed) = kind { Some(deed) } else { None };
-    let names = names_of(&app, parts.iter().filter_map(|part| Some(deed_of(part.kind)?.author)).collect()).await?;
+    let names = names_of(&app, parts.iter().filter_map(|part| Some(part.kind.deed()?.author)).collect()).await?;
     let mut position = 0;
     let parts = parts.into_iter().map(|part| {
-        let (deed, len): (Option<Deed>, _) = (deed_of(part.kind), part.text.chars().count());
+        let (deed, len) = (part.kind.deed(), part.text.chars().count());
         let (kind, deletion) = match part.kind {
             Kind::Same => (PartKind::Same, None),
             Kind::Added(_) => (PartKind::Added, None),

@@ -1,11 +1,14 @@
 //! How two texts of a document differ, and the patches that lead from the new one back to the old.
 
-use super::weave::{Kind, common_ends};
+use super::weave::{Kind, Unit, common_ends};
 use driftline_text::Splice;
+use imara_diff::{Algorithm, Diff, InternedInput};
 use std::ops::Range;
 
 /// One author's changes are one part if they are side by side, and no further apart in time than this.
 const ONE_DEED_MS: u64 = 300_000;
+/// Comparing lines that repeat takes the square of their number.
+const MOST_LINES_COMPARED: usize = 10_000;
 
 /// One passage of a [`Difference`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,20 +45,22 @@ impl Difference {
         difference
     }
 
-    /// Words that were deleted and typed anew, as by an import or a restore, count as the same.
+    /// Lines that were deleted and typed anew, as by a restore, count as the same. So do words, within one edit.
     fn push_change(&mut self, deleted: &mut Vec<Part>, added: &mut Vec<Part>) {
-        let [old, new] = [&*deleted, &*added].map(|parts| String::from_iter(parts.iter().map(|it| it.text.as_str())));
-        let (head, tail) = common_ends(&old, &new);
-        self.push(Kind::Same, &old[..head]);
-        for (parts, end) in [(deleted, old.len() - tail), (added, new.len() - tail)] {
-            let mut start = 0;
-            for Part { kind, text } in parts.drain(..) {
-                let [from, to] = [head, end].map(|at| at.saturating_sub(start).min(text.len()));
-                self.push(kind, &text[from..to]);
-                start += text.len();
+        let ([old, new], mut done) = ([deleted, added].map(Side::of), 0);
+        for [gone, come] in differing_lines(&old.text, &new.text) {
+            // A line that somebody wrote later is no rewording of a deleted one, however alike the two begin.
+            let mut deeds = old.parts(gone.clone()).chain(new.parts(come.clone())).map(|(kind, _)| kind.deed());
+            let first = deeds.next();
+            let unit = if deeds.all(|deed| Some(deed) == first) { Unit::Words } else { Unit::Lines };
+            let (head, tail) = common_ends(&old.text[gone.clone()], &new.text[come.clone()], unit);
+            self.push(Kind::Same, &old.text[done..gone.start + head]);
+            done = gone.end - tail;
+            for (side, bytes) in [(&old, gone), (&new, come)] {
+                side.parts(bytes.start + head..bytes.end - tail).for_each(|(kind, text)| self.push(kind, text));
             }
         }
-        self.push(Kind::Same, &old[old.len() - tail..]);
+        self.push(Kind::Same, &old.text[done..]);
     }
 
     fn push(&mut self, kind: Kind, text: &str) {
@@ -108,19 +113,31 @@ impl Difference {
         patches
     }
 
-    /// The patches that give the new text whatever it lacks of this stretch of the old one, and take nothing away.
+    /// The patches that give the new text whatever it lacks of this stretch of the old one, and keep all later work.
+    /// Only what its deleter put in its place within a line goes, since "45" before "48" is a number that nobody wrote.
     pub fn put_back(&self, stretch: Range<usize>) -> Vec<Splice> {
-        let (mut patches, mut old, mut new) = (Vec::<Splice>::new(), 0, 0);
+        let (mut patches, mut old, mut new, mut replaced) = (Vec::<Splice>::new(), 0, 0, 0);
         for (at, Part { kind, text }) in self.parts.iter().enumerate() {
             let len = text.chars().count();
             let wanted = stretch.start.max(old) - old..stretch.end.clamp(old, old + len) - old;
-            if matches!(kind, Kind::Deleted(_)) && !wanted.is_empty() {
+            if let Kind::Deleted(deed) = kind
+                && !wanted.is_empty()
+            {
                 let inserted = String::from_iter(text.chars().skip(wanted.start).take(wanted.len()));
                 let mut beside = self.parts[at..].iter().take_while(|part| part.kind != Kind::Same);
                 let is_back = |part: &Part| matches!(part.kind, Kind::Added(_)) && part.text.starts_with(&inserted);
+                let is_in_its_place = |next: &&Part| {
+                    let Kind::Added(it) = next.kind else { return false };
+                    let is_theirs = it.author == deed.author && it.at_ms.abs_diff(deed.at_ms) <= ONE_DEED_MS;
+                    let is_reworded = it == *deed && !next.text.contains('\n') && !text.contains('\n');
+                    let is_one_word = !text.ends_with(char::is_whitespace) && !next.text.contains(char::is_whitespace);
+                    wanted.end == len && (is_reworded || is_theirs && is_one_word)
+                };
                 if !beside.any(is_back) {
-                    patches.push(Splice { position: new, deleted: 0, inserted: inserted.into() });
-                    new += wanted.len();
+                    let deleted =
+                        self.parts.get(at + 1).filter(is_in_its_place).map_or(0, |it| it.text.chars().count());
+                    patches.push(Splice { position: new - replaced, deleted, inserted: inserted.into() });
+                    (new, replaced) = (new + wanted.len(), replaced + deleted);
                 }
             }
             old += if matches!(kind, Kind::Added(_)) { 0 } else { len };
@@ -128,4 +145,50 @@ impl Difference {
         }
         patches
     }
+}
+
+/// What one of the two texts has between two passages that both have.
+struct Side {
+    text: String,
+    /// With the bytes of that to which each belongs.
+    kinds: Vec<(Range<usize>, Kind)>,
+}
+
+impl Side {
+    fn of(parts: &mut Vec<Part>) -> Side {
+        let mut side = Side { text: String::new(), kinds: Vec::new() };
+        for Part { kind, text } in parts.drain(..) {
+            side.kinds.push((side.text.len()..side.text.len() + text.len(), kind));
+            side.text += &text;
+        }
+        side
+    }
+
+    fn parts(&self, bytes: Range<usize>) -> impl Iterator<Item = (Kind, &str)> {
+        let first = self.kinds.partition_point(|(part, _)| part.end <= bytes.start);
+        let touched = self.kinds[first..].iter().take_while(move |(part, _)| part.start < bytes.end);
+        touched.map(move |(part, kind)| (*kind, &self.text[part.start.max(bytes.start)..part.end.min(bytes.end)]))
+    }
+}
+
+/// The stretches of each text that the other lacks. That is all of both, unless one is mostly a copy of the other's lines.
+fn differing_lines(old: &str, new: &str) -> Vec<[Range<usize>; 2]> {
+    let whole = vec![[0..old.len(), 0..new.len()]];
+    if [old, new]
+        .iter()
+        .any(|text| !(2..=MOST_LINES_COMPARED).contains(&text.lines().take(MOST_LINES_COMPARED + 1).count()))
+    {
+        return whole;
+    }
+    let [old_starts, new_starts] = [old, new].map(|text| {
+        Vec::from_iter([0].into_iter().chain(text.split_inclusive('\n').scan(0, |end, line| {
+            *end += line.len();
+            Some(*end)
+        })))
+    });
+    let bytes = |starts: &[usize], lines: Range<u32>| starts[lines.start as usize]..starts[lines.end as usize];
+    let diff = Diff::compute(Algorithm::Histogram, &InternedInput::new(old, new));
+    let hunks = Vec::from_iter(diff.hunks().map(|it| [bytes(&old_starts, it.before), bytes(&new_starts, it.after)]));
+    let shared = old.len() - hunks.iter().map(|[gone, _]| gone.len()).sum::<usize>();
+    if 2 * shared >= old.len().min(new.len()) { hunks } else { whole }
 }

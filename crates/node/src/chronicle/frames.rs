@@ -42,7 +42,7 @@ pub fn read(mut file: &File, place: Place) -> io::Result<Vec<u8>> {
 }
 
 /// Visits the sound frames within the first `len` bytes.
-pub fn scan(file: &File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
+pub fn scan(file: impl Read + Seek, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
     let (mut reader, mut offset, mut frame) = (BufReader::with_capacity(64 << 10, file), 0, Vec::new());
     reader.rewind()?;
     while offset + HEADER_BYTES as u64 <= len {

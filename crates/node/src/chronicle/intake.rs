@@ -3,7 +3,7 @@
 use super::frames::{self, Place};
 use super::record::{DocKey, Progress, Record};
 use crate::{disk, platform, random};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -40,7 +40,9 @@ impl Intake {
                     ((intake.batch, intake.begun_ms), has_head) = (head, true);
                 } else if let Ok(record) = postcard::from_bytes(contents) {
                     visit(key, &record);
-                    intake.places.entry(key).or_default().push(place);
+                    if is_read_back(&record) {
+                        intake.places.entry(key).or_default().push(place);
+                    }
                     intake.new_bytes += if matches!(record, Record::Progress(_)) { 0 } else { place.len.into() };
                 }
             });
@@ -65,7 +67,9 @@ impl Intake {
         let start = self.unwritten.len();
         frames::push(&mut self.unwritten, key, &encode(record));
         let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
-        self.places.entry(key).or_default().push(place);
+        if is_read_back(record) {
+            self.places.entry(key).or_default().push(place);
+        }
         self.new_bytes += u64::from(place.len);
     }
 
@@ -78,7 +82,22 @@ impl Intake {
         self.places.keys().copied()
     }
 
-    /// Those that can be read, oldest first.
+    /// What all the records of these documents add up to. It goes through the whole file.
+    pub fn progress_of(&self, keys: &FxHashSet<DocKey>) -> impl Iterator<Item = (DocKey, Progress)> {
+        let mut records = FxHashMap::<DocKey, Vec<Record>>::default();
+        let mut visit = |key: DocKey, _: Place, contents: &[u8]| {
+            if keys.contains(&key) {
+                records.entry(key).or_default().extend(postcard::from_bytes(contents));
+            }
+        };
+        if !keys.is_empty() {
+            let _logged_at_the_start = self.file.as_ref().map(|file| frames::scan(file, self.written, &mut visit));
+            let _in_memory = frames::scan(io::Cursor::new(&self.unwritten), self.unwritten.len() as u64, &mut visit);
+        }
+        records.into_iter().map(|(key, records)| (key, Progress::of(records)))
+    }
+
+    /// Those that readers and shelves need, oldest first.
     pub fn records(&self, key: DocKey) -> Vec<Record> {
         let decode = |frame: &[u8]| postcard::from_bytes(frames::parse(frame)?.1).ok();
         let read = |&place: &Place| match place.offset.checked_sub(self.written) {
@@ -117,8 +136,13 @@ impl Intake {
     }
 }
 
+/// The others are most of the records, and only add up to a document's progress.
+fn is_read_back(record: &Record) -> bool {
+    matches!(record, Record::Chapter(..) | Record::Undone(_) | Record::Erased(..))
+}
+
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_allocvec(value).expect("it has no maps, and memory does not run out")
+    postcard::to_extend(value, Vec::with_capacity(256)).expect("it has no maps, and memory does not run out")
 }
 
 /// Empty, and in a folder that only this user can enter.

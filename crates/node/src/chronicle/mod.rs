@@ -47,8 +47,9 @@ use tokio::sync::oneshot;
 
 /// If the thread is this far behind, chapters and times are dropped.
 const MOST_QUEUED_BYTES: usize = 32 << 20;
-/// Under load, times gather this long, so that they share a write.
+/// Under load, notes gather for this long or up to this size, so that they share a write.
 const LINGER: Duration = Duration::from_secs(2);
+const MOST_LINGERING_BYTES: usize = 1 << 20;
 
 enum Job {
     Note(Note),
@@ -137,14 +138,15 @@ impl Chronicle {
 
     fn push(&self, job: Job) {
         let (bytes, is_urgent) = match &job {
-            Job::Note(Note::Arrived { begins_version, .. }) => (size_of::<Job>(), *begins_version),
-            Job::Note(Note::Chapter(it)) => (it.text.len() + it.words.len() + size_of_val(&*it.steps), true),
+            Job::Note(Note::Arrived { is_large_delete, .. }) => (size_of::<Job>(), *is_large_delete),
+            Job::Note(Note::Chapter(it)) => (it.text.len() + it.words.len() + size_of_val(&*it.steps), it.is_logged()),
             _ => (0, true),
         };
         let mut queue = self.queue();
         if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
             return;
         }
+        let is_urgent = is_urgent || queue.bytes + bytes > MOST_LINGERING_BYTES;
         let (now_ms, wakes) = (queue.now_ms(), queue.jobs.is_empty() || is_urgent && !queue.is_urgent);
         queue.jobs.push((now_ms, job));
         (queue.bytes, queue.is_urgent) = (queue.bytes + bytes, queue.is_urgent || is_urgent);

@@ -9,6 +9,8 @@ const CHAPTERS_PER_TEXT: u64 = 4;
 const LEAST_BYTES_PER_TEXT: u64 = 4096;
 /// Chapters that rest on the present text alone get a full one after this long, since a gap would take them all.
 const LONGEST_UNANCHORED_MS: u64 = 3_600_000;
+/// Only a keystroke goes without a stamp.
+const LONGEST_KEY_BYTES: u32 = 4;
 
 /// In milliseconds since 1970.
 #[derive(Clone, Copy)]
@@ -93,12 +95,16 @@ impl Progress {
         let mut moment = Moment::after(earlier, self.recorded.at_ms().max(times.started).min(first));
         let just_now = Moment::after(self.last_serial.max(moment.serial), times.now);
         let (mut moments, mut spent, mut words) = (Vec::<(Moment, Vec<Step>)>::new(), Vec::new(), told.words.as_str());
+        let mut change = None;
         for step in &told.steps {
+            let begins_change = std::mem::replace(&mut change, step.change) != step.change;
             if let Some(stamped) = stamp_of(step).filter(|&stamped| stamped != moment) {
                 spent.push(stamped.serial);
                 moment = stamped;
             } else if step.change.is_none() {
                 moment = just_now.beginning_a_version(true);
+            } else if begins_change && step.deleted + step.inserted > LONGEST_KEY_BYTES {
+                moment = self.moment_of_lost_stamp(moment, times).beginning_a_version(step.deleted > 0);
             }
             let [deleted, inserted] = [step.deleted, step.inserted].map(|bytes| {
                 let (front, rest) = words.split_at(bytes as usize);
@@ -121,6 +127,14 @@ impl Progress {
         }
         let after = Checksum::of(&told.text);
         (Chapter { earlier, before: told.before, after, to: told.to, moments, text: None }, spent)
+    }
+
+    /// For a change after this `moment` whose stamp a crash or thinning has taken. If it was a crash, it is dated late, so that
+    /// going back to a time before it does undo it.
+    fn moment_of_lost_stamp(&self, moment: Moment, times: Times) -> Moment {
+        let next = self.stamps.get(self.stamps.partition_point(|stamp| stamp.moment.serial <= moment.serial));
+        let is_last_of_its_run = next.is_none_or(|next| next.moment.at_ms() > times.started);
+        Moment::after(moment.serial, moment.at_ms().max(if is_last_of_its_run { times.started } else { 0 }))
     }
 
     /// Whether this next chapter should have its full text.

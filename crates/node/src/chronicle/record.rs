@@ -1,5 +1,6 @@
 //! What is written about a document. These bytes are stored, so a new variant goes last, and no field changes.
 
+use compact_str::CompactString;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::Checksum;
 use driftline_protocol::identity::PeerId;
@@ -55,8 +56,8 @@ pub struct Stamp {
 pub struct Step {
     pub author: Option<PeerId>,
     pub position: usize,
-    pub deleted: String,
-    pub inserted: String,
+    pub deleted: CompactString,
+    pub inserted: CompactString,
 }
 
 /// The steps from one base to the next.

@@ -5,24 +5,26 @@ use super::past::{Past, VersionId};
 use super::progress::Times;
 use super::record::{DocKey, Progress, Record, Stamp, key_of};
 use super::shelves::Shelves;
-use crate::platform;
+use crate::{platform, random};
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::{self, Note};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-/// The intake is shelved when it has this much, or an eighth of the cap.
-const BATCH_BYTES: u64 = 4 << 20;
+/// The intake is shelved when it has between this much and twice that, or an eighth of the cap.
+const BATCH_BYTES: u64 = 8 << 20;
 /// History leaves this much of the volume free, which is well above where the peer stops taking edits.
 const KEPT_FREE_BYTES: u64 = 64 << 20;
 /// While nothing can be written, this much waits in memory. The rest is dropped.
 const MOST_UNWRITTEN_BYTES: usize = 4 << 20;
 /// Beyond this many stamps, changes that came close together share one.
 const MOST_STAMPS: usize = 32_000;
-/// The least time between two syncs, and between two tries after a failure.
+/// A catch-up brings many, which share a sync.
+const NEW_BASES_WAIT: Duration = Duration::from_secs(3);
+/// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Recorder {
@@ -33,9 +35,9 @@ pub struct Recorder {
     started_ms: u64,
     /// How many more stamps may come before they are counted again.
     room_for_stamps: usize,
-    /// A chapter has come since the last sync.
-    owes_sync: bool,
-    next_sync: Instant,
+    /// How much the intake gathers. It differs between peers, so that those which share a disk do not all shelve at once.
+    batch_bytes: u64,
+    next_sync: Option<Instant>,
     /// The files still have something that is to be forgotten.
     owes_erasure: bool,
     next_erasure: Instant,
@@ -45,13 +47,14 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn open(folder: &Path, cap_bytes: u64, started_ms: u64) -> Recorder {
-        let (mut documents, mut undone, mut owes_erasure) = (FxHashMap::<_, Progress>::default(), Vec::new(), false);
+        let (mut documents, mut undone, mut owes_erasure) =
+            (FxHashMap::<_, Progress>::default(), FxHashSet::default(), false);
         let intake = Intake::open(folder, started_ms, |key, record| {
             documents.entry(key).or_default().apply(record);
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
             owes_erasure |= matches!(record, Record::Erased(..));
         });
-        documents.extend(undone.into_iter().map(|key| (key, Progress::of(intake.records(key)))));
+        documents.extend(intake.progress_of(&undone));
         Recorder {
             intake,
             shelves: Shelves { folder: folder.into() },
@@ -59,8 +62,8 @@ impl Recorder {
             cap_bytes,
             started_ms,
             room_for_stamps: 0,
-            owes_sync: false,
-            next_sync: Instant::now(),
+            batch_bytes: (BATCH_BYTES + u64::from_le_bytes(random()) % BATCH_BYTES).min(cap_bytes / 8),
+            next_sync: None,
             owes_erasure,
             next_erasure: Instant::now(),
             retry: None,
@@ -90,48 +93,58 @@ impl Recorder {
         let times = self.times(now_ms);
         match note {
             Note::Opened { bases, may_be_old } => {
-                bases.into_iter().for_each(|(doc, base)| self.go_back(key_of(&doc), base, may_be_old))
+                let bases = bases.into_iter().map(|(doc, base)| (key_of(&doc), base));
+                let undone =
+                    bases.filter_map(|(key, base)| self.go_back(key, base, may_be_old).then_some(key)).collect();
+                self.documents.extend(self.intake.progress_of(&undone));
             }
-            Note::Arrived { doc, change, begins_version } => {
+            Note::Arrived { doc, change, begins_version, .. } => {
                 let key = key_of(&doc);
                 let moment = self.progress(key).next_moment(times).beginning_a_version(begins_version);
                 self.record(key, Record::Stamp(Stamp { change, moment }));
                 self.limit_stamps();
             }
+            Note::Flushed => self.next_sync = Some(Instant::now()),
             Note::Chapter(chapter) => self.take_chapter(chapter, times),
             Note::Forget { doc, order, base } => {
                 let key = key_of(&doc);
                 if self.progress(key).erased.is_none_or(|(done, _)| done != order) {
                     self.record(key, Record::Erased(order, base));
-                    (self.owes_erasure, self.owes_sync) = (true, true);
+                    self.owes_erasure = true;
                 }
             }
         }
     }
 
-    /// At a start, a document's base is at this checkpoint.
-    fn go_back(&mut self, key: DocKey, base: Index, may_be_old: bool) {
-        let Some(progress) = self.documents.get_mut(&key) else { return };
+    /// At a start, a document's base is at this checkpoint. Says whether that undoes any record.
+    fn go_back(&mut self, key: DocKey, base: Index, may_be_old: bool) -> bool {
+        let Some(progress) = self.documents.get_mut(&key) else { return false };
         if may_be_old {
             // The chapters that such a disk lacks stay. What was erased may come again.
             progress.erased = progress.erased.filter(|&(_, then)| then <= base);
-        } else if progress.end.is_some_and(|(_, to)| to > base) || progress.erased.is_some_and(|(_, then)| then > base)
-        {
-            self.intake.push(key, &Record::Undone(base));
-            *progress = Progress::of(self.intake.records(key));
+            return false;
         }
+        let is_undone =
+            progress.end.is_some_and(|(_, to)| to > base) || progress.erased.is_some_and(|(_, then)| then > base);
+        if is_undone {
+            self.intake.push(key, &Record::Undone(base));
+        }
+        is_undone
     }
 
     fn take_chapter(&mut self, told: chronicle::Chapter, times: Times) {
         let (key, is_blocked) = (key_of(&told.doc), self.is_blocked());
-        let progress = self.progress(key);
+        let progress = self.documents.entry(key).or_default();
         let (mut chapter, spent) = progress.date(&told, times);
         if is_blocked {
             return progress.spend(&spent);
         }
+        // A compaction is durable only with the store's next flush, but a new base is at once.
+        if told.is_logged() {
+            self.next_sync.get_or_insert(Instant::now() + NEW_BASES_WAIT);
+        }
         chapter.text = progress.wants_text(&chapter).then_some(told.text);
         self.record(key, Record::Chapter(chapter, spent));
-        self.owes_sync = true;
     }
 
     fn limit_stamps(&mut self) {
@@ -169,7 +182,7 @@ impl Recorder {
 
     /// When to call [`Recorder::write`], if no note comes before.
     pub fn deadline(&self) -> Option<Instant> {
-        let owed = [self.owes_sync.then_some(self.next_sync), self.owes_erasure.then_some(self.next_erasure)];
+        let owed = [self.next_sync, self.owes_erasure.then_some(self.next_erasure)];
         self.retry.or(owed.into_iter().flatten().min())
     }
 
@@ -191,7 +204,7 @@ impl Recorder {
     }
 
     fn try_to_write(&mut self, is_last: bool) -> io::Result<()> {
-        let (now, batch_bytes) = (Instant::now(), BATCH_BYTES.min(self.cap_bytes / 8));
+        let (now, batch_bytes) = (Instant::now(), self.batch_bytes);
         // An erasure may use the last of the disk, since it frees more than it takes.
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
         if self.intake.unwritten_bytes() > 0 && !must_erase {
@@ -204,13 +217,13 @@ impl Recorder {
         if must_erase || self.intake.new_bytes > batch_bytes {
             self.shelves.take(&self.intake)?;
             self.intake.begin_anew(&self.documents)?;
-            (self.owes_erasure, self.owes_sync) = (false, false);
+            (self.owes_erasure, self.next_sync) = (false, None);
             // Emptying a large trash gives thousands of orders, a few at a time.
             self.next_erasure = Instant::now() + PAUSE.min(20 * now.elapsed()).max(4 * now.elapsed());
             self.shelves.trim(self.cap_bytes - 2 * batch_bytes)?;
-        } else if self.owes_sync && (now >= self.next_sync || is_last) {
+        } else if self.next_sync.is_some_and(|due| now >= due) || is_last {
             self.intake.sync()?;
-            (self.owes_sync, self.next_sync) = (false, now + PAUSE);
+            self.next_sync = None;
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ impl Shelves {
         let mut keys = Vec::from_iter(intake.keys());
         keys.sort_unstable_by_key(|key| key % SHELVES);
         let mut compressor = zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        let mut written = Vec::new();
         for keys in keys.chunk_by(|a, b| a % SHELVES == b % SHELVES) {
             let (path, mut erased, mut added) = (self.path(keys[0]), FxHashSet::default(), Vec::new());
             for &key in keys {
@@ -50,10 +51,11 @@ impl Shelves {
             if !added.is_empty() {
                 let mut file = if path.exists() { File::options().append(true).open(path)? } else { create(&path)? };
                 file.write_all(&added)?;
-                file.sync_data()?;
+                written.push(file);
             }
         }
-        Ok(())
+        // Most file systems commit them all at the first of these.
+        written.iter().try_for_each(File::sync_data)
     }
 
     /// If they take more than `most_bytes`, the documents with most history lose their oldest, until a tenth is free.
@@ -66,7 +68,7 @@ impl Shelves {
         let (mut sizes, mut damaged) = (BTreeMap::<DocKey, u64>::new(), Vec::new());
         for (len, path) in &shelves {
             let mut sound = 0;
-            frames::scan(&File::open(path)?, *len, |key, place, _| {
+            frames::scan(File::open(path)?, *len, |key, place, _| {
                 *sizes.entry(key).or_default() += u64::from(place.len);
                 sound += u64::from(place.len);
             })?;
@@ -130,7 +132,7 @@ impl Shelf {
         std::iter::once(self).flat_map(|Shelf { file, len, key, batch, places }| {
             let places = places.get_or_insert_with(|| {
                 let mut found = Vec::<(u64, Place)>::new();
-                let _the_rest_is_lost = frames::scan(file, *len, |of, place, contents| {
+                let _the_rest_is_lost = frames::scan(&*file, *len, |of, place, contents| {
                     if let Some(its) = contents.first_chunk().map(|it| u64::from_le_bytes(*it)).filter(|_| of == *key) {
                         found.pop_if(|(last, _)| *last == its);
                         found.extend((its != *batch).then_some((its, place)));

@@ -52,7 +52,10 @@ impl Desk {
         (self.now, self.text) = (self.now + 1000, spliced(&self.text, &splice));
         self.journal.push((change, splice));
         self.texts.push((self.now, self.text.clone()));
-        self.recorder.take(self.now, Note::Arrived { doc: "log".into(), change, begins_version: deleted > 1 });
+        self.recorder.take(
+            self.now,
+            Note::Arrived { doc: "log".into(), change, begins_version: deleted > 1, is_large_delete: false },
+        );
     }
 
     fn edit_at_random(&mut self) {
@@ -264,6 +267,39 @@ fn a_deletion_is_put_back_among_later_work_and_only_once() {
 }
 
 #[test]
+fn lines_that_a_restore_has_typed_anew_are_not_shown_or_sent_as_changes() {
+    let text = String::from_iter((0..30).map(|step| format!("Step {step}: open valve {step}.\n")));
+    let mut desk = Desk::new(8, &text, 1 << 30);
+    desk.edit(1, 0, text.len(), "");
+    desk.edit(2, 0, 0, &text.replace("valve 1.", "valve 9.").replace("valve 28.", "tap 28."));
+    let origin = Point::At(desk.past().versions().last().unwrap().id);
+    let patches = desk.past().compare(origin, Point::Now).unwrap().back(100);
+    let lines = Vec::from_iter(patches.iter().map(|it| it.inserted.as_str()));
+    assert_eq!(lines, ["Step 1: open valve 1.\n", "Step 28: open valve 28.\n"]);
+    desk.check();
+}
+
+#[test]
+fn a_number_that_is_put_back_takes_the_place_of_its_replacement() {
+    let mut desk = Desk::new(9, "Set 45 psi, at 7 bar.\n", 1 << 30);
+    desk.edit(1, 5, 1, "8");
+    desk.edit(1, 15, 1, "12");
+    let origin = Point::At(desk.past().versions().last().unwrap().id);
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(0..22);
+    assert_eq!(patches.iter().fold(desk.text.clone(), |text, it| spliced(&text, it)), desk.texts[0].1);
+}
+
+#[test]
+fn a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it() {
+    let mut desk = Desk::new(10, "Log.\nwind 40 kn\n", 1 << 30);
+    desk.edit(1, 5, 11, "");
+    desk.edit(1, 5, 0, "wind 12 kn\n");
+    let origin = Point::At(desk.past().versions().last().unwrap().id);
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(5..16);
+    assert_eq!(spliced(&desk.text, &patches[0]), "Log.\nwind 40 kn\nwind 12 kn\n");
+}
+
+#[test]
 fn a_clock_that_is_set_back_keeps_the_versions_in_order() {
     let mut desk = Desk::new(6, "", 1 << 30);
     desk.edit(1, 0, 0, "first ");
@@ -275,4 +311,63 @@ fn a_clock_that_is_set_back_keeps_the_versions_in_order() {
         Vec::from_iter(ids.iter().map(|&id| past.compare(id, id).unwrap().old_text())),
         ["first second", "first "]
     );
+}
+
+/// The median document of `peak` has about 20 kB and 1,500 edits a day. Its shelf is filled up with others' chapters.
+#[test]
+#[ignore = "a measurement"]
+fn a_year_of_the_median_documents_history_is_read() {
+    let mut desk = Desk::new(7, &"Check the oil, and note the hours. ".repeat(570), 1 << 30);
+    let (mut text, key) = (desk.text.clone(), super::record::key_of("log"));
+    let others =
+        Vec::from_iter((0..).map(|it| format!("{it}")).filter(|it| super::record::key_of(it) % 64 == key % 64).take(8));
+    for number in 0..365 * 12 * (1 + others.len() as u64) {
+        let doc = others.get(number as usize % (1 + others.len())).map_or("log", |it| it).to_owned();
+        let (mut own, mut steps, mut words) = (text.clone(), Vec::new(), String::new());
+        let (stream, mut position) = (PeerId(desk.rng.random_range(0..600)).stream(1), 0);
+        desk.now += 120 * MINUTE / (1 + others.len() as u64) - 25_000;
+        for key in 0..125 {
+            let change = Id { stream, counter: number * 125 + key };
+            if key % 25 == 0 {
+                (position, desk.now) = (desk.rng.random_range(100..own.len()), desk.now + 5000);
+                desk.recorder.take(
+                    desk.now,
+                    Note::Arrived { doc: doc.as_str().into(), change, begins_version: false, is_large_delete: false },
+                );
+            }
+            let deletes = key % 25 < 12;
+            position -= usize::from(deletes);
+            let letter = if deletes { own.remove(position) } else { desk.rng.random_range('a'..='z') };
+            if !deletes {
+                own.insert(position, letter);
+            }
+            words.push(letter);
+            let (author, deleted, inserted) = (Some(PeerId::author_of(stream)), deletes.into(), (!deletes).into());
+            steps.push(Step { change: Some(change), author, position: position as u32, deleted, inserted });
+            position += usize::from(!deletes);
+        }
+        let (before, after) =
+            if doc == "log" { (std::mem::replace(&mut text, own.clone()), own) } else { Default::default() };
+        let chapter = Chapter {
+            doc: doc.into(),
+            before: Checksum::of(&before),
+            steps,
+            words,
+            text: after,
+            to: Index(number),
+            is_last: true,
+        };
+        desk.recorder.take(desk.now, Note::Chapter(chapter));
+        desk.recorder.write(false);
+    }
+    desk.base.0 = text;
+    let began = std::time::Instant::now();
+    let newest = desk.past().versions().take(50).count();
+    let (first_page, versions) = (began.elapsed(), Vec::from_iter(desk.past().versions()));
+    let listed = began.elapsed();
+    let oldest = desk.past().compare(Point::At(versions.last().unwrap().id), Point::Now).unwrap();
+    let bytes: u64 = desk.files().iter().map(|file| file.metadata().unwrap().len()).sum();
+    println!("{bytes} bytes; {newest} versions in {first_page:?}, all {} in {:?}", versions.len(), listed - first_page);
+    println!("the oldest against the present in {:?}", began.elapsed() - listed);
+    assert_eq!(oldest.old_text(), desk.texts[0].1);
 }

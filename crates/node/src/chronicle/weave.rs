@@ -70,6 +70,13 @@ pub enum Kind {
     Deleted(Deed),
 }
 
+impl Kind {
+    /// None if both have it.
+    pub fn deed(self) -> Option<Deed> {
+        if let Kind::Added(deed) | Kind::Deleted(deed) = self { Some(deed) } else { None }
+    }
+}
+
 struct Piece {
     text: String,
     /// How many characters it has in the text that has been reached: none once its typing is undone.
@@ -113,7 +120,7 @@ impl Weave {
     pub fn go_back_to(&mut self, text: &str, deed: Deed) -> Option<()> {
         let pieces = self.groups.iter().flat_map(|group| &group.pieces).filter(|piece| piece.len > 0);
         let later = String::from_iter(pieces.map(|piece| piece.text.as_str()));
-        let (head, tail) = common_ends(text, &later);
+        let (head, tail) = common_ends(text, &later, Unit::Lines);
         let [deleted, inserted] = [text, &later].map(|it| it[head..it.len() - tail].into());
         self.undo(&Step { author: None, position: text[..head].chars().count(), deleted, inserted }, deed)
     }
@@ -202,18 +209,26 @@ impl Weave {
     }
 }
 
-/// How many bytes two texts have in common at the start, and then at the end, in whole words.
-pub fn common_ends(old: &str, new: &str) -> (usize, usize) {
+/// In what [`common_ends`] counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unit {
+    Words,
+    Lines,
+}
+
+/// How many bytes two texts have in common at the start, and then at the end.
+pub fn common_ends(old: &str, new: &str, unit: Unit) -> (usize, usize) {
     if old == new {
         return (old.len(), 0);
     }
+    let ends_one = |byte: &u8| if unit == Unit::Words { byte.is_ascii_whitespace() } else { *byte == b'\n' };
     let same = old.bytes().zip(new.bytes()).take_while(|(a, b)| a == b).count();
-    let head = old.as_bytes()[..same].iter().rposition(u8::is_ascii_whitespace).map_or(0, |space| space + 1);
+    let head = old.as_bytes()[..same].iter().rposition(ends_one).map_or(0, |end| end + 1);
     let (old, new) = (&old.as_bytes()[head..], &new.as_bytes()[head..]);
     let same = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
-    let begins_a_word = |tail: &usize| {
-        let is_at_a_space = |text: &[u8]| text[..text.len() - tail].last().is_none_or(u8::is_ascii_whitespace);
-        old[old.len() - tail].is_ascii_whitespace() || is_at_a_space(old) && is_at_a_space(new)
+    let begins_one = |tail: &usize| {
+        let follows_an_end = |text: &[u8]| text[..text.len() - tail].last().is_none_or(ends_one);
+        unit == Unit::Words && ends_one(&old[old.len() - tail]) || follows_an_end(old) && follows_an_end(new)
     };
-    (head, (1..=same).rev().find(begins_a_word).unwrap_or(0))
+    (head, (1..=same).rev().find(begins_one).unwrap_or(0))
 }

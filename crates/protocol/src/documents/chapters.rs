@@ -2,6 +2,7 @@
 
 use super::journal;
 use super::state::Documents;
+use super::transition::Transition;
 use crate::change::{DocId, Index};
 use crate::chronicle::{Chapter, Note};
 use crate::env::Env;
@@ -28,6 +29,24 @@ pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: Do
     chapter.replace(&old, new);
     let is_last = !documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip));
     env.chronicler.tell(Note::Chapter(chapter.end(new, at.index, is_last)));
+}
+
+/// Must come before changes leave the journal for anywhere but the base, or the base is dropped. Otherwise a ship whose edits
+/// are withdrawn would lose the history of its voyage. The chapter goes through the whole journal, and then back.
+pub(super) fn tell_of_detour(env: &mut Env, documents: &mut Documents, doc: DocId, transition: Transition) {
+    let is_detour = matches!(transition, Transition::Withdraw | Transition::WriteOff);
+    if !is_detour || !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() {
+        return;
+    }
+    let Some(base) = documents.load_base(env, doc) else { return };
+    let (mut chapter, mut copy) = (Chapter::begin(documents.identity(doc), &base), base.clone());
+    journal::for_each(&mut env.store, doc, |_| true, |change| chapter.apply(&change, &mut copy));
+    let (left, at) = match transition {
+        Transition::WriteOff => (Document::new(), Index(0)),
+        _ => (base, documents.catalog[doc].base.at),
+    };
+    chapter.replace(&copy, &left);
+    env.chronicler.tell(Note::Chapter(chapter.end(&left, at, true)));
 }
 
 /// From the base to the text that the user sees. None if that cannot be read.

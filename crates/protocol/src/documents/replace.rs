@@ -3,6 +3,7 @@
 //! Only that can change the order of text, so this is where each such change is noticed and
 //! [recorded](super::reorderings), in the commit that makes it.
 
+use super::chapters::tell_of_detour;
 use super::display::with_visible;
 use super::reorderings::Reorderings;
 use super::state::Documents;
@@ -58,6 +59,7 @@ pub fn replace_visible(
     transition: Transition,
     replace: impl FnOnce(&mut Env, &mut Replacing),
 ) {
+    tell_of_detour(env, documents, doc, transition);
     let (effect, from) = (transition.effect(documents, doc), Copies::of(documents, doc));
     let earlier = (effect == Effect::MayReorder).then(|| with_visible(env, documents, doc, first_ids));
 

@@ -73,6 +73,7 @@ impl Gate {
     pub(super) fn commit(&mut self, env: &mut Env, how: Commit) -> Result<(), DiskError> {
         env.store.syncs.hurry(env.effects.outputs().iter().map(urgency_of).max().unwrap_or_default());
         let committed = if how == Commit::AndWait { env.store.commit() } else { env.store.commit_in_time(env.now) };
+        env.chronicler.note_generation(env.store.generation());
         let promised = env.store.syncs.promised();
         let written = if Rule::SyncBeforeShowing.holds() { env.store.syncs.written() } else { promised };
         env.effects.drain_outputs(|output| match output {

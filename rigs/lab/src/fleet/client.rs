@@ -210,6 +210,15 @@ impl Fleet {
         self.submit(peer, &now.doc, None, patches, |text| Some(text) == due.as_deref())
     }
 
+    /// The same, as a restore of an earlier version.
+    pub fn restore_version(&mut self, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
+        let (due, (doc, base)) = (check::apply(&now.text, &patches), (now.doc.clone(), now.revision));
+        let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
+        let ask =
+            Ask { doc: doc.clone(), inserted, deleted: patches.iter().map(|it| it.deleted).sum(), has_base: true };
+        self.save(peer, ask, |id| Request::Restore { doc, id, base, patches }, |text| Some(text) == due.as_deref())
+    }
+
     pub fn append_to(&mut self, peer: usize, now: &Reading, text: &str) -> bool {
         let ask = Ask { doc: now.doc.clone(), inserted: text.into(), deleted: 0, has_base: false };
         let request = |id| Request::Append { doc: now.doc.clone(), id, text: text.into() };
@@ -458,7 +467,11 @@ fn is_in_a_write_off(inspector: &mut Inspector, doc: &str, ids: Span) -> bool {
 
 /// Whether the request could pass the fleet's limit, if each character that it deletes stands apart.
 fn may_be_too_large(request: &Request, plan: &Plan) -> bool {
-    let Request::Edit { base, patches, .. } = request else { return false };
+    let (base, patches) = match request {
+        Request::Edit { base, patches, .. } => (*base, patches),
+        Request::Restore { base, patches, .. } => (Some(*base), patches),
+        _ => return false,
+    };
     let per_deleted = TARGET_BYTES + base.map_or(0, |_| EDIT_BYTES);
     let weigh = |patch: &Splice| 2 * EDIT_BYTES + patch.inserted.len() as u64 + per_deleted * patch.deleted as u64;
     MAX_NAME_BYTES as u64 + patches.iter().map(weigh).sum::<u64>() > plan.thresholds.limits.unpacked_batch_bytes

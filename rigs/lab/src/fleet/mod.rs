@@ -10,6 +10,7 @@ mod damage;
 mod edits;
 mod faults;
 mod give_ups;
+mod history;
 mod modems;
 mod names;
 mod orders;

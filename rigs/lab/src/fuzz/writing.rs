@@ -78,6 +78,32 @@ impl Writers {
         is_saved
     }
 
+    /// Goes back to a text that this peer has shown. What comes back has new characters, so that each can still be followed.
+    pub fn restore(&mut self, rng: &mut SmallRng, fleet: &mut Fleet, peer: usize, doc: &str) -> bool {
+        const LONGEST_BYTES: usize = 600;
+        let Some(now) = fleet.read(peer, doc).filter(|now| now.text.len() < LONGEST_BYTES) else { return false };
+        let own = self.earlier.iter().filter(|(reader, then)| *reader == peer && then.doc == now.doc);
+        let own = Vec::from_iter(own.map(|(_, then)| &then.text).filter(|text| text.len() < LONGEST_BYTES));
+        let Some(then) = own.choose(rng).map(|&text| text.clone()) else { return false };
+        let (mut rest, mut patches, mut position, mut missing) = (now.text.as_str(), Vec::new(), 0, 0);
+        for wanted in then.chars().map(Some).chain([None]) {
+            let Some((added, later)) = wanted.map_or(Some((rest, "")), |wanted| rest.split_once(wanted)) else {
+                missing += 1;
+                continue;
+            };
+            if missing > 0 || !added.is_empty() {
+                let inserted = self.fresh_text(missing).into();
+                patches.push(Splice { position, deleted: added.chars().count(), inserted });
+            }
+            (rest, position, missing) = (later, position + missing as usize + 1, 0);
+        }
+        let fresh = Vec::from_iter(patches.iter().flat_map(|patch| patch.inserted.chars()));
+        self.places.deletes(&now.text, &patches);
+        let is_saved = fleet.restore_version(peer, &now, patches);
+        self.note_typed(fleet, peer, &now, &fresh, is_saved);
+        is_saved
+    }
+
     /// One patch to the text of an earlier reading.
     pub fn edit_from(&mut self, fleet: &mut Fleet, peer: usize, base: &Reading, patch: Splice) -> bool {
         let fresh = Vec::from_iter(patch.inserted.chars());

@@ -9,6 +9,7 @@ mod advice;
 mod damage;
 mod disks;
 mod expulsions;
+mod history;
 mod limits;
 mod links;
 mod lost_cut;
@@ -90,6 +91,8 @@ struct Storm {
     writers: Writers,
     /// That a move is followed by a rename or the like.
     filing_chance: f64,
+    /// The same of a restore or the like.
+    history_chance: f64,
     /// Peers from this number on have not been started yet.
     invited: usize,
     adrift: Vec<usize>,
@@ -188,10 +191,15 @@ impl Storm {
         if trace {
             println!("{plan:?}");
         }
-        let mut fleet = Fleet::new(plan.clone());
+        // Real peers always keep a history. Scenarios never do.
+        let history_chance =
+            [None, Some(0.0), Some(0.0), Some(0.1), Some(0.3)].choose(&mut generator(seed, "history", 0));
+        let (mut fleet, history_chance) = (Fleet::new(plan.clone()), *history_chance.expect("not empty"));
         limits::draw_sync_times(seed, &mut fleet);
+        history_chance.iter().for_each(|_| fleet.keep_history());
         Storm {
             fleet,
+            history_chance: history_chance.unwrap_or(0.0),
             invited: plan.founders,
             rng,
             restorer: generator(seed, "restorer", 0),
@@ -226,6 +234,9 @@ impl Storm {
             *self.counts.entry(name).or_default() += u64::from(make(self, peer));
             if self.filing_chance > 0.0 && self.rng.random_bool(self.filing_chance) {
                 self.refile(peer);
+            }
+            if self.history_chance > 0.0 && self.rng.random_bool(self.history_chance) {
+                self.use_history(peer);
             }
             if self.rng.random_bool(restart_chance) {
                 let peer = self.any_peer();

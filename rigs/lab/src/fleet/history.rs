@@ -1,0 +1,32 @@
+//! What a peer's user does with a document's history.
+
+use super::Fleet;
+use crate::host::check_chapter;
+use driftline_protocol::Recent;
+use driftline_protocol::api::Request;
+
+impl Fleet {
+    /// Every peer tells its chapters from now on, and each is checked.
+    pub fn keep_history(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.host.keep_history());
+    }
+
+    /// The part of the history that is in the journal must end with the text that a read gives. Says whether there was one.
+    pub fn read_history(&mut self, peer: usize, doc: &str) -> bool {
+        let found = self.inspect(peer, |it| {
+            let mut it = it.by_name();
+            Some((Recent::of(&mut it, doc, false).ok()?.chapter, it.peek(doc).ok()?))
+        });
+        let Some((chapter, text)) = found.flatten() else { return false };
+        check_chapter(&chapter);
+        assert_eq!(chapter.text, text, "a history ends with another text than a read gives");
+        true
+    }
+
+    /// Says whether the order was given.
+    pub fn erase_history(&mut self, peer: usize, doc: &str) -> bool {
+        self.poll_for_input(peer);
+        self.say(format_args!("{peer} is asked to erase the history of {doc:?}"));
+        matches!(self.call(peer, [&Request::EraseHistory { doc: doc.into() }]), Some([Ok(_)]))
+    }
+}

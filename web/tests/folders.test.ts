@@ -2,7 +2,7 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { folderLink } from "../src/route";
+import { docLink, folderLink } from "../src/route";
 import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
 import { lonePeer, type Peer, scratchFolder } from "./support/fleet";
 
@@ -134,4 +134,17 @@ test("a list that the peer cannot give says why", async () => {
   await peer.kill();
   await page.getByRole("link", { name: "Documents" }).click();
   await comesToSay(page, "Waiting for Driftline");
+});
+
+test("the list and the search cover the folders that are chosen, and say so", async () => {
+  const page = await visit(await peerWith(NAMES));
+  await page.getByRole("button", { name: "Choose folders" }).click();
+  await page.getByLabel("All, also those that are made later").uncheck();
+  await page.getByLabel(/^logs \d/).uncheck();
+  await isUsable(page);
+  await page.getByRole("button", { name: "Save" }).click();
+  await list(page).toEqual(["d.md", "welcome.md"]);
+  await comesToSay(page, /holds only: Documents in no folder, logs old/);
+  await page.goto(page.url().replace(/#.*/, "") + docLink("logs/c.md"));
+  await comesToSay(page, /does not hold that folder/);
 });

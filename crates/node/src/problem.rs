@@ -30,6 +30,8 @@ pub enum Code {
     NotOperator,
     /// This peer knows no document of that name.
     NoSuchDocument,
+    /// The document lies in a folder that this peer does not hold.
+    NotHeld,
     /// No edit with that id is remembered.
     NoSuchEdit,
     /// The conflict is settled, or its passage has changed.
@@ -83,7 +85,7 @@ impl Code {
                 StatusCode::NOT_FOUND
             }
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            BaseTooOld | RunEnded | EditLost | NameTaken | Denied => StatusCode::CONFLICT,
+            BaseTooOld | RunEnded | EditLost | NameTaken | NotHeld | Denied => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
             Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
@@ -146,6 +148,7 @@ impl From<Rejection> for Problem {
             Rejection::NoSuchDocument | Rejection::NoSuchFolder | Rejection::NotInTrash | Rejection::Emptied => {
                 Code::NoSuchDocument
             }
+            Rejection::NotHeld => Code::NotHeld,
             Rejection::NoSuchEdit => Code::NoSuchEdit,
             Rejection::BadName | Rejection::OddName => Code::BadName,
             Rejection::NameTaken(_) | Rejection::LooksLike(_) => Code::NameTaken,

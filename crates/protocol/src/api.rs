@@ -163,6 +163,10 @@ pub enum Request {
         /// Takes the place of the passage. Without it, that stays as it reads.
         text: Option<String>,
     },
+    /// Replaces [`Config::folders`](crate::config::Config::folders) until the next start, and answers `Done`.
+    ChooseFolders(crate::selection::Selection),
+    /// Has the sizes of the fleet's folders fetched anew, and answers `Done` at once.
+    AskForFolders,
     /// Drops the reports of losses up to this number, and answers `Done`.
     Dismiss {
         /// A [`Loss::number`].
@@ -246,6 +250,9 @@ pub enum Rejection {
     /// No document has that name.
     #[error("there is no such document")]
     NoSuchDocument,
+    /// The document lies in a folder that this peer has not chosen.
+    #[error("this peer does not hold that folder")]
+    NotHeld,
     /// A `Recall` found nothing.
     #[error("no edit with that id is remembered")]
     NoSuchEdit,
@@ -792,4 +799,15 @@ pub struct Health {
     pub damaged: Vec<Arc<str>>,
     /// How often each rare path has run since the start.
     pub counts: Vec<(&'static str, u64)>,
+}
+
+/// One top-level folder, without what is in the trash.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct FolderSize {
+    /// Or [`TOP`](crate::selection::TOP).
+    pub name: String,
+    /// How many lie in it, at any depth.
+    pub documents: u64,
+    /// Of their texts, in UTF-8.
+    pub bytes: u64,
 }

@@ -2,6 +2,7 @@
 
 use crate::change::Index;
 use crate::identity::{Invitation, Key, PeerId, Profile, Secret};
+use crate::selection::Selection;
 use std::time::Duration;
 
 /// What a driver tells its peer at each start.
@@ -23,6 +24,8 @@ pub struct Config {
     pub invited_at: Index,
     /// Who can vouch for the invitation, if it was made with no council in reach.
     pub inviter: Option<PeerId>,
+    /// The folders that its user has chosen.
+    pub folders: Selection,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
     pub storage_id: u64,
     /// How many times as fast as real time the driver's clock runs, rounded up. It is more than one only in tests.
@@ -163,6 +166,7 @@ impl Config {
             invitation: None,
             invited_at: Index(0),
             inviter: None,
+            folders: Selection::ALL,
             storage_id: 0,
             clock_scale: 1,
             memory_budget_bytes,

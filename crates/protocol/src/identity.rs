@@ -96,6 +96,8 @@ pub struct Profile {
     pub found_kbit: Option<u32>,
     /// Its site's link is paid for by the byte, or is silent at times. One member's word counts for its whole site.
     pub metered: bool,
+    /// It lacks some folders, or is about to, so it neither votes nor relays. The peer keeps this up to date itself.
+    pub partial: bool,
     /// Which copy of its folder acknowledges for it. The peer keeps this up to date itself.
     pub instance: Instance,
 }
@@ -110,11 +112,13 @@ enum EncodedLink {
     AsConfigured,
     Found(u32),
     Metered(Option<u32>),
+    Partial(Option<u32>, bool),
 }
 
 impl From<Profile> for EncodedProfile {
     fn from(it: Profile) -> EncodedProfile {
         let link = match it.found_kbit {
+            found_kbit if it.partial => EncodedLink::Partial(found_kbit, it.metered),
             found_kbit if it.metered => EncodedLink::Metered(found_kbit),
             found_kbit => found_kbit.map_or(EncodedLink::AsConfigured, EncodedLink::Found),
         };
@@ -126,12 +130,14 @@ impl From<Profile> for EncodedProfile {
 impl From<EncodedProfile> for Profile {
     fn from(encoded: EncodedProfile) -> Profile {
         let EncodedProfile(key, name, site, [address, local_address], [up_kbit, down_kbit], link, instance) = encoded;
+        let partial = matches!(link, EncodedLink::Partial(..));
         let (found_kbit, metered) = match link {
             EncodedLink::AsConfigured => (None, false),
             EncodedLink::Found(kbit) => (Some(kbit), false),
             EncodedLink::Metered(found_kbit) => (found_kbit, true),
+            EncodedLink::Partial(found_kbit, metered) => (found_kbit, metered),
         };
-        Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance }
+        Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, partial, instance }
     }
 }
 

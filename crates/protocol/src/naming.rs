@@ -9,6 +9,7 @@ use crate::change::{Index, MAX_NAME_BYTES, is_valid_name};
 use std::borrow::{Borrow, Cow};
 use std::ops::Deref;
 use std::sync::Arc;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 /// The control character that an identity may have.
 const MARK: char = '\u{1f}';
@@ -69,6 +70,11 @@ impl Borrow<str> for Identity {
     fn borrow(&self) -> &str {
         &self.0
     }
+}
+
+/// The one spelling of a name whose accents may be composed or not.
+pub fn composed(name: &str) -> Cow<'_, str> {
+    if name.is_ascii() || is_nfc(name) { name.into() } else { String::from_iter(name.nfc()).into() }
 }
 
 /// Whether peers may know a document by this.

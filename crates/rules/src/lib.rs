@@ -35,6 +35,26 @@ pub enum Rule {
     CrewAgrees,
     /// After a start, a voter votes only once the others have confirmed that its disk is not old.
     VoterConfirms,
+    /// A neighbour is told that it holds a checkpoint only by a peer that holds all of its folders.
+    HoldsWithinFolders,
+    /// A peer sends nothing of a folder that it does not hold, not even that a document there is empty.
+    ServeOnlyHeld,
+    /// The documents of a folder that is joined come as whole bases, whatever ids the peer says that it has.
+    JoinByBase,
+    /// A folder's documents are listed as of the joiner's checkpoint, or a later one.
+    JoinNoOlder,
+    /// A document of a folder that is joined is neither read nor edited before its base has come.
+    EditNeedsBase,
+    /// A change of folders starts every link afresh.
+    Resubscribe,
+    /// A folder is dropped only once the voters hold all that this site has written in it.
+    LeaveWhenCut,
+    /// Nor is it dropped while any change to it is stranded.
+    LeaveUnstranded,
+    /// Dropping a folder takes the ids of its journals out of those that the peer says it has.
+    ForgetIds,
+    /// A voter holds every folder.
+    VotersHoldAll,
     /// A commit counts as durable only once it is synced to disk.
     SyncFirst,
     /// No packet leaves while a write is not durable, unless that only journals another peer's change.

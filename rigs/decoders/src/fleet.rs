@@ -62,6 +62,7 @@ pub fn profile(number: u8) -> Profile {
         down_kbit: 352,
         found_kbit: None,
         metered: false,
+        partial: false,
         instance: Default::default(),
     }
 }

@@ -80,6 +80,9 @@ pub struct Fuzz {
     // The only seeds with readers. Off, since it takes the place of the usual faults. Run it too after a change to `recovery`
     // or the council. See journal/readers.md.
     readers: bool,
+    /// Has peers join and drop folders among the other faults.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers"])]
+    folders: bool,
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -120,6 +123,7 @@ impl Fuzz {
         let run_seed = match (self.voyages, self.backups) {
             (true, _) => fuzz::run_voyages,
             (_, true) => fuzz::run_backups,
+            _ if self.folders => fuzz::run_folders,
             _ if self.corrections => fuzz::run_corrections,
             _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,

@@ -91,7 +91,7 @@ impl<'a> Sampler<'a> {
             if receiver >= self.odds.peers {
                 return pairs;
             }
-            if receiver != author {
+            if receiver != author && self.load.folders.holds(receiver, doc) {
                 let counts_from = self.paths.next_path(author, receiver, saved);
                 let among_open = counts_from.is_some_and(|at| self.load.opens.at(receiver, at).any(|open| open == doc));
                 let among_all = rng.random_bool(self.odds.then_among_all);

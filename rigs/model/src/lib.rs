@@ -8,11 +8,14 @@
 //! This shares no code with the protocol, so it checks the rules, and the simulator checks that the code keeps them.
 
 mod fleet;
+pub mod folders;
 mod ledger;
 mod peer;
 
 use fleet::{Action, Fleet};
 use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::fmt::Debug;
+use std::hash::Hash;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -107,7 +110,7 @@ impl World {
     }
 }
 
-fn verdict(checker: impl Checker<World>) -> Verdict {
+fn verdict<M: Model<State: Clone + Eq + Hash, Action: Debug + Clone + PartialEq>>(checker: impl Checker<M>) -> Verdict {
     let (promises, examples): (Vec<_>, Vec<_>) =
         checker.model().properties().into_iter().partition(|property| property.expectation.discovery_is_failure());
     let broken = promises.iter().find_map(|promise| {

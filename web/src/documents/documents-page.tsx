@@ -14,6 +14,7 @@ import type { Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import { FolderTree } from "./folder-tree";
+import { HeldFolders } from "./held-folders";
 import { useOrder } from "./order";
 import { SearchResults } from "./search-results";
 import "./documents.css";
@@ -60,6 +61,7 @@ export function DocumentsPage() {
       </div>
       {words.trim() ? <SearchResults words={words} /> : listings && <Library listings={listings} folder={folder} />}
       {!words.trim() && !listings && <NoAnswer />}
+      {listings && <HeldFolders />}
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
     </div>
   );

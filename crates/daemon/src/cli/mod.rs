@@ -7,6 +7,7 @@ mod doctor;
 mod documents;
 mod files;
 mod fleet;
+mod folders;
 mod history;
 mod losses;
 mod manuals;
@@ -93,6 +94,8 @@ enum Command {
     Trash(names::Trash),
     /// List the renames and deletions that have crossed
     Collisions(Format),
+    /// List the fleet's top-level folders, or choose those that this peer holds
+    Folders(folders::Folders),
     /// Find documents by their words
     Search {
         #[arg(required = true)]
@@ -191,6 +194,11 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
     if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
         platform::make_new_files_private();
     }
+    if matches!(command, Command::Ls(_) | Command::Search { .. } | Command::Export(_) | Command::Mirror(_)) {
+        // On standard error, so that scripts read what they always did.
+        let chosen = folder.settings().ok().and_then(|settings| settings.folders);
+        folders::coverage(chosen.as_deref()).into_iter().for_each(|note| eprintln!("{note}"));
+    }
     match command {
         Command::Init(place) => setup::init(&folder, place, &run_line),
         Command::Join(join) => setup::join(&folder, join, &run_line),
@@ -214,6 +222,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Rm(remove) => names::remove(&peer.await?, remove).await,
         Command::Trash(trash) => names::trash(&peer.await?, trash).await,
         Command::Collisions(format) => names::collisions(&peer.await?, format).await,
+        Command::Folders(folders) => folders.run(&peer.await?).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,

@@ -55,6 +55,9 @@ pub struct Join {
     // Brings such a member home without a new key or a fork. Off, since it changes whom the peer believes. Use it when
     // status says so. There is no gain to measure. See journal/audits.md.
     find_again: bool,
+    /// Hold only these top-level folders; `/` stands for the documents that are in none [default: all]
+    #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = super::folders::parse)]
+    folders: Option<Vec<String>>,
     #[command(flatten)]
     place: Place,
 }
@@ -101,7 +104,7 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
     ))
 }
 
-pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line: &str) -> Result<()> {
+pub fn join(folder: &Folder, Join { ticket, find_again, folders, place }: Join, run_line: &str) -> Result<()> {
     let ticket: Ticket = ticket.parse().map_err(|why: &str| anyhow!(why))?;
     let through = ticket.contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
@@ -124,12 +127,13 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
             return say(format!("This member will also look for its fleet at {through}.\nNext: {run_line}"));
         }
         // One that was never admitted may try again, with another ticket or name.
-        settings = place.over(folder.settings()?);
+        let earlier = folder.settings()?;
+        settings = place.over(Settings { folders: folders.or(earlier.folders.clone()), ..earlier });
         ticket.check_site(&settings.site)?;
         folder.save_settings(&settings)?;
         folder.save_contacts(&ticket.into())?;
     } else {
-        settings = place.over(Settings::default());
+        settings = place.over(Settings { folders, ..Settings::default() });
         folder.join(ticket, &settings)?;
     }
     say(format!("{} at {} is ready to join, through {through}.\nNext: {run_line}", settings.name, settings.site))

@@ -35,6 +35,7 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
         lines.extend(links(&fleet).into_iter().map(|link| ("", link)));
         lines.extend(attempts(&status));
         lines.push(("Documents", documents(&status)));
+        lines.extend(super::folders::coverage(status.folders.as_deref()).map(|note| ("", note)));
         lines.extend(cleanup(peer, &status, &fleet).await?);
     } else {
         lines.extend(attempts(&status));

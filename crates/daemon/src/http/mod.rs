@@ -5,6 +5,7 @@ mod cleanup;
 pub mod conflicts;
 pub mod documents;
 pub mod fleet;
+pub mod folders;
 mod give_up;
 mod guard;
 pub mod history;
@@ -98,6 +99,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(restore::restore_one))
         .routes(routes!(restore::restore_all))
         .routes(routes!(names::rename))
+        .routes(routes!(folders::folders, folders::choose))
         .routes(routes!(names::rename_folder))
         .routes(routes!(names::discard_folder))
         .routes(routes!(names::trash, names::empty))

@@ -32,6 +32,9 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub read_only: bool,
+    /// The top-level folders that it has chosen. Null for all.
+    #[serde(default)]
+    pub folders: Option<Vec<String>>,
     pub version: String,
     pub uptime_seconds: u64,
     /// For an edit to name. It changes when the peer restarts or sleeps.
@@ -174,6 +177,7 @@ impl Status {
             read_only: me.is_some_and(|me| me.is_reader()),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: node.clock.started.elapsed().as_secs(),
+            folders: super::folders::chosen(node),
             run: RunTag(node.peer.run()),
             now: node.clock.wall().unix_seconds,
             state: health.state,

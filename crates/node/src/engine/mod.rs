@@ -198,6 +198,7 @@ impl Engine {
             clock_scale: clock_scale.ceil() as u32,
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
             is_observed: observation.is_some(),
+            folders: settings.selection(),
             ..Config::new(profile)
         };
         let keeper = Keeper::start(folder.history(), u64::from(settings.history_mib) << 20)?;

@@ -111,6 +111,11 @@ impl Supervisor {
         ) {
             self.require_room()?;
         }
+        if let Request::ChooseFolders(chosen) = &request {
+            self.working()?;
+            self.folder.save_folders(chosen).map_err(|error| Code::DiskFailed.because(format!("{error:#}")))?;
+            self.config.folders = chosen.clone();
+        }
         let only_reads = matches!(request, Request::Read { .. } | Request::Watch { .. } | Request::Unwatch { .. });
         match &mut self.mode {
             Mode::Troubled { stand_in: Some((peer, then)), .. } if only_reads => {

@@ -20,6 +20,7 @@ use crate::disk::FileLock;
 use crate::transport::Secret;
 use crate::{disk, hex, platform, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -156,6 +157,19 @@ impl Folder {
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
         settings.check()?;
         self.write_with_spare(SETTINGS, &settings.commented())
+    }
+
+    /// Changes `folders` in `config.toml`, and leaves the rest as its user wrote it.
+    pub fn save_folders(&self, chosen: &Selection) -> Result<()> {
+        let mut file: toml_edit::DocumentMut = self.read(SETTINGS)?.parse()?;
+        match chosen.folders() {
+            Some(folders) => file["folders"] = toml_edit::value(toml_edit::Array::from_iter(folders)),
+            None => _ = file.remove("folders"),
+        }
+        let text = file.to_string();
+        Settings::parse(&text)
+            .with_context(|| format!("there is a mistake in {}", self.path.join(SETTINGS).display()))?;
+        self.write_with_spare(SETTINGS, &text)
     }
 
     /// The peer's private key.

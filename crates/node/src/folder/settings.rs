@@ -2,8 +2,10 @@
 
 use super::address::{guess_address, is_local, looks_public};
 use anyhow::{Result, ensure};
+use driftline_protocol::change::is_valid_name;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile, looks_like_a_key};
+use driftline_protocol::selection::{Selection, TOP};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -41,6 +43,8 @@ pub struct Settings {
     // Off, since open documents then take up to ten seconds to show, and not one. Turn it on where a megabyte costs money:
     // a quiet site then moves a tenth of the bytes. See journal/metered-links.md.
     pub metered: bool,
+    /// The top-level folders that this peer holds. None is all of them.
+    pub folders: Option<Vec<String>>,
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_mib: u32,
     /// What the documents' earlier versions may take on disk.
@@ -71,6 +75,7 @@ impl Default for Settings {
             up_kbit: 0,
             down_kbit: 0,
             metered: false,
+            folders: None,
             memory_budget_mib: (Config::DEFAULT_MEMORY_BUDGET_BYTES >> 20) as u32,
             history_mib: 1024,
             allowed_hosts: Vec::new(),
@@ -108,8 +113,21 @@ impl Settings {
             let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();
             ensure!(address.rsplit_once(':').is_some_and(fits), "{address:?} is not an address; write HOST:PORT");
         }
+        self.folders.iter().flatten().try_for_each(|folder| Settings::check_folder(folder))?;
         self.proxy.as_deref().filter(|proxy| *proxy != Settings::NONE).map(super::ProxyUrl::parse).transpose()?;
         Ok(())
+    }
+
+    /// Refuses what cannot be one of [`Settings::folders`].
+    pub fn check_folder(folder: &str) -> Result<()> {
+        let is_one_part = folder == TOP || is_valid_name(folder) && !folder.contains('/');
+        ensure!(is_one_part, "{folder:?} is not a top-level folder; write {TOP} for the documents that are in none");
+        Ok(())
+    }
+
+    /// What [`Settings::folders`] selects.
+    pub fn selection(&self) -> Selection {
+        self.folders.as_ref().map_or(Selection::ALL, Selection::of_folders)
     }
 
     /// Whether the peer has to find out for itself what others should dial.
@@ -136,6 +154,7 @@ impl Settings {
             down_kbit: self.down_kbit,
             found_kbit: None,
             metered: self.metered,
+            partial: self.folders.is_some(),
             instance: Default::default(),
         }
     }
@@ -169,6 +188,10 @@ impl Settings {
             up_kbit = self.up_kbit,
             down_kbit = self.down_kbit,
             metered = self.metered,
+            folders = match &self.folders {
+                Some(folders) => format!("folders = {}", Value::from(folders.clone())),
+                None => "# folders = [\"logs\", \"manuals\"]".into(),
+            },
             memory_budget_mib = self.memory_budget_mib,
             history_mib = self.history_mib,
             allowed_hosts = Value::from(self.allowed_hosts.clone()),

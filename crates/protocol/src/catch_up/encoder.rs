@@ -133,7 +133,7 @@ impl Encoder {
 pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
     let (meta, at, (since, purged, bytes)) =
         (&documents.catalog[doc], documents.level(doc).clone(), Default::default());
-    let is_missing = meta.is_damaged() && at.index >= meta.least_base();
+    let is_missing = meta.is_damaged() && !documents.is_arriving(doc) && at.index >= meta.least_base();
     is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
 }
 

@@ -88,7 +88,10 @@ impl LostCut {
             turn.other_voters().into_iter().for_each(|voter| turn.send(voter, Message::Starved));
         }
         let is_starved = |peer| peer == turn.me || self.starved.get(&peer).is_some_and(|&said| turn.now < said + FRESH);
-        let together = self.is_starved() && turn.cx.contact.iter().all(is_starved);
+        // One that lacks folders can hold the checkpoint and still be of no help. It must not be the one to stand for it.
+        let is_partial = |peer| turn.ledger.roster().get(peer).is_some_and(|it| !it.holds_all());
+        let together =
+            self.is_starved() && turn.cx.holds_all && turn.cx.contact.iter().all(|it| is_starved(it) || is_partial(it));
         self.together_since = together.then(|| self.together_since.unwrap_or(turn.now));
     }
 

@@ -52,7 +52,8 @@ impl PendingMotion {
     /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
     fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Vec<PeerId> {
         let expelled = self.motion.expels();
-        let staying = ledger.roster().members().map(|member| member.id).filter(|peer| !expelled.contains(peer));
+        let able = ledger.roster().members().filter(|it| it.holds_all() || ledger.voters().contains(&it.id));
+        let staying = able.map(|member| member.id).filter(|peer| !expelled.contains(peer));
         let must_wait = expelled.contains(&me)
             && staying.clone().all(|peer| !contact.contains(peer))
             && ledger.check(me, self.on_behalf_of, &self.motion).is_ok();

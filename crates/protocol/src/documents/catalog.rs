@@ -249,6 +249,11 @@ impl Catalog {
         self.all.get(doc.0 as usize).is_some_and(Metadata::exists)
     }
 
+    /// Whether the number is in use, though its document may be absent, as after its folder was dropped.
+    pub fn has_number(&self, doc: DocId) -> bool {
+        self.all.get(doc.0 as usize).is_some_and(|meta| !meta.identity.is_empty())
+    }
+
     /// In order of their numbers, including the absent.
     pub fn iter(&self) -> impl Iterator<Item = (DocId, &Metadata)> {
         (0..).map(DocId).zip(&self.all)

@@ -104,6 +104,7 @@ impl Documents {
         if self.parts.progress.readers.contains(me) {
             return Err(Rejection::ReadOnly);
         }
+        self.is_selected(doc).then_some(()).ok_or(Rejection::NotHeld)?;
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
         let stranded = self.shown(doc).index < self.parts.stability.stable()

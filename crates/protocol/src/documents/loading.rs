@@ -2,6 +2,7 @@
 
 use super::catalog::{Catalog, StoredMetadata};
 use super::demand::Demand;
+use super::holding::Holding;
 use super::inventory::Inventory;
 use super::preview::Previews;
 use super::progress::Progress;
@@ -25,11 +26,17 @@ pub struct Loading(Documents);
 impl Loading {
     /// Knows its checkpoints, and no document yet.
     pub fn begin(store: &mut Store, me: Option<PeerId>, view_budget_bytes: usize) -> Loading {
+        let holding = Holding::load(store).unwrap_or_else(|| {
+            // Nothing says which documents the held checkpoint speaks for.
+            Progress::forget(store);
+            Holding::default()
+        });
         let (progress, mut inventory) = (Progress::load(store), Inventory::default());
         inventory.add_held(&progress.held().cut);
         let parts = Parts {
             me,
             catalog: Catalog::default(),
+            holding,
             inventory,
             progress,
             stability: Stability::load(store),

@@ -19,6 +19,7 @@
 //! | `preview`, `stranded` | What is shown in place of base and journal |
 //! | `streams`, `renumberings` | The ids of this peer's next changes, and those that a claim has changed |
 //! | `reorderings` | Notices that text which was shown has changed its order |
+//! | `holding` | Which folders are held |
 //! | `demand` | Which documents to fetch and send first |
 //!
 //! [`Documents`] owns them, and lends them to other modules for reading only. What needs several of them is in these files,
@@ -32,7 +33,7 @@
 //! | `chapters` | What a compaction or a new base does to the text, for its history |
 //! | `changes`, `base` | Journalling and compacting |
 //! | `transition`, `replace`, `replacements` | The ways in which one copy takes another's place, the one function that does it, and its uses |
-//! | `checkpoints`, `loading` | Following the ledger, and the steps of a start |
+//! | `checkpoints`, `folders`, `loading` | Following the ledger, joining and dropping folders, and the steps of a start |
 
 mod base;
 mod catalog;
@@ -45,7 +46,9 @@ mod demand;
 mod digest;
 mod display;
 mod eviction;
+pub mod folders;
 mod history;
+mod holding;
 mod invariants;
 mod inventory;
 pub mod journal;

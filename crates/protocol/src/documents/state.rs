@@ -2,6 +2,7 @@
 
 use super::catalog::Catalog;
 use super::demand::Demand;
+use super::holding::Holding;
 use super::inventory::Inventory;
 use super::preview::Previews;
 use super::progress::Progress;
@@ -52,6 +53,8 @@ pub struct Parts {
     pub(super) me: Option<PeerId>,
     /// Each document's name and condition.
     pub catalog: Catalog,
+    /// The folders that are held.
+    pub holding: Holding,
     /// The ids that are held.
     pub inventory: Inventory,
     /// The checkpoints that are read of, held and purged.

@@ -105,6 +105,7 @@ fn may_reorder(parts: &Parts, doc: DocId, at: Index) -> bool {
     let passes_a_write_off = |shown| !parts.progress.write_offs(shown, at).is_empty();
     match parts.visible(doc) {
         Visible::OldCopy(_) => false,
+        Visible::Damaged if parts.holding.arriving.contains(&doc) && !parts.stranded.contains(doc) => false,
         Visible::Base => passes_a_write_off(parts.level(doc).index),
         Visible::Preview(preview) if !meta.is_damaged() => passes_a_write_off(preview.at.index),
         Visible::Preview(_) | Visible::Damaged => {

@@ -174,6 +174,12 @@ pub enum Denial {
     /// It would give a reader a seat, or leave nobody else to have one.
     #[error("a member that can only read cannot vote, and the fleet needs one that can")]
     ReaderCannotVote,
+    /// Its sender holds only some folders.
+    #[error("this peer holds only some folders, so ask on one that holds them all")]
+    LacksFolders,
+    /// It would remove every member that holds all folders.
+    #[error("that would leave no member that holds every folder; first run `driftline folders add --all` on another")]
+    LastWithAllFolders,
 }
 
 /// The council's answer to one peer's last batch of motions.

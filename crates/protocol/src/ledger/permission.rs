@@ -37,9 +37,9 @@ impl Ledger {
             Motion::SetProfile(profile) | Motion::TakeOver(profile) => {
                 require(profile.key == sender.profile.key, Denial::Invalid).and(check_profile(&self.roster, profile))
             }
-            Motion::Remove { peers, reason } => operator.and(check_removal(&self.roster, peers, reason)),
+            Motion::Remove { peers, reason } => operator.and(check_removal(self, peers, reason)),
             Motion::Retire { peers, reason } | Motion::Revoke { peers, reason } => {
-                operator.and(check_removal(&self.roster, peers, reason))?;
+                operator.and(check_removal(self, peers, reason))?;
                 let stays = |peer: &Member| !peer.standing.is_final() && !peers.contains(&peer.id);
                 require(self.roster.iter().any(|peer| peer.is_operator() && stays(peer)), Denial::LastOperator)
             }
@@ -100,10 +100,13 @@ fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
     require(bearer.is_none_or(|bearer| bearer.profile.key == profile.key), Denial::NameTaken)
 }
 
-fn check_removal(roster: &Roster, peers: &[PeerId], reason: &str) -> Result<(), Denial> {
+fn check_removal(ledger: &Ledger, peers: &[PeerId], reason: &str) -> Result<(), Denial> {
+    let roster = &ledger.roster;
     require(reason.len() <= MAX_REASON_BYTES && peers.len() <= roster.len(), Denial::Invalid)?;
     require(peers.iter().all(|&peer| roster.get(peer).is_some()), Denial::NoSuchPeer)?;
-    require(roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)?;
+    let staying = || roster.members().filter(|member| !peers.contains(&member.id));
+    require(staying().next().is_some(), Denial::LastMember)?;
+    require(staying().any(|it| it.holds_all() || ledger.voters().contains(&it.id)), Denial::LastWithAllFolders)?;
     require(roster.iter().any(|member| member.may_sit() && !peers.contains(&member.id)), Denial::ReaderCannotVote)
 }
 

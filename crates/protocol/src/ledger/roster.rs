@@ -102,6 +102,11 @@ impl Aliases {
 }
 
 impl Member {
+    /// Whether it has every folder. Only then does its row show that a cut is on its disk.
+    pub fn holds_all(&self) -> bool {
+        !self.profile.partial
+    }
+
     /// Whether it has this name, or ever had.
     pub fn was_ever_called(&self, name: &str) -> bool {
         self.profile.name == name || self.former_names.has(name)
@@ -125,9 +130,20 @@ impl Member {
     pub(super) fn withhold(&mut self) {
         let (name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance) =
             Default::default();
-        let key = self.profile.key;
-        self.profile =
-            Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit, metered, instance };
+        let (key, partial) = (self.profile.key, self.profile.partial);
+        self.profile = Profile {
+            key,
+            name,
+            site,
+            address,
+            local_address,
+            up_kbit,
+            down_kbit,
+            found_kbit,
+            metered,
+            partial,
+            instance,
+        };
         (self.former_names, self.former_sites) = Default::default();
     }
 

@@ -240,7 +240,9 @@ impl Ledger {
 
     /// Whether some other member is known to hold all that a lone voter has ever put in a cut.
     pub(crate) fn can_spare(&self, voter: PeerId) -> bool {
-        self.roster.members().any(|member| member.id != voter && self.row(member.id) >= self.head.cut_alone)
+        self.roster
+            .members()
+            .any(|member| member.id != voter && member.holds_all() && self.row(member.id) >= self.head.cut_alone)
     }
 
     /// Whether no checkpoint has followed the newest epoch. A change of folders gives nobody anything to acknowledge.
@@ -253,7 +255,7 @@ impl Ledger {
     ///
     /// A majority of the voters held each edit when it was cut, but those need not be the present ones.
     pub(crate) fn is_cut_beyond(&self, site: &str) -> bool {
-        let elsewhere = self.roster.members().filter(|member| member.profile.site != site);
+        let elsewhere = self.roster.members().filter(|member| member.profile.site != site && member.holds_all());
         let doubtful = self.head.cut_at_one_site.min(self.voters_index());
         site_with_majority(self) != Some(site) && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
     }
@@ -384,7 +386,8 @@ pub(super) fn site_with_majority(ledger: &Ledger) -> Option<&str> {
 
 /// Whether all of the newest cut is known to be on some disk that is neither at `site` nor `holder`'s.
 pub(crate) fn is_cut_beyond_both(ledger: &Ledger, site: &str, holder: PeerId) -> bool {
-    let elsewhere = || ledger.roster.members().filter(|it| it.profile.site != site && it.id != holder);
+    let elsewhere =
+        || ledger.roster.members().filter(|it| it.profile.site != site && it.id != holder && it.holds_all());
     let seats = elsewhere().filter(|member| ledger.voters().contains(&member.id)).count();
     let doubtful = match 2 * seats < ledger.voters().len() {
         true => ledger.table.news,

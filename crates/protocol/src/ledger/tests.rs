@@ -39,6 +39,7 @@ pub(crate) fn profile(number: u16) -> Profile {
         down_kbit: kbit,
         found_kbit: None,
         metered: false,
+        partial: false,
         instance: Default::default(),
     }
 }

@@ -6,6 +6,7 @@
 use super::roster::Member;
 use super::state::Ledger;
 use crate::identity::PeerId;
+use driftline_rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -74,7 +75,8 @@ pub(crate) fn choose_voters(
 }
 
 fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
-    let mut members: Vec<&Member> = ledger.roster.members().filter(|member| member.may_sit()).collect();
+    let mut members: Vec<&Member> =
+        ledger.roster.members().filter(|it| it.may_sit() && (it.holds_all() || !Rule::VotersHoldAll.holds())).collect();
     members.sort_by_key(|member| Reverse(kbit(member)));
     let (usual_kbit, metered) = (median_kbit(ledger), ledger.roster.metered());
     let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
@@ -92,7 +94,7 @@ fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>
 
 /// Of the sites' links. Removed ships count, since they need the council most.
 fn median_kbit(ledger: &Ledger) -> u64 {
-    let peers = ledger.roster.iter().filter(|peer| !peer.standing.is_final());
+    let peers = ledger.roster.iter().filter(|peer| !peer.standing.is_final() && peer.holds_all());
     let links: BTreeSet<_> = peers.map(|peer| (Reverse(kbit(peer)), &peer.profile.site)).collect();
     links.iter().nth(links.len() / 2).map_or(0, |&(Reverse(kbit), _)| kbit)
 }

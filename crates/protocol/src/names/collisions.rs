@@ -23,7 +23,7 @@ pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<
         }
     }
     let collisions = all.into_iter().filter_map(|(identity, what)| {
-        let place = names.place(identity)?;
+        let place = names.place(identity).filter(|place| names.require_chosen(&place.name).is_ok())?;
         let deeds = place.entries.iter().map(|(_, entry)| Deed {
             by: entry.by,
             at: entry.at,

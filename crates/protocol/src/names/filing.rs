@@ -87,6 +87,7 @@ pub fn filed_by(names: &Names, ids: Span) -> impl Iterator<Item = &Identity> {
 
 fn existing(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, Arc<str>), Rejection> {
     let identity = names.resolve(&documents.catalog, doc)?;
+    names.require_chosen(names.name_of(&identity))?;
     let doc = documents.catalog.find(&identity).filter(|&doc| documents.catalog[doc].exists());
     Ok((doc.ok_or(Rejection::NoSuchDocument)?, names.name_of(&identity).into()))
 }
@@ -104,6 +105,7 @@ fn prefix_of(folder: &str) -> String {
 
 fn in_folder(documents: &Documents, names: &Names, folder: &str) -> Result<Moves, Rejection> {
     let prefix = prefix_of(folder);
+    names.require_chosen(&prefix)?;
     let all = names.listed(&documents.catalog).map(|doc| (doc, names.name_of(documents.identity(doc))));
     let inside = all.filter(|(_, name)| !prefix.is_empty() && composed(name).starts_with(&prefix));
     let moves = Moves::from_iter(inside.map(|(doc, name)| (doc, name.into())));

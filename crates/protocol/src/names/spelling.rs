@@ -2,14 +2,9 @@
 
 use crate::api::Rejection;
 use crate::change::{MAX_NAME_BYTES, is_valid_name};
-use std::borrow::Cow;
-use unicode_normalization::{UnicodeNormalization, is_nfc};
+pub use crate::naming::composed;
+use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
-
-/// The one spelling of a name whose accents may be composed or not.
-pub fn composed(name: &str) -> Cow<'_, str> {
-    if name.is_ascii() || is_nfc(name) { name.into() } else { String::from_iter(name.nfc()).into() }
-}
 
 /// Refuses a name that a browser, a file system or the eye would take for another. Older documents may have any.
 pub fn check_form(name: &str) -> Result<(), Rejection> {

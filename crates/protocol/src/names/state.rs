@@ -12,6 +12,7 @@ use crate::ledger::{Closings, Ledger};
 use crate::naming::{
     Identity, NAMES, NAMES_LABEL, has_the_names, identity_of, is_hidden, parts_of, pinned, sealed_by, unpinned,
 };
+use crate::selection::Selection;
 use driftline_text::Id;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::BTreeSet;
@@ -33,6 +34,10 @@ pub struct Names {
     entries: Vec<(Id, Entry)>,
     pub(super) table: Table,
     is_stale: bool,
+    /// How often the table has been made.
+    edition: u64,
+    /// The folders that lists show.
+    chosen: Selection,
     /// The live documents, by the hashes of how their names look. It is made when a new name is first checked.
     by_look: Option<BTreeSet<(u32, DocId)>>,
     /// See [`Names::not_live`]. It is made when that is first asked.
@@ -89,7 +94,28 @@ impl Names {
             }
         }
         self.table = Table::of(&self.entries, &documents.catalog, &self.closings);
-        (self.by_look, self.not_live) = (None, None);
+        (self.by_look, self.not_live, self.edition) = (None, None, self.edition + 1);
+    }
+
+    /// From now on lists show only these folders, and no name can be given outside them.
+    pub fn choose(&mut self, folders: &Selection) {
+        (self.chosen, self.by_look, self.edition) = (folders.clone(), None, self.edition + 1);
+    }
+
+    /// Fails unless this name lies in a chosen folder.
+    pub fn require_chosen(&self, name: &str) -> Result<(), Rejection> {
+        self.chosen.has_name(name).then_some(()).ok_or(Rejection::NotHeld)
+    }
+
+    /// It changes whenever [`Names::chosen_with_moved`] may have.
+    pub fn edition(&self) -> u64 {
+        self.edition
+    }
+
+    /// The chosen folders, and the documents that were created elsewhere and lie in them now, or did when they were trashed.
+    pub fn chosen_with_moved(&self) -> Selection {
+        let moved = self.table.places.iter().filter(|(_, place)| self.chosen.has_name(&place.name));
+        self.chosen.union(&Selection::of_documents(moved.map(|(identity, _)| &**identity)))
     }
 
     /// That of the hidden document which has the lines.
@@ -135,7 +161,7 @@ impl Names {
         identities.extend(now.iter().flat_map(|now| self.closings.forebears(now)).map(|(closed, _)| closed));
         noted.extend(identities.into_iter().filter_map(|it| catalog.find(it)));
         noted.extend(catalog.find(doc).filter(|_| is_valid_name(doc)));
-        noted.retain(|&it| catalog.is_listed(it) && Some(&catalog[it].identity) != now.as_ref());
+        noted.retain(|&it| catalog.has_number(it) && Some(&catalog[it].identity) != now.as_ref());
         noted
     }
 
@@ -175,6 +201,12 @@ impl Names {
 
     /// The documents that lists show, in order of their numbers.
     pub fn listed<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DocId> + 'a {
+        let is_chosen = |doc: DocId| self.chosen.is_all() || self.chosen.has_name(self.name_of(&catalog[doc].identity));
+        self.live(catalog).filter(move |&doc| is_chosen(doc))
+    }
+
+    /// The same in every folder that is on this disk, chosen or not.
+    pub fn live<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DocId> + 'a {
         catalog.ordinary_docs().filter(|&doc| self.is_live(&catalog[doc].identity))
     }
 
@@ -191,6 +223,7 @@ impl Names {
     /// Refuses a new name that is odd, or that is or looks like that of a document which `stays`.
     pub fn check_new(&mut self, catalog: &Catalog, name: &str, stays: impl Fn(DocId) -> bool) -> Result<(), Rejection> {
         check_form(name)?;
+        self.require_chosen(name)?;
         let by_look = self.by_look.take().unwrap_or_else(|| {
             let both = |doc: DocId| hashes_of(&looks(self.name_of(&catalog[doc].identity))).map(|hash| (hash, doc));
             self.listed(catalog).flat_map(both).collect()

@@ -35,8 +35,9 @@ pub fn list(
     let mut all = Vec::new();
     for (doc, entry) in names.not_live(&documents.catalog).iter() {
         let known = names.known(documents.identity(*doc));
-        let is_edited = wanted(&known) && is_edited(env, documents, names, *doc, entry);
-        if is_edited || wanted(&known) && entry.state == State::Trashed {
+        let is_wanted = wanted(&known) && names.require_chosen(&known.name).is_ok();
+        let is_edited = is_wanted && is_edited(env, documents, names, *doc, entry);
+        if is_edited || is_wanted && entry.state == State::Trashed {
             all.push((*doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
         }
     }

@@ -142,6 +142,12 @@ impl Network {
         self.neighbours.is_behind = catch_up != CatchUp::Done;
     }
 
+    /// Whether this peer lacks some folders. It then relays only for its own site.
+    pub fn set_partial(&mut self, is_partial: bool) {
+        self.neighbours.topology.is_partial = is_partial;
+        self.neighbours.note_reshaped();
+    }
+
     /// Takes a packet that the transport has proved to be from that key.
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         self.lag.note_due(now);
@@ -244,6 +250,15 @@ impl Network {
             self.neighbours.counts.bump("link dropped for garbage");
             self.neighbours.end_link(link);
             self.upkeep.ignore(now, &mut self.neighbours, key);
+        }
+    }
+
+    /// Ends a link that does not suit the folders at its ends. No offer of the other end is taken for a `pause`.
+    pub fn leave_link(&mut self, now: Time, link: LinkId, pause: Duration) {
+        if let Some(key) = self.neighbours.links.get(link).map(|link| link.key) {
+            self.neighbours.end_link(link);
+            self.upkeep.ignore(now + pause, &mut self.neighbours, key);
+            self.neighbours.upkeep_at = now;
         }
     }
 

@@ -124,7 +124,10 @@ impl Neighbours {
     /// should, since none knows how many the others have.
     fn relaying_mate(&self) -> Option<PeerId> {
         let parent = self.place().parent.filter(|parent| parent.session.is_local() && !parent.session.is_suspect())?;
-        self.topology.member(&parent.key).filter(|it| it.has_address && !self.topology.is_hub(it)).map(|it| it.id)
+        self.topology
+            .member(&parent.key)
+            .filter(|it| it.has_address && !it.is_partial && !self.topology.is_hub(it))
+            .map(|it| it.id)
     }
 
     /// Whom a caller that finds this peer full should try. Callers are spread over the children that could feed one.

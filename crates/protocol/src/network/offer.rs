@@ -56,6 +56,8 @@ pub struct Offer {
     pub is_behind: bool,
     /// Its disk is full, so edits would wait at it for a checkpoint.
     pub stands_aside: bool,
+    /// It lacks some folders, so it is no parent for a member at another site.
+    pub is_partial: bool,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.
@@ -71,6 +73,6 @@ pub struct Offer {
 impl Offer {
     /// Whether edits would pass its maker without waiting.
     pub fn keeps_up(&self) -> bool {
-        self.is_settled && !self.is_behind && self.lag <= ON_TIME
+        self.is_settled && !self.is_behind && !self.is_partial && self.lag <= ON_TIME
     }
 }

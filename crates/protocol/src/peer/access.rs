@@ -1,10 +1,12 @@
 //! Which document a client means, and whether it may be used yet.
 
 use super::Peer;
+use super::replica::Replica;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::clients::read;
 use crate::naming::{Identity, unpinned};
+use driftline_rules::Rule;
 
 const MAX_AWAITED: usize = 32;
 
@@ -19,6 +21,11 @@ pub(super) enum Use {
 /// their way. It then has them sent first, with the document that the name seems to mean.
 pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Identity, Rejection> {
     let identity = peer.replica.names.resolve(&peer.replica.documents.catalog, doc)?;
+    match require_held(peer, doc, &identity) {
+        // It is sent ahead of the rest of its folder.
+        Err(Rejection::Joining) => return await_fresh(peer, &identity).and(Err(Rejection::Joining)),
+        held => held?,
+    }
     if !peer.readiness.is_settled(&peer.situation()) && unpinned(doc).is_none() {
         await_names(peer, purpose).inspect_err(|_| _ = await_fresh(peer, &identity))?;
     }
@@ -86,4 +93,16 @@ pub(super) fn put_off_if_on_its_way(peer: &Peer, doc: DocId, rejection: Rejectio
         Rejection::EditLost if !peer.is_fresh(doc) && is_catching_up() => Rejection::Damaged,
         rejection => rejection,
     }
+}
+
+/// Fails unless a client that said `doc` may use the document with this identity.
+pub(super) fn require_held(peer: &Peer, doc: &str, identity: &Identity) -> Result<(), Rejection> {
+    let Replica { documents, names, .. } = &peer.replica;
+    // One that is moved out stays open for those who have it open.
+    if unpinned(doc).is_none() || !peer.config.folders.covers(identity) {
+        names.require_chosen(names.name_of(identity))?;
+    }
+    let is_arriving = documents.catalog.find(identity).is_some_and(|doc| documents.is_arriving(doc));
+    let has_come = documents.holding.selection().covers(identity) && !is_arriving;
+    (has_come || !Rule::EditNeedsBase.holds()).then_some(()).ok_or(Rejection::Joining)
 }

@@ -107,7 +107,10 @@ impl Comparison {
             let ours = checkpoints_at_rest(documents, doc);
             ours.is_some_and(|it| it.start().max(theirs.checkpoints.start()) <= it.end().min(theirs.checkpoints.end()))
         };
-        let Some(doc) = documents.catalog.find(&theirs.doc).filter(overlaps) else { return };
+        let Some(doc) = documents.catalog.find(&theirs.doc).filter(|doc| documents.is_selected(*doc) && overlaps(doc))
+        else {
+            return;
+        };
         let Some(ours) = self.digest(env, documents, doc) else { return };
         self.disputes.retain(|&other, dispute| other != doc || dispute.ours.hash == ours.hash);
         env.counts.bump(if ours.hash == theirs.hash { "digests agree" } else { "digests differ" });

@@ -77,6 +77,7 @@ impl Examination {
             down_kbit: 1,
             found_kbit: None,
             metered: false,
+            partial: false,
             instance: Default::default(),
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());

@@ -77,7 +77,10 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     }
     require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
     // Until it has every document it cannot know which names are free, or what a folder holds.
-    if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
+    let documents = &peer.replica.documents;
+    if peer.is_joining() && !documents.progress.has_caught_up()
+        || !documents.holding.selection().includes(&peer.config.folders)
+    {
         return Err(Rejection::Joining);
     }
     if !peer.readiness.is_settled(&peer.situation()) {
@@ -96,6 +99,11 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
 /// The first half of giving a document up. The reply has the motion for the second.
 pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Reply, Rejection> {
     require_standing(peer, true)?;
+    if let Ok(identity) = peer.replica.names.resolve(&peer.replica.documents.catalog, name)
+        && name != NAMES_LABEL
+    {
+        access::require_held(peer, name, &identity)?;
+    }
     let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
     let identity = match names.resolve(&documents.catalog, name) {
         Ok(identity) if documents.catalog.has(&identity) => identity,

@@ -10,7 +10,7 @@ use crate::api::{
 use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
-use crate::documents::{Documents, Metadata};
+use crate::documents::Documents;
 use crate::first::First;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
@@ -130,13 +130,13 @@ impl Inspector<'_> {
         let freshness = peer.links.freshness(&peer.network);
         let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let everywhere = self.ledger().filter(|it| it.all_acknowledged_stable()).map(|it| it.stable().cut.clone());
-        let everywhere = everywhere.unwrap_or_default();
+        let everywhere = self
+            .ledger()
+            .filter(|it| it.all_acknowledged_stable() && has_copies(it, self.me(), &peer.config.profile.site));
+        let everywhere = everywhere.map(|it| it.stable().cut.clone()).unwrap_or_default();
         let ours = documents.have().spans_not_in(&everywhere).filter(|&span| documents.is_ours(span));
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
-        let damaged = BTreeSet::from_iter(
-            documents.catalog.docs_where(Metadata::is_damaged).map(|doc| self.1.label(self.0, doc)),
-        );
+        let damaged = BTreeSet::from_iter(documents.damaged().map(|doc| self.1.label(self.0, doc)));
         let told = documents.stranded.docs().filter(|&doc| !is_hidden(documents.identity(doc)));
         Health {
             state: self.state(),
@@ -271,7 +271,11 @@ impl Inspector<'_> {
         // Until a move is agreed, this peer's own row and seat count for the site that it has left. And one that is
         // retired or revoked is not told where the others are.
         let knows_sites = || peer.me().is_none_or(|me| me.profile.site == *site && !me.standing.is_final());
-        if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
+        if peer.is_alone()
+            || (ledger.all_acknowledged_stable()
+                && ledger.stable().cut.covers(ids)
+                && has_copies(ledger, self.me(), site))
+        {
             Reach::Everyone
         } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && knows_sites())
             || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
@@ -395,4 +399,11 @@ impl Inspector<'_> {
 
 fn has_stranded_own(documents: &Documents) -> bool {
     documents.stranded.docs().any(|doc| documents.has_stranded_own(doc))
+}
+
+/// Whether "every member that holds its folder" is sure to be more than this peer, and more than its site if there are others.
+fn has_copies(ledger: &Ledger, me: Option<PeerId>, site: &str) -> bool {
+    let others = || ledger.roster().members().filter(|it| Some(it.id) != me);
+    let is_one_site = others().all(|it| it.profile.site == site);
+    others().next().is_none() || others().any(|it| it.holds_all() && (is_one_site || it.profile.site != site))
 }

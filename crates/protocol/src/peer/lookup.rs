@@ -37,9 +37,10 @@ impl Lookup {
 
     pub(super) fn listed(self, peer: &Peer) -> Vec<DocId> {
         let catalog = &peer.replica.documents.catalog;
+        let has_come = |doc: &DocId| !peer.replica.documents.is_arriving(*doc);
         match self {
-            Lookup::ByName => peer.replica.names.listed(catalog).collect(),
-            Lookup::ByIdentity => catalog.docs().collect(),
+            Lookup::ByName => peer.replica.names.listed(catalog).filter(has_come).collect(),
+            Lookup::ByIdentity => catalog.docs().filter(has_come).collect(),
         }
     }
 }

@@ -9,6 +9,8 @@ mod conflicts;
 mod events;
 mod examination;
 mod filing;
+mod folder_state;
+mod folders;
 mod forks;
 mod founding;
 pub(crate) mod fuzzing;
@@ -37,6 +39,7 @@ mod waits;
 
 pub use conflicts::Conflicts;
 pub use examination::{Examination, Salvaged};
+pub use folders::Folders;
 pub use founding::{Founding, found};
 pub use gate::Gate;
 pub use history::{Recent, keep_history};
@@ -87,6 +90,7 @@ pub struct Peer {
     readiness: Readiness,
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
+    folders: folder_state::FolderState,
     forks: Forks,
     comparison: Comparison,
     /// The peers of the roster that have sent a forged ledger since this one started.
@@ -147,7 +151,7 @@ impl Peer {
         let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), seals];
         let store = [self.env.store.scrub_deadline(), self.env.store.syncs.deadline()];
         let tickets = self.submissions.asking.deadline.into_iter().chain([self.own_tickets.deadline()]);
-        others.into_iter().chain(store).chain(tickets).fold(self.links_deadline, Time::min)
+        others.into_iter().chain(store).chain(tickets).chain(self.folders.ask_at).fold(self.links_deadline, Time::min)
     }
 
     /// For a driver that watches how full the volume is, or how far the syncs have got.

@@ -8,7 +8,7 @@ use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
-use crate::documents::{Documents, Fetch, Loading};
+use crate::documents::{Documents, Fetch, Loading, folders};
 use crate::env::Env;
 use crate::erasures::Eraser;
 use crate::identity::PeerId;
@@ -47,6 +47,7 @@ impl Replica {
         let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
         let mut documents = repair::load(env, loading, &mut reports);
+        folders::settle(env, &mut documents, &config.folders);
         // A damaged base is noticed only when it is read, and its repair should go on at once.
         for doc in Vec::from_iter(net_changes.parts.mending().filter_map(|name| documents.catalog.find(name))) {
             if documents.catalog[doc].base.at > Index(0) {

@@ -5,7 +5,6 @@ use super::replica::Replica;
 use crate::api::State;
 use crate::change::Index;
 use crate::clients::read;
-use crate::documents::Metadata;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
 use crate::replication::{Freshness, Link};
@@ -146,9 +145,7 @@ impl Inspector<'_> {
         absent.whom.retain(|key| peer.forks.keys().all(|forked| forked != *key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
-        reasons.extend(
-            peer.replica.documents.catalog.docs_where(Metadata::is_damaged).next().map(|_| Cause::Damaged.into()),
-        );
+        reasons.extend(peer.replica.documents.damaged().next().map(|_| Cause::Damaged.into()));
         reasons
     }
 
@@ -158,7 +155,7 @@ impl Inspector<'_> {
         let purged = documents.progress.purged();
         if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
             // An old copy keeps its markers, and so does a damaged base.
-            let is_damaged = documents.catalog.docs_where(Metadata::is_damaged).next().is_some();
+            let is_damaged = documents.damaged().next().is_some();
             return match documents.stranded.count() {
                 0 => Vec::from_iter((is_damaged && read::markers(documents) > 0).then(|| Cause::Damaged.into())),
                 _ => vec![self.why_stranded(ledger)],

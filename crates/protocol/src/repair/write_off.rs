@@ -5,7 +5,7 @@
 //! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
 
 use super::piece_together;
-use crate::api::Retained;
+use crate::api::{Lost, Retained};
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, Documents, Metadata, drop_written_off, erase_if_unwritten, journal};
@@ -61,6 +61,11 @@ fn make_preview_the_base(
 pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Reports, checkpoint: Index) {
     let passed = documents.progress.write_offs(documents.progress.held().index, checkpoint);
     let Some(index) = passed.last().map(|write_off| write_off.index) else { return };
+    let has_own = passed.iter().any(|it| it.ids.spans().any(|ids| documents.is_ours(ids)));
+    if has_own && !documents.holding.selection().is_all() {
+        // They may have been in a folder that it has dropped since, and so cannot compare.
+        reports.losses.report(env, None, Lost::Unknown);
+    }
     let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
     for doc in Vec::from_iter(documents.catalog.docs_where(got_no_base)) {
         reports.losses.compare_across_write_offs(env, documents, doc, &Document::new(), checkpoint);

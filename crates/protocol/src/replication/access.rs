@@ -13,12 +13,13 @@ use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
-use crate::documents::{Arrival, Documents};
+use crate::documents::{Arrival, Documents, folders};
 use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
 use crate::naming::{Identity, is_valid_identity};
 use crate::reports::Reports;
+use crate::selection::Selection;
 use crate::store::{Kind, Mark};
 use crate::stub::Stub;
 use crate::time::{Time, Wall};
@@ -167,6 +168,10 @@ impl DocAccess<'_> {
     pub(super) fn stubs_of(&mut self, doc: DocId, new: impl Fn(Span) -> bool) -> Vec<Stub> {
         let is_new = |ids| new(self.documents.renumberings.current(ids));
         self.reports.stubs.of_base(&mut self.env.store, self.documents.identity(doc), is_new)
+    }
+
+    pub(super) fn list_folders(&mut self, part: &Selection, theirs: &Selection) -> Vec<String> {
+        folders::list(&mut self.env.store, self.documents, part, theirs)
     }
 
     pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {

@@ -14,6 +14,9 @@ pub fn fellow_member(link: &Link, network: &Network) -> Option<PeerId> {
 }
 
 /// They go live, whatever the feed is doing.
-pub fn tell_digests(link: &mut Link, digests: Vec<Digest>, cx: &mut LinkContext) {
-    link.batcher.send_unhurried(cx.now, cx.network, &Message::Digests(digests));
+pub fn tell_digests(link: &mut Link, mut digests: Vec<Digest>, cx: &mut LinkContext) {
+    digests.retain(|digest| link.overlap().is_none_or(|it| it.served.covers(&digest.doc)));
+    if !digests.is_empty() {
+        link.batcher.send_unhurried(cx.now, cx.network, &Message::Digests(digests));
+    }
 }

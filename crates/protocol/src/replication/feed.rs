@@ -10,6 +10,7 @@ use super::freshness::{Flow, Freshness};
 use super::low_priority::Place;
 use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
+use super::overlap::Overlap;
 use super::their_parts::BasesInFlight;
 use super::withheld::Withheld;
 use super::witness::Witness;
@@ -20,6 +21,7 @@ use crate::documents::journal::Replay;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
 use crate::naming::is_hidden;
+use crate::selection::Selection;
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
@@ -29,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// What a neighbour holds, or will once all that was sent has arrived.
 #[derive(Default)]
 pub struct Holdings {
+    pub folders: Selection,
     pub held: Checkpoint,
     pub have: Version,
     /// Documents whose bases, or previews, are ahead of `held`.
@@ -96,6 +99,7 @@ pub struct Feed {
     pub read: Index,
     pub announced: bool,
     pub(super) theirs: Holdings,
+    pub(super) overlap: Overlap,
     /// Each owed document, with the checkpoint that the neighbour's copy is sure to show.
     pub(super) owed: FxHashMap<DocId, Checkpoint>,
     pub(super) wanted_queue: Vec<DocId>,
@@ -147,12 +151,22 @@ impl FeedContext<'_, '_> {
 }
 
 impl Feed {
-    pub fn new(serial: u32, read: Index, theirs: Holdings, documents: &Documents, wanted: &BTreeSet<DocId>) -> Feed {
-        let marker_queue = theirs.previews.keys().copied().collect();
-        let mut feed = Feed { serial, read, theirs, marker_queue, ..Feed::default() };
-        let nothing = Checkpoint::default();
+    pub fn new(
+        serial: u32,
+        read: Index,
+        mut theirs: Holdings,
+        documents: &Documents,
+        wanted: &BTreeSet<DocId>,
+    ) -> Feed {
+        let overlap = Overlap::new(documents.holding.selection(), std::mem::take(&mut theirs.folders));
+        let is_served = |doc: &DocId| overlap.served.covers(documents.identity(*doc));
+        theirs.lost.retain(|doc, _| is_served(doc));
+        theirs.previews.retain(|doc, _| is_served(doc));
         // A document that this peer has never heard of is empty at every checkpoint that it holds.
-        let mut docs = Vec::from_iter(documents.catalog.docs().chain(feed.theirs.lost.keys().copied()));
+        let mut docs = Vec::from_iter(documents.catalog.docs().filter(is_served).chain(theirs.lost.keys().copied()));
+        let marker_queue = theirs.previews.keys().copied().collect();
+        let mut feed = Feed { serial, read, theirs, overlap, marker_queue, ..Feed::default() };
+        let nothing = Checkpoint::default();
         // Those that need a second base go last, the stalest first. Otherwise the same few could fill every contact.
         docs.sort_by_cached_key(|doc| {
             let ahead = feed.theirs.ahead.get(doc).map(|at| at.index);

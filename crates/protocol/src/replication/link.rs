@@ -12,6 +12,7 @@ use super::held_back::HeldBack;
 use super::intake::Intake;
 use super::long_messages::LongMessages;
 use super::message::{Message, Wish};
+use super::overlap::{FolderRequests, Overlap};
 use super::presumption::Presumption;
 use super::suspects::LinkClaims;
 use super::trust::Trust;
@@ -58,7 +59,7 @@ pub(super) enum CommonCuts {
 pub struct Link {
     pub key: Key,
     /// None until the roster has the neighbour.
-    pub(super) neighbour: Option<PeerId>,
+    pub neighbour: Option<PeerId>,
     /// Whether it leads to this peer's parent, and whether it stays within the site.
     pub upward: bool,
     pub local: bool,
@@ -96,6 +97,7 @@ pub struct Link {
     pub intake: Intake,
     pub(super) custody: Custody,
     pub(super) claims: LinkClaims,
+    pub(super) folders: FolderRequests,
     pub(super) live: ChannelReader,
     /// None while no bulk is on its way here.
     pub(super) bulk: Option<Box<ChannelReader>>,
@@ -143,6 +145,7 @@ impl Link {
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
             claims: LinkClaims::default(),
+            folders: FolderRequests::default(),
             live: ChannelReader::new(&cx.docs),
             bulk: None,
             presumption: Presumption::default(),
@@ -226,9 +229,15 @@ impl Link {
         self.has_not_read_of_us().then_some(Cause::UnknownToNeighbour)
     }
 
-    /// Whether the neighbour has said that it holds this change, which was made here.
+    /// None before the neighbour has subscribed.
+    pub fn overlap(&self) -> Option<&Overlap> {
+        self.feed.as_ref().map(|feed| &feed.overlap)
+    }
+
+    /// Whether the neighbour has said that it holds this change, which was made here. One that lacks a folder says that of
+    /// changes which it never saw.
     pub fn has_delivered(&self, ids: Span) -> bool {
-        self.trust == Trust::Member && self.custody.is_taken(ids)
+        self.trust == Trust::Member && self.overlap().is_some_and(|it| it.theirs.is_all()) && self.custody.is_taken(ids)
     }
 
     /// Subscribes again, and has the outgoing feed read again what it had taken from the journals.

@@ -13,6 +13,7 @@ use crate::codec::{read_change, write_change};
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
 use crate::naming::sealed_by;
+use crate::selection::Selection;
 use crate::store::encode;
 use crate::time::Time;
 use driftline_text::{Document, Version, stretches_around};
@@ -107,6 +108,7 @@ impl OldCopiesSent {
     pub(super) fn send(
         &mut self,
         before: Time,
+        served: &Selection,
         is_owed: impl Fn(DocId) -> bool,
         batcher: &mut Batcher,
         cx: &mut LinkContext,
@@ -124,7 +126,10 @@ impl OldCopiesSent {
             };
             let is_known =
                 self.sketches.get(&doc).is_some_and(|sketch| sketch.still_holds(&cx.docs, doc) || must_wait(sketch));
-            cx.docs.shows_old_copy(doc) && cx.docs.can_merge_old_copy(doc) && !is_known
+            served.covers(cx.docs.identity(doc))
+                && cx.docs.shows_old_copy(doc)
+                && cx.docs.can_merge_old_copy(doc)
+                && !is_known
         };
         let mut docs = Vec::from_iter(cx.docs.stranded.docs().filter(may_be_news));
         if docs.is_empty() {

@@ -3,9 +3,10 @@
 use super::feed::{Feed, FeedContext};
 use super::freshness::{Flow, Freshness};
 use super::message::Message;
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::time::Time;
+use driftline_rules::Rule;
 use std::time::Duration;
 
 const PROGRESS_PACE: Duration = Duration::from_secs(1);
@@ -33,7 +34,8 @@ impl Feed {
         let held = turn.cx.docs.progress.held();
         let newer = std::mem::replace(&mut self.told.looked, held.index) < held.index;
         let indebted = !self.owed.is_empty() || !self.theirs.previews.is_empty();
-        if held.index <= self.theirs.held.index || (indebted && !newer) {
+        let cannot_say = self.overlap.lacks_theirs && Rule::HoldsWithinFolders.holds();
+        if held.index <= self.theirs.held.index || (indebted && !newer) || cannot_say {
             return;
         }
         let levels = self.owed.keys().chain(self.theirs.previews.keys()).map(|&doc| self.whole_level(doc));
@@ -56,7 +58,7 @@ impl Feed {
         }
         for &doc in turn.wanted {
             let (docs, known) = (&turn.cx.docs, self.level(doc).index);
-            if known >= stable || !docs.is_current(doc) {
+            if known >= stable || !docs.is_current(doc) || !self.overlap.served.covers(docs.identity(doc)) {
                 continue;
             }
             let has_all = !self.owed.contains_key(&doc)
@@ -75,7 +77,10 @@ impl Feed {
     pub(super) fn tell_progress(&mut self, turn: &mut FeedContext) {
         // A peer that has not joined yet is nobody to be caught up with.
         let joining = !turn.cx.docs.progress.has_caught_up();
-        let debt = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
+        // Nor is one that lacks some of its child's folders, or of those that a disk with no checkpoint needs.
+        let falls_short = self.overlap.lacks_theirs && (!turn.upward || self.theirs.held.index == Index(0));
+        let debt =
+            turn.upstream.map_or(0, Freshness::behind).max((joining || falls_short).into()) + self.owed.len() as u32;
         // This word overtakes bulk, so a debt counts until what paid it has arrived.
         let queue = &turn.batcher.low_priority;
         let vouches_anew = self.told.witness.as_ref() != Some(turn.witness) || self.told.withheld != *turn.withheld;
@@ -98,6 +103,7 @@ impl Feed {
         let is_fresh = |doc: &DocId| {
             !self.owed.contains_key(doc)
                 && !queue.is_in_transit(*doc)
+                && self.overlap.served.covers(turn.cx.docs.identity(*doc))
                 && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))
         };
         let fresh =
@@ -106,7 +112,7 @@ impl Feed {
             count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
         let flow = match turn.upstream.map_or(Some(&[][..]), Freshness::stuck_on) {
             _ if !is_stuck => Flow::Moving,
-            Some(above) if count <= MOST_NAMED && !joining && !turn.upward => {
+            Some(above) if count <= MOST_NAMED && !joining && !falls_short && !turn.upward => {
                 let here = self.owed.keys().map(|&doc| turn.cx.docs.identity(doc).to_string());
                 Flow::StuckOn(here.chain(above.iter().cloned()).collect())
             }

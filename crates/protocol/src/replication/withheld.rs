@@ -30,7 +30,10 @@ impl Withheld {
     }
 
     pub(super) fn from_names(names: Option<Vec<String>>, documents: &Documents) -> Withheld {
-        let docs = names.and_then(|names| names.iter().map(|name| documents.catalog.find(name)).collect());
+        let docs = names.and_then(|names| {
+            let held = names.iter().filter(|name| documents.holding.selection().covers(name));
+            held.map(|name| documents.catalog.find(name)).collect()
+        });
         docs.map_or(Withheld::Any, Withheld::Named)
     }
 

@@ -27,6 +27,12 @@ impl Gathered {
         Gathered { all: me.into_iter().collect(), sound: me.into_iter().filter(|_| !may_be_old).collect() }
     }
 
+    /// The same peers and some `more`, as told by one that lacks folders: none of them stands for a cut.
+    pub(super) fn unsound_with(mut self, more: impl Iterator<Item = PeerId>) -> Gathered {
+        more.for_each(|peer| self.all.insert(peer));
+        Gathered { sound: PeerSet::default(), ..self }
+    }
+
     pub(super) fn merge(&mut self, other: &Gathered) {
         self.all.merge(&other.all);
         self.sound.merge(&other.sound);

@@ -83,6 +83,9 @@ impl Reports {
                 documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, First(report.ids)));
             if self.losses.is_void(First(report.ids)) {
                 (report.outcome, report.moved_by) = (Outcome::Absent, None);
+            } else if doc.is_some_and(|doc| !documents.is_selected(doc) || documents.is_arriving(doc)) {
+                // Its folder has been dropped, so nothing here shows whether it was kept.
+                (report.outcome, report.moved_by) = (Outcome::Unchecked, None);
             } else if let Some(doc) = doc {
                 in_doubt.entry(doc).or_default().push(report);
             }
@@ -120,6 +123,11 @@ impl Reports {
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
         self.cases.await_a_first_look()
+    }
+
+    /// Whether an edit to this document is yet to have its last look.
+    pub fn has_cases(&self, doc: DocId) -> bool {
+        self.cases.docs().any(|it| it == doc)
     }
 
     /// After new damage, reports each saved edit that is gone.

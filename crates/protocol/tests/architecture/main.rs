@@ -22,7 +22,9 @@ const LAYERS: &[&[&str]] = &[
     &["api", "chronicle", "wait"],
     &["ledger", "disk_age"],
     &["store", "codec"],
-    &["config", "lulls", "naming"],
+    &["config", "lulls"],
+    &["selection"],
+    &["naming"],
     &["change", "counts", "first", "identity", "job", "time"],
 ];
 

@@ -127,6 +127,7 @@ impl Fleet {
                     down_kbit: site.configured_kbit,
                     found_kbit: None,
                     metered: false,
+                    partial: false,
                     instance: Default::default(),
                 }));
             }

@@ -74,6 +74,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
                 Lost::Text(_) | Lost::Undeleted(_) => !has_written_off,
                 Lost::GivenUp(_) => !is_given_up,
                 Lost::MaybeDoubled(_) => !evidence.records[peer].lost_a_disk,
+                Lost::Unknown if has_written_off && evidence.records[peer].has_lacked_folders => false,
                 Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) | Lost::Differed(_) => true,
             }
         };

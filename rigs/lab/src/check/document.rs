@@ -60,11 +60,16 @@ impl Case<'_> {
         }
         seen.sort_by_key(|&(at, ..)| at);
         let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
-        for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look) && look.can_see(doc)) {
+        for (peer, look) in
+            evidence.looks().filter(|(_, look)| is_settled(look) && look.can_see(doc) && look.folders.covers(doc))
+        {
             let shown = look.documents.get(doc);
             let previewed = shown.and_then(|shown| shown.previewed.as_ref());
             seen.push((evidence.ends, peer, previewed.unwrap_or(&look.have), look.read, shown, previewed.is_some()));
         }
+
+        let strays = evidence.looks().filter(|(_, look)| !look.folders.covers(doc) && look.documents.contains_key(doc));
+        failures.extend(strays.map(|(peer, _)| format!("{} has {doc}, outside its folders", evidence.name(peer))));
 
         // A peer that has lost a delete's target finishes the delete once that has come back, if it is there to do so.
         let postponed = |at| {

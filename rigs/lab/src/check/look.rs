@@ -3,6 +3,7 @@
 use driftline_protocol::api::{Loss, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::naming::is_hidden;
+use driftline_protocol::selection::Selection;
 use driftline_protocol::time::Time;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,8 @@ pub struct LastLook {
     pub reports: Vec<Report>,
     /// Those of them that clients are told of.
     pub told: Version,
+    /// What it says that its disk holds. The driver checks that this is all that it should.
+    pub folders: Selection,
     /// False if this is a client's look.
     pub sees_hidden: bool,
     pub losses: Vec<Loss>,

@@ -90,6 +90,8 @@ pub struct Record {
     pub(super) removals_agreed: Vec<String>,
     pub(super) removals_asked: Vec<String>,
     pub was_asked_to_restore: bool,
+    /// At some time it has lacked a document's folder, and so cannot tell what a write-off has taken there.
+    pub has_lacked_folders: bool,
     /// Or to give a document up, and keep its text.
     pub was_asked_to_begin_anew: bool,
     /// It has stood for the checkpoint of a write-off.
@@ -149,6 +151,7 @@ impl Record {
             removals_agreed: Vec::new(),
             removals_asked: Vec::new(),
             was_asked_to_restore: false,
+            has_lacked_folders: false,
             was_asked_to_begin_anew: false,
             has_written_off: false,
             acknowledged: Vec::new(),
@@ -319,6 +322,13 @@ impl Record {
             self.entrusted.merge(&ids);
             self.arrivals.look_again();
         }
+    }
+
+    /// It has dropped their folder. It still answers for its own among them.
+    pub fn let_go(&mut self, ids: &Version) {
+        let others = ids.without(&self.saved).intersection(&self.entrusted);
+        self.on_lost_disks.merge(&others);
+        self.entrusted = self.entrusted.without(&others);
     }
 
     /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone,

@@ -227,6 +227,7 @@ impl Case<'_> {
         let unseen = if is_member || is_out { self.deleted_before(original, peer, deleted) } else { Vec::new() };
         let is_gone = self.fates.destroyed.covers(original.ids) || !self.fates.held.covers(original.ids);
         let is_written_off = self.fates.void.covers(original.ids) && !self.fates.given_up.covers(original.ids);
+        let lacks_its_folder = self.evidence.looks[peer].as_ref().is_some_and(|it| !it.folders.covers(&report.doc));
         match report.outcome {
             _ if report.ids != original.ids || !is_named => Some("under the wrong id"),
             Outcome::Refused => None,
@@ -239,6 +240,9 @@ impl Case<'_> {
                 Some("though no write-off covers it")
             }
             Outcome::Absent => None,
+            Outcome::Unchecked if lacks_its_folder && self.evidence.fleet_record.is_in_a_write_off(original.ids) => {
+                None
+            }
             _ if is_member && is_written_off && !report.text.is_empty() => Some("though it is written off"),
             Outcome::Moved if !has_a_reason => Some("though that has not happened"),
             Outcome::AlreadyGone if !has_rivals => Some("though nobody else deleted all that"),

@@ -3,7 +3,7 @@
 mod traffic;
 
 use crate::heap::Account;
-use crate::load::document_name;
+use crate::load::Naming;
 use crate::scenario::Scenario;
 use crate::trace::Trace;
 use anyhow::{Result, ensure};
@@ -41,7 +41,7 @@ pub fn measure(file: &Path) -> Result<Vec<Cost>> {
 
 fn cost(traffic: &'static str, batches: &[Batch], coding: Coding) -> Result<Cost> {
     let docs = batches.iter().flatten().map(|(doc, _)| doc.0 as usize + 1).max().unwrap_or(0);
-    let names: Vec<String> = (0..docs).map(document_name).collect();
+    let names: Vec<String> = (0..docs).map(|doc| Naming::default().name(doc)).collect();
     let doc_of = |name: &str| DocId(names.iter().position(|known| known == name).unwrap_or(docs) as u32);
     let (mut state, mut decoded) = (Account::default(), Vec::new());
     let (mut encoder, mut decoder) = (state.charge(|| ChangeEncoder::new(coding)), ChangeDecoder::new(u64::MAX));

@@ -6,7 +6,7 @@ use driftline_protocol::api::{Observation, Output, State};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::naming::is_hidden;
-use driftline_protocol::{Inspector, Transcript};
+use driftline_protocol::{Folders, Inspector, Transcript};
 use driftline_text::{Edit, Span, Version};
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -57,7 +57,7 @@ impl Fleet {
                     .closed_at(doc)
                     .zip(inspector.ledger())
                     .is_some_and(|(at, it)| at <= it.index());
-                (!is_closed).then_some(())?;
+                (!is_closed && Folders(inspector).has(doc)).then_some(())?;
                 let unseen = changes.iter().find(|&&ids| inspector.have().covers(ids) && !inspector.shows(doc, ids))?;
                 Some((word, doc, unseen))
             })
@@ -81,7 +81,8 @@ impl Fleet {
             }
             client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
             let had = earlier.filter(|_| !*is_damaged)?.2;
-            let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
+            let mut docs =
+                self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc) && Folders(inspector).has(doc));
             let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, ledger.index());
             let is_hidden = |doc, ids| had.covers(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids);
             docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| is_hidden(doc, ids)))
@@ -175,6 +176,7 @@ impl Fleet {
 
     pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
         self.note_give_ups(peer, outputs);
+        self.note_folders(peer);
         self.note_edits(peer, outputs);
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
@@ -244,7 +246,8 @@ impl Fleet {
         read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(self.now, read, &stable));
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {
-                let mut all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
+                let held = self.changes.iter().filter(|(doc, _)| Folders(inspector).has(doc));
+                let mut all = held.flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
                 let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, *checkpoint);
                 let unseen =
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));

@@ -169,6 +169,7 @@ impl Fleet {
                 Some(Reading { doc: identity_of(&doc), text, revision, markers, confirmed })
             }
             [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
+            [Err(Rejection::NotHeld)] if self.may_lack(peer, doc) => None,
             [Err(Rejection::Damaged)] if self.machines[peer].is_damaged => None,
             other => {
                 self.machines[peer].host.record.fail(self.now, format!("answered a read of {doc} with {other:?}"));
@@ -352,6 +353,7 @@ impl Fleet {
             let cannot_look = reply == Err(Rejection::Damaged) && self.inspect(peer, is_unreadable) == Some(true);
             let names_it = |loss: &Loss| matches!(loss.what, Lost::Edit { ids, .. } if Some(ids) == sent.saved_as);
             let is_lost = self.inspect(peer, |it| it.losses().any(names_it)) == Some(true);
+            let (may_lack, has_it) = (self.may_lack(peer, doc), self.holds(peer, doc));
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
                 (Err(Rejection::MaybeWrittenOff), _) if is_in_doubt => {}
@@ -362,6 +364,7 @@ impl Fleet {
                 }
                 (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier && !is_lost => {}
                 (Err(Rejection::Revoked), None) => {}
+                (Err(Rejection::NotHeld), None) if may_lack && !(has_first_try && has_it) => {}
                 // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
                 (Err(Rejection::Joining | Rejection::NoSuchDocument | Rejection::Damaged), None) if !has_first_try => {}
                 (Err(Rejection::OutOfRange | Rejection::BaseTooOld | Rejection::InDoubt(_)), None) => {
@@ -404,6 +407,7 @@ impl Fleet {
             Err(Rejection::Joining | Rejection::Damaged | Rejection::Revoked | Rejection::NoSuchDocument) => {
                 return None;
             }
+            Err(Rejection::NotHeld) if self.may_lack(peer, doc) => return None,
             _ => false,
         };
         if !is_right {

@@ -1,7 +1,8 @@
 //! Telling the checker what give-ups and write-offs have made void, and who had that text.
 
-use super::Fleet;
+use super::{Fleet, Machine};
 use crate::host::FleetSetup;
+use driftline_protocol::Folders;
 use driftline_protocol::api::{Observation, Output};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Closings, EpochKind};
@@ -28,7 +29,8 @@ impl Fleet {
         });
         let ((closed, has_written_off), setup) = (news.flatten().unwrap_or_default(), self.setup.clone());
         if has_written_off || !closed.is_empty() {
-            let text = self.text_held(before, &self.machines[peer].host.record.answers_for());
+            let had = self.machines[peer].host.record.answers_for();
+            let text = self.text_held(peer, before, &had);
             self.machines[peer].host.record.at_stake.merge(&text);
         }
         for (doc, at) in closed.into_iter().flat_map(|(doc, at)| [(seals_of(&doc).into(), at), (doc, at)]) {
@@ -49,9 +51,12 @@ impl Fleet {
         }
     }
 
-    /// The changes among `ids` that are not void for a peer that has `read` so far.
-    fn text_held(&self, read: Index, ids: &Version) -> Version {
-        let all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&span| (doc, span)));
+    /// The changes among `ids` that lie in the peer's folders, and are not void if it has `read` so far.
+    fn text_held(&mut self, peer: usize, read: Index, ids: &Version) -> Version {
+        let Machine { host, lacked, .. } = &mut self.machines[peer];
+        let docs = self.changes.iter().filter(|(doc, _)| !lacked.contains(*doc));
+        let docs = docs.filter(|(doc, _)| host.inspect(|it| Folders(it).has(doc)) != Some(false));
+        let all = docs.flat_map(|(doc, changes)| changes.iter().map(move |&span| (doc, span)));
         let is_held =
             |&(doc, span): &(&Arc<str>, Span)| ids.covers(span) && !self.setup.fleet_record.is_void(doc, span, read);
         all.filter(is_held).map(|(_, span)| span).collect()
@@ -74,7 +79,7 @@ impl Fleet {
             let Some(have) = machine.host.inspect(|it| it.have().clone()).filter(|_| !machine.is_damaged) else {
                 continue;
             };
-            let held = self.text_held(Index(at.0 - 1), &have.intersection(cut));
+            let held = self.text_held(other, Index(at.0 - 1), &have.intersection(cut));
             let is_void = |doc, ids| held.covers(ids) && self.setup.fleet_record.is_void(doc, ids, at);
             let lost = self.changes.iter().find_map(|(doc, all)| all.iter().find(|&&ids| is_void(doc, ids)));
             if let Some(&ids) = lost {

@@ -9,6 +9,7 @@ mod conflicts;
 mod damage;
 mod edits;
 mod faults;
+mod folders;
 mod give_ups;
 mod history;
 mod modems;
@@ -37,6 +38,7 @@ use client::Client;
 use driftline_protocol::api::Output;
 use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::ledger::Policy;
+use driftline_protocol::selection::Selection;
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Version};
 use rand::Rng;
@@ -124,6 +126,8 @@ struct Machine {
     has_said_goodbye: bool,
     /// How many packets other sites have sent it.
     calls: u64,
+    /// The documents outside its folders, or still arriving, after its last poll.
+    lacked: BTreeSet<Arc<str>>,
     orders: orders::Orders,
     told: outcomes::Told,
     /// What the trace last said of it.
@@ -189,6 +193,7 @@ impl Fleet {
                 format!("site-{site}"),
                 [plan.kbit_of(site); 2],
                 plan.metered_sites.contains(&site),
+                Selection::ALL,
             )
         };
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
@@ -208,6 +213,7 @@ impl Fleet {
                 unchecked: Vec::new(),
                 has_said_goodbye: false,
                 calls: 0,
+                lacked: BTreeSet::new(),
                 orders: orders::Orders::default(),
                 told: outcomes::Told::default(),
                 traced: trace::Traced::default(),

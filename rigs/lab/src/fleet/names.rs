@@ -4,6 +4,7 @@ use super::Fleet;
 use super::client::identity_of;
 use driftline_protocol::api::{Collision, Filing, Rejection, Reply, Request, Trashed};
 use driftline_protocol::naming::{is_hidden, pinned};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::{Inspector, Registry};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,14 @@ pub struct Shelves {
 }
 
 impl Shelves {
+    fn within(&self, folders: &Selection) -> Shelves {
+        let mut part = self.clone();
+        part.listed.retain(|name, _| folders.has_name(name));
+        part.trash.retain(|it| folders.has_name(&it.doc.name));
+        part.collisions.retain(|it| folders.has_name(&it.doc.name));
+        part
+    }
+
     fn of(inspector: &mut Inspector) -> Result<Shelves, Rejection> {
         let mut inspector = inspector.by_name();
         let listed = inspector.documents()?.into_iter().map(|it| (it.name, it.identity)).collect();
@@ -60,9 +69,17 @@ impl Fleet {
     /// For members that have the same edits. They show the same names, and each document is listed or in the trash, unless
     /// an operator has given it up or emptied the trash of it.
     pub(super) fn faults_of_names(&mut self, members: &[usize]) -> Vec<String> {
-        let (mut faults, mut first) = (Vec::new(), None);
-        for &peer in members {
+        let (mut faults, mut first) = (Vec::new(), None::<(usize, Shelves)>);
+        let mut members = members.to_vec();
+        members.sort_by_key(|&peer| !self.chosen_folders(peer).is_all());
+        for peer in members {
             let Some(shelves) = self.shelves(peer) else { continue };
+            let chosen = self.chosen_folders(peer).clone();
+            if !chosen.is_all() {
+                let due = first.as_ref().map(|(other, all)| (other, all.within(&chosen))).filter(|it| it.1 != shelves);
+                faults.extend(due.map(|(other, due)| format!("{peer} shows {shelves:?}, and {other} there {due:?}")));
+                continue;
+            }
             let mut found = BTreeSet::from_iter(shelves.trash.iter().map(|it| identity_of(&it.doc)));
             found.extend(shelves.listed.values().cloned());
             let mut all = self.inspect(peer, |it| it.names().unwrap_or_default()).unwrap_or_default();

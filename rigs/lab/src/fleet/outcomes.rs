@@ -198,7 +198,13 @@ impl Fleet {
         let (live, record) = (text.as_ref().map(Order::ids).unwrap_or_default(), &self.machines[peer].host.record);
         let is_undone = !made.inserts.is_empty() && !live.touches(made.ids) || live.overlaps(targets);
         let is_void = self.setup.fleet_record.is_void(&report.doc, made.ids, Index(u64::MAX));
-        if report.outcome == Outcome::Absent
+        let lacks_its_folder = self.machines[peer].lacked.contains(report.doc.as_str());
+        if lacks_its_folder
+            && self.setup.fleet_record.is_in_a_write_off(made.ids)
+            && report.outcome == Outcome::Unchecked
+        {
+            return vec![UNCHECKED];
+        } else if report.outcome == Outcome::Absent
             && (is_void || is_undone && self.setup.fleet_record.is_in_a_write_off(made.ids))
         {
             return vec![(Outcome::Absent, None)];

@@ -4,10 +4,10 @@ use super::{Fleet, LONG_WAIT};
 use crate::check::{self, Evidence, FleetRecord, LastLook, Record};
 use crate::host::FleetSetup;
 use crate::report::Report;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Standing};
+use driftline_protocol::{Folders, Inspector};
 use driftline_text::Version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -106,6 +106,7 @@ impl Fleet {
                 && (health.markers == 0 || is_anyone_away)
                 && health.all_stranded == 0
                 && health.damaged.is_empty()
+                && Folders(inspector).is_settled()
                 && (health.confirmed || is_excused(peer));
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())

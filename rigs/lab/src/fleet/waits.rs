@@ -118,6 +118,8 @@ impl Fleet {
             undone.extend(works.iter().filter(|work| work.1).map(|work| (*peer, Undone::Other(work.0))));
             let mut has = self.shown_whole(*peer);
             has.merge(have);
+            let others = Vec::from_iter(self.changes.keys().cloned()).into_iter().filter(|doc| !self.holds(*peer, doc));
+            has.extend(Vec::from_iter(others).iter().flat_map(|doc| &self.changes[doc]).copied());
             let lacks = |theirs: &Version| is_member && !has.includes(theirs);
             for (from, ..) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held)) {
                 if self.standing(*peer, *from) == Some(Standing::Member) {
@@ -183,7 +185,11 @@ impl Fleet {
             for other in self.peers() {
                 let views = [(one, one), (one, other), (other, one), (other, other)];
                 let are_members = views.iter().all(|&(via, of)| self.standing(via, of) == Some(Standing::Member));
-                if are_members && self.can_talk(one, other) && reached.insert(other) {
+                if are_members
+                    && self.can_talk(one, other)
+                    && self.are_sure_to_link(one, other)
+                    && reached.insert(other)
+                {
                     unvisited.push(other);
                 }
             }

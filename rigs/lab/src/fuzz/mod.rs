@@ -44,7 +44,12 @@ impl Tally {
 
 /// Runs one seed on this thread, printing all that happens if `trace` is set. A panic is a failure like any other.
 pub fn run_seed(seed: u64, trace: bool) -> Tally {
-    tally_of(seed, || storm::run(seed, trace))
+    tally_of(seed, || storm::run(seed, false, trace))
+}
+
+/// Like [`run_seed`], with peers that hold only some folders.
+pub fn run_folders(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || storm::run(seed, true, trace))
 }
 
 /// Like [`run_seed`], for crews that come and go.

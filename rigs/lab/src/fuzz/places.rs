@@ -78,7 +78,8 @@ impl Places {
         moved.retain(|report| report.outcome == Outcome::Moved);
         excused.extend(moved.iter().flat_map(|report| report.text.chars()));
         let docs = Vec::from_iter(fleet.changes.keys().filter(|doc| !is_hidden(doc)).cloned());
-        let readings = docs.iter().filter_map(|doc| fleet.read(*members.first()?, doc));
+        let reader = members.iter().copied().find(|&peer| fleet.chosen_folders(peer).is_all());
+        let readings = docs.iter().filter_map(|doc| fleet.read(reader?, doc));
         let places: FxHashMap<char, usize> =
             readings.flat_map(|reading| Vec::from_iter(reading.text.chars().zip(0..))).collect();
         let fleet = &*fleet;

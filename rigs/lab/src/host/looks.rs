@@ -3,13 +3,13 @@
 use super::{FleetSetup, Host, Sighting};
 use crate::check::{Audit, Digest, LastLook, Shown};
 use crate::heap::uncharged;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{Listing, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{EpochKind, Ledger, Standing};
 use driftline_protocol::readable_changes;
 use driftline_protocol::store::Store;
 use driftline_protocol::time::Time;
+use driftline_protocol::{Folders, Inspector};
 use driftline_text::Version;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -103,6 +103,7 @@ impl Host {
     pub fn audit(&mut self, now: Time, doc: &str, holds: impl FnOnce(&Inspector) -> Option<Version>) {
         let audit = self.inspect(|inspector| {
             (inspector.state() == State::Member && inspector.health().all_stranded == 0).then_some(())?;
+            Folders(inspector).has(doc).then_some(())?;
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
@@ -140,12 +141,16 @@ impl Host {
                 markers: health.markers,
                 stranded: health.all_stranded,
                 reports: inspector.all_reports(),
+                folders: Folders(inspector).held().clone(),
                 sees_hidden: true,
                 told: inspector.reports().iter().map(|it| it.ids).collect(),
                 losses: inspector.losses().cloned().collect(),
                 removals: inspector.ledger().map(|ledger| removals(ledger, &setup)).unwrap_or_default(),
             }
         })?;
+        if island.is_some() && look.state == State::Member && !look.folders.includes(&self.config.folders) {
+            self.record.fail(now, format!("holds {:?}, and has chosen {:?}", look.folders, self.config.folders));
+        }
         Some(LastLook { have: self.record.renumberings.first_ids(&look.have).into_owned(), ..look })
     }
 }

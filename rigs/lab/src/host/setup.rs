@@ -6,6 +6,7 @@ use crate::check::FleetRecord;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Invitation, Key, Profile, Secret};
 use driftline_protocol::ledger::{Founder, Policy};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Peer, found};
@@ -37,11 +38,12 @@ fn secret_in(seed: u64, peer: usize) -> Secret {
     secret(peer, generator(seed, "key", peer).random_range(0..KEYS_PER_PEER))
 }
 
-/// A peer's name, its site's name, that site's link in kbit/s, up and down, and whether that is metered.
-pub type Introduction = (String, String, [u32; 2], bool);
+/// A peer's name, its site's name, that site's link in kbit/s, up and down, whether that is metered, and the folders that it holds.
+pub type Introduction = (String, String, [u32; 2], bool, Selection);
 
 pub struct FleetSetup {
     pub profiles: Vec<Profile>,
+    folders: Vec<Selection>,
     /// The first so many are members from the start, and operators.
     pub founders: usize,
     pub fleet_record: FleetRecord,
@@ -58,7 +60,8 @@ impl FleetSetup {
         documents: Vec<(String, String)>,
         policy: Policy,
     ) -> FleetSetup {
-        let profile = |(peer, (name, site, [up_kbit, down_kbit], metered)): (usize, Introduction)| Profile {
+        let folders = Vec::from_iter(peers.iter().map(|peer| peer.4.clone()));
+        let profile = |(peer, (name, site, [up_kbit, down_kbit], metered, folders)): (usize, Introduction)| Profile {
             key: secret_in(seed, peer).key(),
             address: Some(format!("{name}:7420")),
             local_address: None,
@@ -68,6 +71,7 @@ impl FleetSetup {
             down_kbit,
             found_kbit: None,
             metered,
+            partial: !folders.is_all(),
             instance: Default::default(),
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
@@ -83,7 +87,7 @@ impl FleetSetup {
             Peer::open(config, Box::new(first_disk.fork()), 0, Time::default(), FOUNDED).expect("just founded");
         let inspector = peer.inspect().expect("a new disk works");
         let fleet_record = FleetRecord::new(&documents, &inspector.ledger().expect("just founded").newest().cut);
-        FleetSetup { profiles, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
+        FleetSetup { profiles, folders, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
     }
 
     pub fn peer_of(key: &Key) -> usize {
@@ -105,6 +109,7 @@ impl FleetSetup {
             secret: secret_in(self.seed, peer),
             contacts: near.into_iter().chain(far.into_iter().take(FAR_CONTACTS)).map(|other| other.key).collect(),
             invitation: (peer >= self.founders).then(|| self.invitation(peer)),
+            folders: self.folders[peer].clone(),
             is_observed: true,
             ..Config::new(profile.clone())
         }

@@ -1,5 +1,6 @@
 //! Which documents each user has open, at every moment.
 
+use super::Folders;
 use crate::chance::{Weights, generator};
 use crate::scenario::{START, Scenario};
 use driftline_protocol::time::Time;
@@ -20,28 +21,30 @@ pub struct Opens {
 }
 
 impl Opens {
-    pub(super) fn new(scenario: &Scenario, peers: usize) -> Opens {
+    pub(super) fn new(scenario: &Scenario, peers: usize, folders: &Folders) -> Opens {
         let shares = super::shares(scenario);
         let by_share = Weights::new(shares.iter().copied());
-        let draw_other = |rng: &mut SmallRng, taken: &[usize]| {
+        let draw_other = |rng: &mut SmallRng, peer: usize, taken: &[usize]| {
+            let is_free = |doc| !taken.contains(&doc) && folders.holds(peer, doc);
             let first = by_share.draw(rng);
-            if !taken.contains(&first) {
+            if is_free(first) {
                 return first;
             }
-            let left = |(doc, share): (usize, &f64)| if taken.contains(&doc) { 0.0 } else { share.max(1e-300) };
+            let left = |(doc, share): (usize, &f64)| if !is_free(doc) { 0.0 } else { share.max(1e-300) };
             Weights::new(shares.iter().enumerate().map(left)).draw(rng)
         };
         let plan_user = |peer| {
             let (mut rng, period) = (generator(scenario.seed, "open", peer), scenario.load.reopen);
             let mut open = Vec::new();
-            while open.len() < scenario.load.open.min(shares.len()) {
-                open.push(draw_other(&mut rng, &open));
+            let held = (0..shares.len()).filter(|&doc| folders.holds(peer, doc));
+            for _ in held.take(scenario.load.open) {
+                open.push(draw_other(&mut rng, peer, &open));
             }
             let mut windows: Vec<_> = open.iter().map(|&doc| vec![(START, doc)]).collect();
             let mut due: Vec<Time> = open.iter().map(|_| START + period.mul_f64(rng.random())).collect();
             while let Some(window) = (0..due.len()).min_by_key(|&w| due[w]).filter(|&w| due[w] < scenario.load_ends()) {
                 let closed = open.remove(window);
-                open.insert(window, draw_other(&mut rng, &open));
+                open.insert(window, draw_other(&mut rng, peer, &open));
                 if open[window] != closed {
                     windows[window].push((due[window], open[window]));
                 }

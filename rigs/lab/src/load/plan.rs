@@ -1,6 +1,6 @@
 //! When each run of edits begins, on which document, and by whom.
 
-use super::{Load, Reopen, Typist};
+use super::{Folders, Load, Reopen, Typist};
 use crate::chance::{Weights, exponential, generator};
 use crate::scenario::{Alphabet, Effect, Occurrence, START, Scenario};
 use crate::timeline::{Conditions, Timeline};
@@ -8,6 +8,7 @@ use driftline_protocol::time::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const EDITS_PER_RUN: usize = 20;
@@ -46,6 +47,7 @@ pub(super) fn runs(scenario: &Scenario, timeline: &Timeline, load: &Load) -> Vec
     let plan = |Arrival { at, author, doc, edits }| {
         authors.advance(at);
         let author = author.or_else(|| authors.draw(&mut rng, doc)).filter(|&peer| authors.now.is_running(peer))?;
+        load.folders.holds(author, doc).then_some(())?;
         let run = Run { at, author, doc, edits, seed: rng.random(), unique_offset: set_aside[doc] };
         if scenario.load.alphabet == Alphabet::Unique {
             set_aside[doc] += Typist::most_characters(load, &run);
@@ -125,11 +127,13 @@ struct Authors<'a> {
     reopens: Vec<(Reopen, usize)>,
     /// For each document, the peers that have it open.
     readers: Vec<Vec<usize>>,
-    by_activity: Weights,
+    folders: &'a Folders,
+    /// Of each folder's holders. They are worked out when they are needed.
+    by_activity: BTreeMap<usize, Weights>,
 }
 
 impl Authors<'_> {
-    fn new<'a>(timeline: &'a Timeline, load: &Load) -> Authors<'a> {
+    fn new<'a>(timeline: &'a Timeline, load: &'a Load) -> Authors<'a> {
         let (mut readers, mut reopens) = (vec![Vec::new(); load.initial_sizes.len()], Vec::new());
         for peer in 0..timeline.layout.peers.len() {
             load.opens.at(peer, START).for_each(|doc| readers[doc].push(peer));
@@ -137,25 +141,19 @@ impl Authors<'_> {
         }
         reopens.sort_by_key(|(change, _)| change.at);
         reopens.reverse();
-        let (now, by_activity) = (Conditions::new(timeline), Weights::new([]));
-        let mut authors = Authors { timeline, now, cues_done: 0, reopens, readers, by_activity };
-        authors.weigh();
-        authors
+        let (now, by_activity) = (Conditions::new(timeline), BTreeMap::new());
+        Authors { timeline, now, cues_done: 0, reopens, readers, folders: &load.folders, by_activity }
     }
 
     fn activity(&self, peer: usize) -> f64 {
         if self.now.is_running(peer) { self.timeline.layout.group_of(peer).activity } else { 0.0 }
     }
 
-    fn weigh(&mut self) {
-        self.by_activity = Weights::new((0..self.timeline.layout.peers.len()).map(|peer| self.activity(peer)));
-    }
-
     fn advance(&mut self, to: Time) {
         while let Some(cue) = self.timeline.cues.get(self.cues_done).filter(|cue| cue.at <= to) {
             self.now.apply(self.timeline, &cue.action);
             self.cues_done += 1;
-            self.weigh();
+            self.by_activity.clear();
         }
         while let Some((change, peer)) = self.reopens.pop_if(|(change, _)| change.at <= to) {
             self.readers[change.closes].retain(|&reader| reader != peer);
@@ -163,11 +161,17 @@ impl Authors<'_> {
         }
     }
 
-    fn draw(&self, rng: &mut SmallRng, doc: usize) -> Option<usize> {
-        let readers = &self.readers[doc];
+    fn draw(&mut self, rng: &mut SmallRng, doc: usize) -> Option<usize> {
+        let folder = self.folders.naming.folder_of(doc);
+        if !self.by_activity.contains_key(&folder) {
+            let weight = |peer| if self.folders.holds(peer, doc) { self.activity(peer) } else { 0.0 };
+            let weights = Weights::new((0..self.timeline.layout.peers.len()).map(weight));
+            self.by_activity.insert(folder, weights);
+        }
+        let (readers, by_activity) = (&self.readers[doc], &self.by_activity[&folder]);
         let extra = Weights::new(readers.iter().map(|&peer| (OPEN_FACTOR - 1.0) * self.activity(peer)));
-        let total = extra.total() + self.by_activity.total();
+        let total = extra.total() + by_activity.total();
         let is_reader = rng.random::<f64>() * total < extra.total();
-        (total > 0.0).then(|| if is_reader { readers[extra.draw(rng)] } else { self.by_activity.draw(rng) })
+        (total > 0.0).then(|| if is_reader { readers[extra.draw(rng)] } else { by_activity.draw(rng) })
     }
 }

@@ -1,7 +1,7 @@
 //! What the lab reads from a peer over HTTP.
 
 use crate::check::{Digest, LastLook, Shown};
-use crate::load::document_name;
+use crate::load::Naming;
 use crate::report::{document_multiple, peer_multiple};
 use anyhow::Result;
 use driftline::Client;
@@ -14,6 +14,7 @@ use driftline_node::ids::Ids;
 use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::EpochKind;
+use driftline_protocol::selection::Selection;
 use driftline_text::{Span, Version};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,15 +51,16 @@ pub async fn last_look(
     status: Status,
     island: Option<u32>,
     saved: &[(usize, Span)],
+    naming: Naming,
 ) -> Result<LastLook> {
     let (mut have, read) = holdings(client).await?;
     let mut documents = BTreeMap::new();
     if island.is_none() {
-        have = still_shown(client, saved).await?;
+        have = still_shown(client, saved, naming).await?;
     } else if status.state != State::Joining {
         documents = read_documents(client).await?;
     }
-    let Status { state, markers, stranded, .. } = status;
+    let Status { state, markers, stranded, folders, .. } = status;
     let (reports, removals) = match state {
         State::Joining => Default::default(),
         _ => (reports(client, true).await?, removals(client).await?),
@@ -75,6 +77,7 @@ pub async fn last_look(
         stranded,
         reports,
         told,
+        folders: folders.map_or(Selection::ALL, Selection::of_folders),
         sees_hidden: false,
         losses,
         removals,
@@ -91,10 +94,10 @@ async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>,
 }
 
 /// Those of its own saved edits that its reads include.
-async fn still_shown(client: &Client, saved: &[(usize, Span)]) -> Result<Version> {
+async fn still_shown(client: &Client, saved: &[(usize, Span)], naming: Naming) -> Result<Version> {
     let mut shown = Version::default();
     for &(doc, ids) in saved {
-        let path = format!("{}/reach?ids={}", document_path(&document_name(doc)), String::from(Ids(ids)));
+        let path = format!("{}/reach?ids={}", document_path(&naming.name(doc)), String::from(Ids(ids)));
         if client.get::<Progress>(&path).await.is_ok_and(|reach| reach.shown) {
             shown.insert(ids);
         }

@@ -356,6 +356,6 @@ impl<'a> PeerRunner<'a> {
         }
         self.read_testimony()?;
         let _turn = self.host.turns_to_look.acquire().await?;
-        look::last_look(&client, status, island, &self.recorder.saved).await
+        look::last_look(&client, status, island, &self.recorder.saved, self.recorder.naming).await
     }
 }

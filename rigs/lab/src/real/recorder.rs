@@ -6,7 +6,7 @@ use super::side_channel::{Awaited, Message};
 use super::user::Unanswered;
 use crate::chance::generator;
 use crate::check::Ask;
-use crate::load::document_name;
+use crate::load::Naming;
 use anyhow::Result;
 use driftline_node::ids::Ids;
 use driftline_node::live::{FromClient, LiveRequest};
@@ -30,6 +30,7 @@ pub struct Progress {
 
 pub struct Recorder<'a> {
     host: &'a HostRunner<'a>,
+    pub naming: Naming,
     peer: usize,
     page: Vec<u8>,
     rng: SmallRng,
@@ -43,7 +44,16 @@ pub struct Recorder<'a> {
 impl<'a> Recorder<'a> {
     pub fn new(host: &'a HostRunner<'a>, peer: usize) -> Recorder<'a> {
         let (rng, progress) = (generator(host.setup.scenario.seed, "pairs", peer), Progress::default());
-        Recorder { host, peer, page: Vec::new(), rng, progress, saved: Vec::new(), awaited: BTreeMap::new() }
+        Recorder {
+            host,
+            naming: host.setup.load.folders.naming,
+            peer,
+            page: Vec::new(),
+            rng,
+            progress,
+            saved: Vec::new(),
+            awaited: BTreeMap::new(),
+        }
     }
 
     /// Goes on where an earlier runner's recorder stopped.
@@ -156,14 +166,14 @@ impl<'a> Recorder<'a> {
 
     /// Returns the question to put to the peer.
     pub fn expect(&mut self, awaited: Awaited) -> FromClient {
-        let question = question((&self.progress.pairs_awaited, &(awaited.doc, awaited.ids)));
+        let question = question(self.naming, (&self.progress.pairs_awaited, &(awaited.doc, awaited.ids)));
         self.write(Entry::Awaited(awaited));
         question
     }
 
     /// Asks about each pair that this peer has not shown.
     pub fn awaits(&self) -> impl Iterator<Item = FromClient> {
-        self.awaited.iter().map(question)
+        self.awaited.iter().map(|awaited| question(self.naming, awaited))
     }
 
     pub fn shown(&mut self, tag: u64, at: Time) {
@@ -173,6 +183,6 @@ impl<'a> Recorder<'a> {
     }
 }
 
-fn question((&tag, &(doc, ids)): (&u64, &(usize, Span))) -> FromClient {
-    FromClient { doc: Some(document_name(doc).into()), request: LiveRequest::Await { ids: Ids(ids), tag } }
+fn question(naming: Naming, (&tag, &(doc, ids)): (&u64, &(usize, Span))) -> FromClient {
+    FromClient { doc: Some(naming.name(doc).into()), request: LiveRequest::Await { ids: Ids(ids), tag } }
 }

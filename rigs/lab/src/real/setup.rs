@@ -3,7 +3,7 @@
 use super::hosts::Hosts;
 use crate::chance::generator;
 use crate::link;
-use crate::load::{Load, document_name};
+use crate::load::Load;
 use crate::paths::Paths;
 use crate::scenario::{Layout, Scenario};
 use crate::timeline::Timeline;
@@ -107,7 +107,7 @@ impl HostSetup<'_> {
             listen: self.listens[&peer],
             http: (Ipv4Addr::LOCALHOST, 0).into(),
             addresses: self.fronts.iter().enumerate().map(address).collect(),
-            ..public_settings(&self.timeline.layout, peer)
+            ..public_settings(&self.timeline.layout, &self.load, peer)
         }
     }
 
@@ -145,10 +145,10 @@ pub fn observation_name(peer: &str) -> String {
 /// All of it follows from the scenario, so every host founds the same fleet without asking any other.
 pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
     let member = |peer| {
-        let settings = public_settings(layout, peer);
+        let settings = public_settings(layout, load, peer);
         Founder { profile: settings.profile(secret(seed, peer).key(), settings.listen), operator: true }
     };
-    let document = |doc| (document_name(doc), load.initial_text(doc));
+    let document = |doc| (load.name(doc), load.initial_text(doc));
     Founding {
         fleet: generator(seed, "fleet", 0).random(),
         members: (0..founders(layout)).map(member).collect(),
@@ -170,7 +170,7 @@ fn secret(seed: u64, peer: usize) -> Secret {
 
 /// As much as the roster has of them. Each peer listens on loopback, and so has no address to guess. If the roster had
 /// a guess, every peer would correct it at its first start, and the run would count a whole roster for each site.
-fn public_settings(layout: &Layout, peer: usize) -> Settings {
+fn public_settings(layout: &Layout, load: &Load, peer: usize) -> Settings {
     let (runner, [up_kbit, down_kbit]) = (&layout.peers[peer], layout.group_of(peer).configured_kbit());
     Settings {
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
@@ -178,6 +178,7 @@ fn public_settings(layout: &Layout, peer: usize) -> Settings {
         up_kbit,
         down_kbit,
         metered: layout.group_of(peer).metered,
+        folders: load.folders.names(peer),
         ..Settings::new(&runner.name, &layout.sites[runner.site].name)
     }
 }

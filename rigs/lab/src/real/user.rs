@@ -4,7 +4,7 @@
 
 use super::recorder::Recorder;
 use crate::check::{Ask, Mirror, edit_id};
-use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
+use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist};
 use driftline_node::ids::{RevisionTag, RunTag};
 use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::Code;
@@ -67,7 +67,7 @@ pub struct User<'a> {
 impl<'a> User<'a> {
     /// It knows nothing of what was due before `from`.
     pub fn new(load: &'a Load, peer: usize, from: Time, load_ends: Time) -> User<'a> {
-        let open = |doc| (document_name(doc).into(), Window { is_open: true, ..Window::default() });
+        let open = |doc| (load.name(doc).into(), Window { is_open: true, ..Window::default() });
         User {
             load,
             load_ends,
@@ -125,7 +125,7 @@ impl<'a> User<'a> {
     pub fn advance(&mut self, now: Time, is_there: bool, recorder: &mut Recorder) {
         while let Some(Reopen { closes, opens, .. }) = self.reopens.pop_front_if(|reopen| reopen.at <= now) {
             for (doc, is_open) in [(closes, false), (opens, true)] {
-                let name: Arc<str> = document_name(doc).into();
+                let name: Arc<str> = self.load.name(doc).into();
                 let window = self.windows.entry(name.clone()).or_default();
                 window.is_open = is_open;
                 self.outbox.push(window.watch(&name));
@@ -136,7 +136,7 @@ impl<'a> User<'a> {
                 recorder.turned_away(run.edits);
                 continue;
             }
-            let name: Arc<str> = document_name(run.doc).into();
+            let name: Arc<str> = self.load.name(run.doc).into();
             let window = self.windows.entry(name.clone()).or_default();
             let typist = window.text.as_ref().map(|text| Typist::new(self.load, &run, text.length));
             self.typing.push(Typing { run, name, typist, due: run.at, newest: None });

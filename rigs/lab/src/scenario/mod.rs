@@ -80,6 +80,8 @@ pub struct Group {
     pub told_kbit: Option<f64>,
     pub activity: f64,
     pub metered: bool,
+    /// How many folders each site holds. None is all.
+    pub holds: Option<usize>,
 }
 
 impl Group {
@@ -111,6 +113,7 @@ impl Default for Group {
             told_kbit: None,
             activity: 1.0,
             metered: false,
+            holds: None,
         }
     }
 }
@@ -121,11 +124,13 @@ pub struct Documents {
     pub count: usize,
     pub median: f64,
     pub sigma: f64,
+    /// Over how many they are spread.
+    pub folders: Option<usize>,
 }
 
 impl Default for Documents {
     fn default() -> Documents {
-        Documents { count: 10, median: 10_000.0, sigma: 0.0 }
+        Documents { count: 10, median: 10_000.0, sigma: 0.0, folders: None }
     }
 }
 
@@ -274,6 +279,13 @@ impl Scenario {
             ensure!(group.window.is_none_or(|(up, period)| up <= period && !period.is_zero()), "{name}: bad `window`");
             ensure!(group.stall.is_none_or(|(gap, _)| !gap.is_zero()), "{name}: stalls need a gap between them");
         }
+        ensure!(
+            documents.folders.is_none_or(|it| (1..=documents.count).contains(&it)),
+            "`folders` is from 1 to `count`"
+        );
+        let fits = |holds| (1..=documents.folders.unwrap_or(0)).contains(&holds);
+        ensure!(self.sites.iter().all(|it| it.holds.is_none_or(fits)), "`holds` is from 1 to the number of `folders`");
+        ensure!(self.sites.iter().any(|it| it.holds.is_none()), "some site must hold every folder");
         ensure!(documents.count > 0, "there must be at least one document");
         ensure!(amount(documents.median) && amount(documents.sigma), "`median` and `sigma` may not be negative");
         ensure!(amount(load.rate) && load.grow >= 0.0, "`rate` and `grow` may not be negative");

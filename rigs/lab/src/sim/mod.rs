@@ -16,7 +16,7 @@ use crate::chance::generator;
 use crate::check;
 use crate::delay::{self, Odds, Sampler};
 use crate::host::FleetSetup;
-use crate::load::{Load, document_name};
+use crate::load::Load;
 use crate::paths::Paths;
 use crate::report::Report;
 use crate::scenario::{PeerSpec, START, Scenario};
@@ -69,15 +69,21 @@ impl World {
     fn new(scenario: &Scenario) -> World {
         let timeline = Timeline::new(scenario);
         let (layout, load) = (&timeline.layout, Load::new(scenario, &timeline));
-        let introduce = |spec: &PeerSpec| {
+        let introduce = |(peer, spec): (usize, &PeerSpec)| {
             let site = &layout.sites[spec.site];
-            (spec.name.clone(), site.name.clone(), site.group.configured_kbit(), site.group.metered)
+            (
+                spec.name.clone(),
+                site.name.clone(),
+                site.group.configured_kbit(),
+                site.group.metered,
+                load.folders.selection(peer),
+            )
         };
         let founders = layout.peers.iter().filter(|spec| spec.joins.is_none()).count();
-        let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();
+        let documents = (0..scenario.documents.count).map(|doc| (load.name(doc), load.initial_text(doc))).collect();
         let setup = FleetSetup::new(
             scenario.seed,
-            layout.peers.iter().map(introduce).collect(),
+            layout.peers.iter().enumerate().map(introduce).collect(),
             founders,
             documents,
             Policy::NEVER_REMOVE,
@@ -85,8 +91,11 @@ impl World {
 
         let mut rng = generator(scenario.seed, "audits", 0);
         let count = (AUDITED_EDITS / (20 * load.runs.len() + 1)).clamp(*AUDITS.start(), *AUDITS.end());
-        let audit =
-            |_| load.runs.choose(&mut rng).map(|run| (run.at, rng.random_range(0..layout.peers.len()), run.doc));
+        let audit = |_| {
+            let run = load.runs.choose(&mut rng)?;
+            let mut anyone = std::iter::repeat_with(|| rng.random_range(0..layout.peers.len()));
+            Some((run.at, anyone.find(|&peer| load.folders.holds(peer, run.doc))?, run.doc))
+        };
         let looks = (SPANS_FOR_REACH / layout.peers.len().pow(2)).clamp(*LOOKS_AT_REACH.start(), *LOOKS_AT_REACH.end());
         let shortest_latency =
             |site| timeline.links(site).map(|(_, link)| link.rtt.as_micros() as u64 / 2).min().unwrap_or(0);
@@ -97,7 +106,7 @@ impl World {
             sample_every: ((scenario.ends() - START) / POINTS_IN_SERIES + Duration::from_micros(1))
                 .max(Duration::from_secs(1)),
             latencies_micros: (0..layout.sites.len()).map(shortest_latency).collect(),
-            names: (0..scenario.documents.count).map(|doc| document_name(doc).into()).collect(),
+            names: (0..scenario.documents.count).map(|doc| load.name(doc).into()).collect(),
             setup: Arc::new(setup),
             odds: Odds::new(&timeline, &load),
             paths: Paths::new(&timeline),

@@ -12,6 +12,7 @@ mod dates;
 mod elections;
 mod evidence;
 mod figures;
+mod folders;
 mod forks;
 mod full_disks;
 mod fuzzer;

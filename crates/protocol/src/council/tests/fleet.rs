@@ -322,6 +322,7 @@ impl Fleet {
                 read,
                 held: replica.held,
                 may_be_old: false,
+                holds_all: true,
                 lacks_in_vain: false,
                 is_damaged: false,
                 remnants_cut: None,

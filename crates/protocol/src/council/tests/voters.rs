@@ -222,6 +222,7 @@ fn garbage_never_panics_a_voter() {
                     read,
                     held: read,
                     may_be_old: false,
+                    holds_all: true,
                     lacks_in_vain: false,
                     is_damaged: false,
                     remnants_cut: None,

@@ -219,7 +219,9 @@ impl Branch {
         }
         let count = beneath.len();
         self.spans_sites = has_remote_child || count > topology.mates().len() + 1;
-        let tree = Tree { lacks_majority: 2 * count <= topology.members().len(), root: topology.rank() };
+        // No other site can join a peer that lacks folders, so it must be the one to move, however many it has beneath it.
+        let lacks_majority = 2 * count <= topology.members().len() || topology.is_partial;
+        let tree = Tree { lacks_majority, root: topology.rank() };
         self.as_root =
             Lineage { tree, has_quorum: topology.is_quorum(&beneath), path: topology.me().into_iter().collect() };
 

@@ -39,6 +39,8 @@ const TOO_SLOW: Duration = Duration::from_secs(4);
 const FULL: Duration = Duration::from_secs(4);
 /// Long enough to search for every other parent, and too short for a voter to lose its seat.
 const STANDS_ASIDE: Duration = Duration::from_secs(45);
+/// A laptop of this site that lacks folders would have to fetch them all for this one.
+const LACKS_FOLDERS: Duration = Duration::from_secs(10);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
 /// How long it stays with one of two such parents at its site that do not reach each other.
@@ -219,6 +221,10 @@ impl Offers {
         } else if lineage.path.is_empty() {
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
             (is_orphaned && is_alone).then_some(BEHIND_THE_TIMES)?
+        } else if heard.offer.is_partial
+            && !place.topology.member(&heard.key).is_some_and(|it| place.topology.is_mate(it))
+        {
+            return None;
         } else if lineage.tree.beats(ours) {
             let mut ancestors = lineage.path.iter().rev().skip(1);
             let is_through_lost = is_orphaned && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
@@ -245,7 +251,7 @@ impl Offers {
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {
         let Some(member) = place.topology.member(key) else { return LESSER_CHOICE };
         if place.topology.is_mate(member) {
-            return MATE;
+            return MATE + flaw(offer.is_partial && !place.topology.is_partial, LACKS_FOLDERS);
         }
         place.topology.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
             + flaw(!offer.keeps_up(), UNSETTLED)
@@ -270,7 +276,9 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
     }
     if topology.is_mate(member) {
         // The one that serves more of the site stays, so a gateway that wakes from a pause, alone and far behind, gives way.
-        let is_larger = |served| (served, topology.rank()) > (place.mates_served(), member.rank);
+        let is_larger = |served| {
+            (!offer.is_partial, served, topology.rank()) > (!topology.is_partial, place.mates_served(), member.rank)
+        };
         return place.lineage().path.contains(&member.id) || offer.mates_served.is_some_and(is_larger);
     }
     let is_preferred =

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 /// How many peers of another site are tried by name. The rest are left to the search for absent members.
 const CANDIDATES_PER_SITE: usize = 5;
 const MAX_RECOGNISED: usize = 32;
-const FASTEST_KBIT: u32 = (1 << 28) - 1;
+const FASTEST_KBIT: u32 = (1 << 27) - 1;
 
 #[derive(Clone, Copy)]
 pub struct RankedMember {
@@ -30,6 +30,8 @@ pub struct RankedMember {
     has_local_address: bool,
     /// What its site's uplink was found to carry, if that is far less than is configured.
     pub found_kbit: Option<u32>,
+    /// It lacks some folders, so it takes no child from another site.
+    pub is_partial: bool,
     /// Its site is.
     pub is_metered: bool,
 }
@@ -37,6 +39,8 @@ pub struct RankedMember {
 pub struct Topology {
     /// This peer is to relay only for those that have no other way.
     pub stands_aside: bool,
+    /// It lacks some folders, whatever the roster says so far.
+    pub is_partial: bool,
     profile: Profile,
     contacts: Vec<Key>,
     /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
@@ -84,6 +88,7 @@ impl Topology {
     pub fn new(config: &Config) -> Topology {
         Topology {
             stands_aside: false,
+            is_partial: false,
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             recognised: Vec::new(),
@@ -132,7 +137,7 @@ impl Topology {
                 group.members.push((peer.id, profile));
                 group.is_metered |= profile.metered;
             }
-            group.can_be_dialled |= has_address(profile);
+            group.can_be_dialled |= has_address(profile) && !profile.partial;
         }
         self.profile.found_kbit = roster.by_key(&self.profile.key).and_then(|me| me.profile.found_kbit);
         let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
@@ -146,7 +151,12 @@ impl Topology {
         for (site, (_, group)) in groups.iter().enumerate() {
             self.members.extend(group.members.iter().map(|&(id, profile)| {
                 let (has_address, has_local_address) = (has_address(profile), profile.local_address.is_some());
-                let rank = Rank(group.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
+                let rank = Rank(
+                    partial_rank(profile.partial)
+                        | group.rank() << 17
+                        | u64::from(!has_address) << 16
+                        | u64::from(id.0),
+                );
                 RankedMember {
                     id,
                     key: profile.key,
@@ -155,6 +165,7 @@ impl Topology {
                     has_address,
                     has_local_address,
                     found_kbit: group.found_kbit,
+                    is_partial: profile.partial,
                     is_metered: group.is_metered,
                 }
             }));
@@ -230,7 +241,7 @@ impl Topology {
         // Whole sites fail more often than single peers, so other sites come before the standbys.
         let mut candidates = Vec::new();
         for (choice, &site) in self.candidate_sites.iter().enumerate() {
-            let dialled = at(site).filter(|member| member.has_address).take(CANDIDATES_PER_SITE);
+            let dialled = at(site).filter(|it| it.has_address && !it.is_partial).take(CANDIDATES_PER_SITE);
             candidates.extend(dialled.enumerate().map(|(turn, member)| (choice + 4 * turn, *member)));
         }
         candidates.sort_by_key(|&(order, _)| order);
@@ -256,7 +267,9 @@ impl Topology {
     }
 
     pub fn rank(&self) -> Rank {
-        self.me.map_or(Rank(u64::MAX), |me| Rank(me.rank.0 | u64::from(self.stands_aside) << 63))
+        self.me.map_or(Rank(u64::MAX), |me| {
+            Rank(me.rank.0 | partial_rank(self.is_partial) | u64::from(self.stands_aside) << 63)
+        })
     }
 
     pub fn has_address(&self) -> bool {
@@ -471,8 +484,15 @@ impl Topology {
 
     /// Whether that peer can be dialled, and has the uplink for a child.
     pub fn can_feed(&self, member: &RankedMember) -> bool {
-        member.has_address && self.plan.most_children(member.site, self.sites[member.site].1.up) > 0
+        member.has_address
+            && !member.is_partial
+            && self.plan.most_children(member.site, self.sites[member.site].1.up) > 0
     }
+}
+
+/// A peer that lacks folders ranks after all that do not, in its site and as a root.
+fn partial_rank(is_partial: bool) -> u64 {
+    u64::from(is_partial) << 62
 }
 
 impl SiteMembers<'_> {
@@ -483,8 +503,8 @@ impl SiteMembers<'_> {
 
     fn rank(&self) -> u64 {
         let slowness = FASTEST_KBIT - self.kbit[0].min(FASTEST_KBIT);
-        u64::from(!self.can_be_dialled) << 45
-            | u64::from(self.is_metered) << 44
+        u64::from(!self.can_be_dialled) << 44
+            | u64::from(self.is_metered) << 43
             | u64::from(slowness) << 16
             | u64::from(self.first.0)
     }

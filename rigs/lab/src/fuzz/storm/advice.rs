@@ -118,7 +118,10 @@ impl Storm {
     }
 
     fn bring_together(&mut self, group: &[usize]) {
-        let group: Vec<usize> = group.iter().copied().filter(|&peer| peer < self.invited).collect();
+        let mut group: Vec<usize> = group.iter().copied().filter(|&peer| peer < self.invited).collect();
+        // Sites that lack folders meet only through peers that have them all.
+        let joins = |peer: &usize| self.fleet.chosen_folders(*peer).is_all() && !group.contains(peer);
+        group.extend(Vec::from_iter((0..self.invited).filter(|peer| self.choosing_chance > 0.0 && joins(peer))));
         self.fleet.connect(&group);
         self.fleet.resume_sites_of(&group);
         group.iter().for_each(|&peer| self.fleet.start(peer));
@@ -149,7 +152,7 @@ mod tests {
             fleet.start(peer);
             fleet.read(peer, Fleet::LOG);
         }
-        let mut storm = Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false) };
+        let mut storm = Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false, false) };
         storm.follow_advice();
         assert_eq!(storm.counts.get("fuzz: a document is damaged on every disk"), Some(&1));
         assert!(storm.fleet.run_until(Fleet::is_at_rest));

@@ -106,7 +106,9 @@ impl Storm {
     /// For a fleet that has long been in contact. Returns whether there was any such document.
     pub(super) fn give_up_what_nobody_has(&mut self, host: usize) -> bool {
         let (members, mut docs) = (self.fleet.in_good_standing(), self.fleet.damaged(host));
-        docs.retain(|doc| members.iter().all(|&peer| self.fleet.damaged(peer).contains(doc)));
+        docs.retain(|doc| {
+            members.iter().all(|&peer| self.fleet.damaged(peer).contains(doc) || !self.fleet.holds(peer, doc))
+        });
         for doc in &docs {
             *self.counts.entry("fuzz: a document is damaged on every disk").or_default() += 1;
             self.fleet.order(host, Order::GiveUp(doc.clone()));

@@ -151,7 +151,7 @@ mod tests {
         fleet.start(ship);
         fleet.settle();
         assert!(fleet.was_damaged(camp) && fleet.needs_restoring(ship));
-        (Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false) }, peers)
+        (Storm { fleet, invited: peers.len(), spares_a_copy: false, ..Storm::new(0, false, false) }, peers)
     }
 
     #[test]

@@ -24,7 +24,12 @@ impl Storm {
     fn expel(&mut self, peer: usize, order: fn(Vec<usize>) -> Order) -> bool {
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.8)).unwrap_or(peer);
         let has_joined = self.fleet.state(peer).is_some_and(|state| state != State::Joining);
-        if !has_joined || self.spared == Some(peer) || self.expelled.len() >= self.invited.div_ceil(2) {
+        let keeps_all_folders = self.choosing_chance > 0.0 && peer == 0;
+        if !has_joined
+            || keeps_all_folders
+            || self.spared == Some(peer)
+            || self.expelled.len() >= self.invited.div_ceil(2)
+        {
             return false;
         }
         self.expelled.push(peer);

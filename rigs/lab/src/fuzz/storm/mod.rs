@@ -9,6 +9,7 @@ mod advice;
 mod damage;
 mod disks;
 mod expulsions;
+mod folders;
 mod history;
 mod limits;
 mod links;
@@ -93,6 +94,8 @@ struct Storm {
     filing_chance: f64,
     /// The same of a restore or the like.
     history_chance: f64,
+    /// That it is followed by a change of folders.
+    choosing_chance: f64,
     /// Peers from this number on have not been started yet.
     invited: usize,
     adrift: Vec<usize>,
@@ -113,8 +116,8 @@ struct Storm {
 }
 
 /// The failures of one seed, and its counts.
-pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
-    let mut storm = Storm::new(seed, trace);
+pub fn run(seed: u64, has_folders: bool, trace: bool) -> (Vec<String>, Counts) {
+    let mut storm = Storm::new(seed, has_folders, trace);
     let (storms, has_races) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
     let weathered = (1..=storms).all(|number| {
         storm.run();
@@ -162,12 +165,12 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
 }
 
 impl Storm {
-    fn new(seed: u64, trace: bool) -> Storm {
+    fn new(seed: u64, has_folders: bool, trace: bool) -> Storm {
         let (mut rng, mut writers) = (generator(seed, "storm", 0), Writers::default());
         let peers = *[1, 2, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 7, 8].choose(&mut rng).expect("not empty");
         let site_count = rng.random_range(1..=peers + 2);
-        let documents: Vec<String> =
-            ["log", "ice", "crew"][..rng.random_range(1..=3)].iter().map(|&doc| doc.into()).collect();
+        let names = if has_folders { folders::DOCUMENTS } else { ["log", "ice", "crew"] };
+        let documents: Vec<String> = names[..rng.random_range(1..=3)].iter().map(|&doc| doc.into()).collect();
         let founded = &documents[..rng.random_range(0..=documents.len()).max(usize::from(rng.random_bool(0.8)))];
         let plan = Plan {
             seed,
@@ -207,13 +210,14 @@ impl Storm {
             documents,
             writers,
             filing_chance: *[0.0, 0.0, 0.0, 0.05, 0.2].choose(&mut generator(seed, "filing", 0)).expect("not empty"),
+            choosing_chance: if has_folders { generator(seed, "choosing", 0).random_range(0.02..0.3) } else { 0.0 },
             adrift: Vec::new(),
             backups: Vec::new(),
             lost_disks: LostDisks::default(),
             council_lost_its_disk: false,
             operator_acted: false,
             spared: None,
-            spares_a_copy: generator(seed, "sparing", 0).random(),
+            spares_a_copy: !has_folders && generator(seed, "sparing", 0).random(),
             expelled: Vec::new(),
             failures: Vec::new(),
             counts: Counts::new(),
@@ -237,6 +241,9 @@ impl Storm {
             }
             if self.history_chance > 0.0 && self.rng.random_bool(self.history_chance) {
                 self.use_history(peer);
+            }
+            if self.choosing_chance > 0.0 && self.rng.random_bool(self.choosing_chance) {
+                self.choose_folders();
             }
             if self.rng.random_bool(restart_chance) {
                 let peer = self.any_peer();

@@ -13,7 +13,8 @@ impl Storm {
     pub(super) fn refile(&mut self, peer: usize) {
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
         let doc = pinned(self.documents.choose(&mut self.rng).expect("not empty")).into();
-        let to = *NAMES.choose(&mut self.rng).expect("not empty");
+        let names = if self.choosing_chance > 0.0 { super::folders::NAMES } else { NAMES };
+        let to = *names.choose(&mut self.rng).expect("not empty");
         let (what, filing) = match self.rng.random_range(0..12) {
             0..3 => ("fuzz: document renamed", Filing::Rename { doc, to: to.into() }),
             3 => ("fuzz: folder moved", Filing::MoveFolder { folder: "old".into(), to: String::new() }),

@@ -1,0 +1,117 @@
+//! `folders`: listing the fleet's top-level folders, and choosing those that this peer holds.
+
+use super::Format;
+use super::words::{bytes, harmless, table};
+use crate::client::Client;
+use crate::http::folders::{Choice, Hold, TopFolder, TopFolders};
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use driftline_protocol::naming::composed;
+use driftline_protocol::selection::TOP;
+use std::collections::BTreeSet;
+
+#[derive(Args)]
+pub struct Folders {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Fetch these folders, and keep them in step from now on
+    Add {
+        /// `/` stands for the documents that are in no folder
+        #[arg(value_name = "FOLDER", value_delimiter = ',', value_parser = parse, required_unless_present = "all")]
+        folders: Vec<String>,
+        /// Every folder, also those that are made later
+        #[arg(long, conflicts_with = "folders")]
+        all: bool,
+    },
+    /// Take these folders off this peer, once the fleet has all that was written in them here
+    Drop {
+        #[arg(value_name = "FOLDER", value_delimiter = ',', value_parser = parse, required = true)]
+        folders: Vec<String>,
+    },
+}
+
+/// As people write a folder: perhaps with a slash at its end, or a space after the comma.
+pub fn parse(text: &str) -> Result<String> {
+    let text = text.trim();
+    let folder = if text == TOP { text } else { text.trim_matches('/') };
+    driftline_node::Settings::check_folder(folder).map(|()| composed(folder).into())
+}
+
+impl Folders {
+    pub async fn run(self, peer: &Client) -> Result<()> {
+        let before: TopFolders = peer.get("/v1/folders").await?;
+        let Some(action) = self.action else { return self.format.print(&before, in_words) };
+        let exists = |name: &String| before.folders.iter().any(|it| it.name == *name && it.documents != Some(0));
+        let (chosen, note) = match action {
+            Action::Add { all: true, .. } => (None, String::new()),
+            Action::Add { folders, .. } => {
+                let new = Vec::from_iter(folders.iter().filter(|it| before.current && !exists(it)).cloned());
+                let note = if new.is_empty() {
+                    String::new()
+                } else {
+                    format!("The fleet has no document in {} so far.\n", new.join(", "))
+                };
+                (before.chosen.clone().map(|chosen| [chosen, folders].concat()), note)
+            }
+            Action::Drop { folders } => {
+                ensure!(
+                    before.current || before.chosen.is_some(),
+                    "this peer does not know all folders yet; try again when it has caught up"
+                );
+                let all = || before.folders.iter().map(|it| it.name.clone()).collect();
+                let mut chosen = BTreeSet::from_iter(before.chosen.clone().unwrap_or_else(all));
+                for folder in BTreeSet::from_iter(&folders) {
+                    ensure!(chosen.remove(folder), "this peer holds no folder called {folder}; nothing was changed");
+                }
+                let note = if before.chosen.is_none() {
+                    "Folders that are made later will not come by themselves.\n"
+                } else {
+                    ""
+                };
+                (Some(Vec::from_iter(chosen)), note.into())
+            }
+        };
+        let after: TopFolders = peer.put("/v1/folders", &Choice { chosen }).await?;
+        self.format.print(&after, |after| note + &in_words(after))
+    }
+}
+
+fn in_words(all: &TopFolders) -> String {
+    let state = |folder: &TopFolder| match folder.state {
+        Hold::Held => "held".into(),
+        Hold::Arriving => "arriving".into(),
+        Hold::Leaving => "leaving, once the fleet has this site's edits".into(),
+        Hold::Kept if all.voter => "kept, while this peer is a voter".into(),
+        Hold::Kept => format!("kept for {}", folder.kept_for.join(", ")),
+        Hold::NotHeld => "not held".into(),
+    };
+    let row = |it: &TopFolder| {
+        let documents = it.documents.map_or("?".into(), |count| count.to_string());
+        [it.name.clone(), documents, it.bytes.map_or("?".into(), bytes), state(it)]
+    };
+    let mut text = match all.folders.is_empty() {
+        true => "There are no folders.\n".into(),
+        false => table(["FOLDER", "DOCUMENTS", "SIZE", "HERE"], all.folders.iter().map(row)),
+    };
+    if !all.current {
+        text = format!(
+            "{}\nNo peer that holds every folder has answered, so this list may be incomplete.",
+            text.trim_end()
+        );
+    }
+    text
+}
+
+/// What a list, a search or an export leaves out, if anything.
+pub fn coverage(chosen: Option<&[String]>) -> Option<String> {
+    chosen.map(|chosen| match chosen {
+        [] => "This peer holds no folder. `driftline folders` lists the fleet's.".into(),
+        _ => harmless(&format!("This peer holds only {}. `driftline folders` lists the rest.", chosen.join(", "))),
+    })
+}

@@ -1,0 +1,36 @@
+//! What a peer keeps in order to decide which folders to hold.
+
+use crate::api::FolderSize;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::selection::Selection;
+use crate::store::{Kind, Slot, Store};
+use crate::time::{Time, Wall};
+use std::collections::BTreeMap;
+
+pub(super) const CARRIED: Slot = Kind::Progress.slot(17);
+
+#[derive(Default)]
+pub(super) struct FolderState {
+    /// [`Names::chosen_with_moved`](crate::names::Names::chosen_with_moved), as of that edition.
+    pub own: (u64, Selection),
+    /// What each shipmate needed, and about when it was last linked.
+    pub carried: BTreeMap<PeerId, (Selection, Wall)>,
+    /// All that it is to hold, and what that was worked out from: the names' edition, and whether it votes.
+    pub wanted: Selection,
+    pub wanted_since: Time,
+    pub grounds: Option<(u64, bool)>,
+    /// When it next asks whether it may drop the rest, while there is any.
+    pub ask_at: Option<Time>,
+    /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in.
+    pub spare_since: Option<Index>,
+    /// As the parent last gave them.
+    pub sizes: Option<Vec<FolderSize>>,
+    pub needs_sizes: bool,
+}
+
+impl FolderState {
+    pub fn load(store: &mut Store) -> FolderState {
+        FolderState { carried: store.try_load(CARRIED).ok().flatten().unwrap_or_default(), ..FolderState::default() }
+    }
+}

@@ -1,0 +1,289 @@
+//! Which folders a peer is to hold, and when it may join or drop one.
+//!
+//! It holds those that its user has chosen, with the documents that were moved into them. A site's gateway also holds
+//! whatever its shipmates do, since their edits pass through it, and a voter holds everything.
+
+use super::folder_state::CARRIED;
+use super::replica::Replica;
+use super::{Inspector, Peer};
+use crate::api::{FolderSize, Output};
+use crate::change::{DocId, Index};
+use crate::clients::read;
+use crate::documents::folders;
+use crate::identity::PeerId;
+use crate::ledger::Ledger;
+use crate::naming::Identity;
+use crate::network::LinkId;
+use crate::replication::{FolderMessage, Garbage, Link, LinkContext, folders as on_link};
+use crate::selection::{Selection, folder_of};
+use crate::store::Kind;
+use crate::time::Wall;
+use driftline_rules::Rule;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Nothing is dropped sooner, so that shipmates have time to say what they need, and a slip can be taken back.
+const LINGER: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_secs(2);
+/// Until a move to another site is agreed, the roster goes on calling such a parent a shipmate.
+const SHUN_A_LEAF: Duration = Duration::from_secs(300);
+/// A gateway keeps a shipmate's folders over a weekend, so that it need not fetch them again each morning.
+const CARRIED_SECONDS: u64 = 3 * 86_400;
+
+/// Takes effect at once for clients. What is no longer chosen leaves the disk later, when that is safe.
+pub(super) fn choose(peer: &mut Peer, folders: Selection) {
+    peer.replica.names.choose(&folders);
+    peer.config.folders = folders;
+    peer.network.set_partial(!peer.replica.documents.holding.selection().is_all());
+    review_profile(peer);
+}
+
+pub(super) fn ask_for_sizes(peer: &mut Peer) {
+    peer.folders.needs_sizes = true;
+}
+
+/// Once a poll. It costs next to nothing on a peer that holds everything, and is to go on doing so.
+pub(super) fn review(peer: &mut Peer) {
+    let read = peer.replica.documents.progress.read();
+    if let Some(leaf) = peer.links.parent().filter(|link| on_link::is_under_a_leaf(link, read)).map(Link::id) {
+        peer.network.leave_link(peer.env.now, leaf, SHUN_A_LEAF);
+    }
+    share_sizes(peer);
+    if !peer.config.profile.partial {
+        peer.folders.ask_at = None;
+        return;
+    }
+    review_wanted(peer);
+    let (documents, wanted) = (&mut peer.replica.documents, peer.folders.wanted.clone());
+    let held = documents.holding.selection().clone();
+    folders::note_arrivals(&mut peer.env.store, documents);
+    if !held.includes(&wanted) && documents.progress.held().index == Index(0) {
+        // It claims to hold nothing so far.
+        folders::join(&mut peer.env, documents, &wanted, &[]);
+        peer.folders.ask_at = None;
+        note_change(peer);
+    } else if wanted.includes(&held) {
+        (peer.folders.spare_since, peer.folders.ask_at) = (None, None);
+    } else if may_drop_all_but(peer, &wanted) {
+        drop_all_but(peer, &held.intersection(&wanted));
+    }
+    review_profile(peer);
+}
+
+fn review_profile(peer: &mut Peer) {
+    let holding = &peer.replica.documents.holding;
+    let is_partial = !peer.config.folders.is_all() || !holding.selection().is_all() || holding.is_filling();
+    if std::mem::replace(&mut peer.config.profile.partial, is_partial) != is_partial {
+        peer.keep_profile_current();
+    }
+}
+
+fn review_wanted(peer: &mut Peer) {
+    let has_changed = review_carried(peer);
+    let Peer { folders: state, replica: Replica { documents, names, .. }, council, env, .. } = peer;
+    names.refresh(env, documents);
+    let votes = council.ledger().zip(documents.me()).is_some_and(|(ledger, me)| ledger.voters().contains(&me));
+    let grounds = Some((names.edition(), votes && Rule::VotersHoldAll.holds()));
+    if std::mem::replace(&mut state.grounds, grounds) == grounds && !has_changed {
+        return;
+    }
+    if state.own.0 != names.edition() {
+        state.own = (names.edition(), names.chosen_with_moved());
+    }
+    let own = if grounds.is_some_and(|(_, votes)| votes) { Selection::ALL } else { state.own.1.clone() };
+    let wanted = state.carried.values().fold(own, |all, (needs, _)| all.union(needs));
+    if wanted != state.wanted {
+        (state.wanted, state.wanted_since, state.spare_since) = (wanted, env.now, None);
+    }
+    folders::seek(documents, &state.wanted);
+}
+
+/// Says whether anything has changed.
+fn review_carried(peer: &mut Peer) -> bool {
+    let (carried, now, mut has_changed) = (&mut peer.folders.carried, peer.env.wall, false);
+    let age = |at: &Wall| now.unix_seconds.abs_diff(at.unix_seconds);
+    let linked = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
+    let needs = Vec::from_iter(linked.filter_map(|link| link.neighbour.zip(on_link::needs_of_a_mate(link))));
+    for &(mate, needs) in &needs {
+        if carried.get(&mate).is_none_or(|(known, at)| known != needs || age(at) > CARRIED_SECONDS / 10) {
+            carried.insert(mate, (needs.clone(), now));
+            has_changed = true;
+        }
+    }
+    // Another gateway will do it for those who are not linked here.
+    let is_gateway = peer.links.parent().is_none_or(|parent| !parent.local);
+    let before = carried.len();
+    carried.retain(|mate, (_, at)| needs.iter().any(|it| it.0 == *mate) || is_gateway && age(at) < CARRIED_SECONDS);
+    has_changed |= carried.len() < before;
+    if has_changed {
+        peer.env.store.save(CARRIED, carried);
+    }
+    has_changed
+}
+
+fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
+    let documents = &peer.replica.documents;
+    let is_due = peer.folders.ask_at.is_none_or(|at| peer.env.now >= at);
+    if is_due {
+        peer.folders.ask_at = Some(peer.env.now + ASK_EVERY);
+    }
+    // From then on the council gives it no seat, and nobody takes its row for a copy of everything.
+    let is_known_as_partial = peer.me().is_some_and(|me| me.is_member() && !me.holds_all());
+    let Some(ledger) = peer.council.ledger().filter(|_| is_due && is_known_as_partial) else { return false };
+    let doomed = Vec::from_iter(documents.catalog.docs_where(|it| it.exists() && !wanted.covers(&it.identity)));
+    let pending = peer.env.store.numbers(Kind::Seals);
+    let is_spare = |&doc: &DocId| {
+        (!documents.stranded.contains(doc) || !Rule::LeaveUnstranded.holds())
+            && (!owes_changes(peer, ledger, doc) && !peer.replica.reports.has_cases(doc) && !pending.contains(&doc.0)
+                || !Rule::LeaveWhenCut.holds())
+    };
+    let is_spare = doomed.iter().all(is_spare);
+    let since = &mut peer.folders.spare_since;
+    *since = is_spare.then(|| since.unwrap_or(ledger.news()));
+    // It may have been one of the voters that made a cut, and their successors may not have that yet.
+    let holds = |&&voter: &&PeerId| since.is_some_and(|since| ledger.row(voter) >= since);
+    let keepers = ledger.voters().iter().filter(|&&it| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
+    // And the author of another site's change may have lost its disk since.
+    let is_safe = 2 * keepers.filter(holds).count() > ledger.voters().len()
+        && (doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty())
+            || peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
+    is_safe && peer.env.now >= peer.folders.wanted_since + LINGER
+}
+
+/// Whether the document has changes beyond the held checkpoint that no other site can be counted on to hand in.
+fn owes_changes(peer: &Peer, ledger: &Ledger, doc: DocId) -> bool {
+    let documents = &peer.replica.documents;
+    documents.catalog[doc].journal.goes_beyond(|id| {
+        let author = ledger.roster().get(PeerId::author_of(id.stream)).filter(|it| Some(it.id) != documents.me());
+        documents.progress.held().cut.contains(id)
+            || author.is_some_and(|it| it.is_member() && it.profile.site != peer.config.profile.site)
+    })
+}
+
+fn drop_all_but(peer: &mut Peer, kept: &Selection) {
+    let (env, Replica { documents, reports, seals, net_changes, cleanup, .. }) = (&mut peer.env, &mut peer.replica);
+    for doc in documents.catalog.docs_where(|meta| meta.exists() && !kept.covers(&meta.identity)) {
+        net_changes.note_given_up(env, doc, documents.identity(doc));
+        seals.forget(&mut env.store, doc);
+        if documents.views.is_watched(doc) {
+            env.effects.emit(Output::Closed { doc: documents.identity(doc).text() });
+        }
+    }
+    folders::drop_all_but(env, documents, kept);
+    reports.listen(env, documents);
+    cleanup.read_ledger(documents);
+    note_change(peer);
+}
+
+/// Whatever a neighbour has said or assumed was about other folders, so every link begins again.
+fn note_change(peer: &mut Peer) {
+    folders::seek(&mut peer.replica.documents, &peer.folders.wanted);
+    peer.network.set_partial(!peer.replica.documents.holding.selection().is_all());
+    for id in Vec::from_iter(peer.links.iter().map(Link::id).filter(|_| Rule::Resubscribe.holds())) {
+        peer.network.leave_link(peer.env.now, id, Duration::ZERO);
+        peer.close_link(id);
+    }
+}
+
+pub(super) fn hear(peer: &mut Peer, from: LinkId, message: FolderMessage) -> Result<(), Garbage> {
+    let (documents, Some(link)) = (&mut peer.replica.documents, peer.links.get_mut(from)) else { return Ok(()) };
+    match message {
+        FolderMessage::Seeks { .. } => {}
+        FolderMessage::List { part, at, documents: listed } => {
+            let listed = listed.iter().map(|it| Identity::parse(it)).collect::<Option<Vec<_>>>().ok_or(Garbage)?;
+            let (progress, part) = (&documents.progress, part.intersection(documents.holding.sought()));
+            let held = progress.held().index;
+            let fits = (held <= at || !Rule::JoinNoOlder.holds()) && at <= progress.newest().index;
+            if !fits || !progress.write_offs(held, at).is_empty() {
+                on_link::seek_again(link);
+            } else if !documents.holding.selection().includes(&part) {
+                folders::join(&mut peer.env, documents, &part, if held > Index(0) { &listed } else { &[] });
+                note_change(peer);
+            }
+        }
+        FolderMessage::AskForSizes => peer.folders.needs_sizes = true,
+        FolderMessage::Sizes(sizes) if link.upward => spread_sizes(peer, sizes),
+        FolderMessage::Sizes(_) => {}
+    }
+    Ok(())
+}
+
+fn share_sizes(peer: &mut Peer) {
+    let holding = &peer.replica.documents.holding;
+    if !peer.folders.needs_sizes {
+    } else if holding.selection().is_all() && !holding.is_filling() && !peer.is_joining() {
+        let sizes = sizes_here(peer);
+        spread_sizes(peer, sizes);
+    } else if let Some(parent) = peer.links.iter_mut().find(|link| link.upward) {
+        on_link::ask_for_sizes(parent, &mut LinkContext::new(peer.replica.access(&mut peer.env), &mut peer.network));
+    }
+}
+
+fn spread_sizes(peer: &mut Peer, sizes: Vec<FolderSize>) {
+    let mut cx = LinkContext::new(peer.replica.access(&mut peer.env), &mut peer.network);
+    peer.links.iter_mut().for_each(|link| on_link::tell_sizes(link, &sizes, &mut cx));
+    (peer.folders.sizes, peer.folders.needs_sizes) = (Some(sizes), false);
+}
+
+/// It loads the documents that have changed since they were last listed.
+fn sizes_here(peer: &mut Peer) -> Vec<FolderSize> {
+    let (Replica { documents, names, .. }, mut all) = (&mut peer.replica, BTreeMap::<String, (u64, u64)>::new());
+    for doc in Vec::from_iter(names.live(&documents.catalog)) {
+        let folder = folder_of(names.name_of(documents.identity(doc))).into_owned();
+        let bytes = read::listing(&mut peer.env, documents, doc, "".into()).live_bytes;
+        let size = all.entry(folder).or_default();
+        *size = (size.0 + 1, size.1 + bytes);
+    }
+    all.into_iter().map(|(name, (documents, bytes))| FolderSize { name, documents, bytes }).collect()
+}
+
+/// What an [`Inspector`] can say of folders.
+pub struct Folders<'a, 'peer>(pub &'a Inspector<'peer>);
+
+impl Folders<'_, '_> {
+    /// Those that its user has chosen.
+    pub fn chosen(&self) -> &Selection {
+        &self.0.0.config.folders
+    }
+
+    /// Those that are on its disk, though some of their documents may be yet to arrive.
+    pub fn held(&self) -> &Selection {
+        self.0.0.replica.documents.holding.selection()
+    }
+
+    /// Whether it holds the document with this identity, if there is one, and that has arrived.
+    pub fn has(&self, identity: &str) -> bool {
+        let documents = &self.0.0.replica.documents;
+        self.held().covers(identity) && !documents.catalog.find(identity).is_some_and(|doc| documents.is_arriving(doc))
+    }
+
+    /// The names of the documents that it has joined, and is still fetching.
+    pub fn arriving(&self) -> Vec<&str> {
+        let Replica { documents, names, .. } = &self.0.0.replica;
+        let all = documents.holding.is_filling().then(|| names.live(&documents.catalog)).into_iter().flatten();
+        all.filter(|&doc| documents.is_arriving(doc)).map(|doc| names.name_of(documents.identity(doc))).collect()
+    }
+
+    /// The shipmates for whose sake it holds this folder.
+    pub fn kept_for(&self, folder: &str) -> Vec<PeerId> {
+        let has_it = |needs: &Selection| needs.folders().is_none_or(|folders| folders.contains(folder));
+        self.0.0.folders.carried.iter().filter(|(_, (needs, _))| has_it(needs)).map(|(&mate, _)| mate).collect()
+    }
+
+    /// Whether it holds exactly what it is to hold, and all of that has arrived.
+    pub fn is_settled(&self) -> bool {
+        let Inspector(peer, _) = self.0;
+        let holding = &peer.replica.documents.holding;
+        !peer.config.profile.partial || *holding.selection() == peer.folders.wanted && !holding.is_filling()
+    }
+
+    /// The fleet's folders, as they were last learnt. None if they have not been since the start.
+    pub fn sizes(&self) -> Option<&[FolderSize]> {
+        self.0.0.folders.sizes.as_deref()
+    }
+
+    /// Whether [`Request::AskForFolders`](crate::api::Request::AskForFolders) is yet to bring newer ones.
+    pub fn awaits_sizes(&self) -> bool {
+        self.0.0.folders.needs_sizes
+    }
+}

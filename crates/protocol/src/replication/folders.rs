@@ -1,0 +1,84 @@
+//! A link's part in folders: what may pass, and the lists from which a folder is joined.
+//!
+//! A peer ends all its links when its folders change, so each end's selection stays as it is while a link lasts.
+
+use super::context::LinkContext;
+use super::link::Link;
+use super::message::{FolderMessage, Message};
+use super::trust::Trust;
+use crate::api::FolderSize;
+use crate::change::Index;
+use crate::network::{Channel, Network};
+use crate::selection::Selection;
+use driftline_rules::Rule;
+
+/// What a laptop of this site holds and seeks, if it reaches the fleet through this peer.
+pub fn needs_of_a_mate(link: &Link) -> Option<&Selection> {
+    let overlap = link.overlap().filter(|_| link.local && !link.upward && link.trust == Trust::Member)?;
+    Some(link.folders.sought.as_ref().unwrap_or(&overlap.theirs))
+}
+
+/// Whether it leads to a parent at another site that lacks some folders, and has no more of the ledger to bring.
+/// Such a peer hosts only those that are yet to be admitted.
+pub fn is_under_a_leaf(link: &Link, read: Index) -> bool {
+    let feed = link.feed.as_ref().filter(|_| link.upward && !link.local && link.trust == Trust::Member);
+    feed.is_some_and(|feed| !feed.overlap.theirs.is_all() && feed.read <= read && link.their_read == Some(read))
+}
+
+/// Whether the neighbour holds all of this peer's folders, and has been brought every change that this peer has.
+pub fn has_taken_all(link: &Link, network: &Network) -> bool {
+    link.freshness(network).is_some()
+        && link.is_idle()
+        && link.feed.as_ref().is_some_and(|feed| feed.owed.is_empty() && !feed.overlap.they_lack_ours)
+        && link.batcher.batch_bytes() == 0
+        && network.undelivered(link.id(), Channel::Live).is_empty()
+}
+
+pub(super) fn hear_sought(link: &mut Link, sought: Option<Selection>, held: Index) {
+    (link.folders.awaits_list, link.folders.sought) = (sought.as_ref().and(Some(held)), sought);
+}
+
+/// Its list came too late for this peer's checkpoint.
+pub fn seek_again(link: &mut Link) {
+    link.folders.told = None;
+}
+
+/// Both ends must have read alike.
+pub(super) fn tell_folders(link: &mut Link, cx: &mut LinkContext) {
+    let Some(feed) = link.feed.as_ref().filter(|feed| feed.announced && link.intake.is_fed()) else { return };
+    let (holding, progress) = (&cx.docs.holding, &cx.docs.progress);
+    let (held, theirs) = (progress.held().index, &feed.overlap.theirs);
+    let is_due = |since: &mut Index| {
+        let since = feed.theirs.held.index.max(*since);
+        (since <= held || !Rule::JoinNoOlder.holds()) && progress.write_offs(since, held).is_empty()
+    };
+    let sought = link.folders.awaits_list.take_if(is_due).and(link.folders.sought.as_ref());
+    let part = sought.map(|it| it.intersection(holding.selection())).filter(|part| !theirs.includes(part));
+    let news = holding.sought() != link.folders.told.as_ref().unwrap_or(holding.selection());
+    let sought = news.then(|| link.folders.told.insert(holding.sought().clone()).clone());
+    if let Some(part) = part {
+        let documents = cx.docs.list_folders(&part, theirs);
+        link.send(&Message::Folders(FolderMessage::List { part, at: held, documents }), cx);
+    }
+    if let Some(sought) = sought {
+        link.send(&Message::Folders(FolderMessage::Seeks { sought, held }), cx);
+    }
+}
+
+/// Asks a parent, unless its answer is on its way already.
+pub fn ask_for_sizes(link: &mut Link, cx: &mut LinkContext) {
+    if link.intake.is_fed() && !std::mem::replace(&mut link.folders.was_asked_for_sizes, true) {
+        link.send(&Message::Folders(FolderMessage::AskForSizes), cx);
+    }
+}
+
+pub(super) fn hear_of_sizes(link: &mut Link, is_a_question: bool) {
+    if is_a_question { link.folders.awaits_sizes = true } else { link.folders.was_asked_for_sizes = false }
+}
+
+/// If the neighbour has asked.
+pub fn tell_sizes(link: &mut Link, sizes: &[FolderSize], cx: &mut LinkContext) {
+    if std::mem::take(&mut link.folders.awaits_sizes) {
+        link.send(&Message::Folders(FolderMessage::Sizes(sizes.to_vec())), cx);
+    }
+}

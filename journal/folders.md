@@ -1,0 +1,46 @@
+# Holding only some folders
+
+**Question.** A camp needs one folder of twenty, and paid for all: 116 MB a day in `camps`. How can a peer hold part of the documents, when a cut, a row and a version all speak of every change?
+
+**Decision.** Streams, cuts and rows stay as they are. A peer's version lists ids that it has never seen, and [ten rules](../docs/protocol.md#folders) keep others from going by them.
+That changes no format but for two small slots and four messages, and a fleet of full peers runs the same code as before.
+
+## Options
+
+| For | Options | Taken, and why |
+|---|---|---|
+| What is numbered | A stream, a cut and a row for each folder. Or one of each, as now. | One. A row for each folder multiplies the ledger by the number of folders, on every link, and a move between folders would cross two orders. The price: a camp that is away holds up cleanup in all folders. |
+| Joining | A state of its own, with its own requests, retries and restarts. Or a list of the folder's documents from a neighbour, each then marked incomplete. | The list. Mending already fetches an incomplete document's whole base, survives crashes and changes of parent, and refuses edits meanwhile. Only the list is new. Three places had to tell "arriving" from "damaged". |
+| Who chooses | The site, in the ledger. The site, by gossip. Or each peer, with the gateway carrying its shipmates' folders. | Each peer. In the ledger a camp could not drop a folder without the council, and every choice would cost all 1,500 peers bytes. Gossip needs a rule for two laptops that disagree. The price: the choice is made on each laptop. |
+| After a change | Tell each neighbour, and correct what the link has assumed. Or end all links. | End them. A link keeps what its other end holds, is owed and was promised, and each of those would need a correction. A new link costs a few kB, and folders change by hand. |
+| Relaying | A partial peer carries for children at other sites too. Or it is a leaf. | A leaf. Otherwise one full child makes a camp pay for everything, and the camp cannot refuse. The price: two camps meet only through a full peer. |
+| A document that is moved | It changes folder for replication too. Or it stays with the folder that it was created in, and is joined singly. | Singly. Names are themselves edits, so two peers disagree for a while on where a document is, and replication must not depend on that. One that is moved out goes on costing. |
+| A dropped document | Delete all of it. Or keep its small record. | Keep the record. The receipts of the peer's own edits hang on it: with it deleted, the fuzzer found edits whose authors were never told their outcome. |
+
+## What the fuzzer found
+
+`driftline-lab fuzz --folders` draws joins, drops and moves into its ordinary storms. The first 100 seeds had 49 failures, and a later 200 had 31. Then the draws were widened, and 70 of 400 failed.
+
+| Fault | Cure |
+|---|---|
+| A drop waited for ever, for the voters' rows to reach the newest checkpoint. Rows are not recorded for a checkpoint that has no news. | It waits for the last one that had news. |
+| A gateway joined and dropped a folder again and again. A shipmate's subscription came before its word of what it seeks, and in between nobody needed the folder. | Both come together, needs are kept for three days, and nothing is dropped within ten seconds. |
+| A document that was slow to arrive was taken for stuck, and so for damaged. It was also named to neighbours as missing. | Arriving is told from damaged. |
+| A joiner was not sent the documents that had been given up. | They are in the list. |
+| A peer dropped the only other copy of a change whose author then lost its disk. | A neighbour must have taken all that the peer's journals hold. |
+| The last peer with every folder was removed. | The council refuses. |
+| A write-off took a peer's own edit in a folder that it had dropped, and it said nothing. | It reports a loss that it cannot name. |
+
+## Checks that changed
+
+Each applies only to a peer that lacks, or has lacked, some folder.
+
+- Two peers are not sure to link if only a partial peer joins them. So "in reach" leaves such a path out.
+- A peer is not asked for a document outside its folders, and fails if it has one.
+- Once it has dropped a folder, it no longer answers for others' changes there. It still answers for its own.
+- After a write-off it may say `unchecked` of an edit in a folder that it lacks, and may report an unnamed loss.
+- Damage does not count on a partial peer for the copy that it spares. When it advises a restore, the lab adds a full peer.
+
+## Figures
+
+FIGURES

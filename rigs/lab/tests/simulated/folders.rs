@@ -1,0 +1,256 @@
+//! Peers that hold only some folders.
+
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::fuzz;
+use driftline_lab::host::Order;
+use driftline_protocol::Folders;
+use driftline_protocol::api::{Filing, Reach, Rejection};
+use driftline_protocol::ledger::Policy;
+use driftline_rules::Rule;
+use rayon::prelude::*;
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+const BASE: usize = 0;
+const ICE: &str = "ice/core";
+const CREW: &str = "crew/rota";
+
+/// The base is the whole council. Each of the `camps` has come to hold only `ice`.
+fn fleet(sites: &[usize], camps: &[usize]) -> Fleet {
+    let documents = [(ICE, "12 m"), (CREW, "Bo")].map(|(name, text)| (name.to_owned(), text.to_owned())).into();
+    let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
+    let mut fleet = Fleet::new(Plan { documents, policy, ..Plan::new(sites, "") });
+    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
+    camps.iter().for_each(|&camp| fleet.choose_folders(camp, Some(&["ice"])));
+    assert!(fleet.run_until(|fleet| camps.iter().all(|&camp| !fleet.holds(camp, CREW)) && fleet.is_at_rest()));
+    fleet
+}
+
+fn append(fleet: &mut Fleet, peer: usize, doc: &str, text: &str) {
+    let now = fleet.read(peer, doc).expect("it is held");
+    assert!(fleet.append_to(peer, &now, text));
+}
+
+fn text(fleet: &mut Fleet, peer: usize, doc: &str) -> Option<String> {
+    fleet.read(peer, doc).map(|it| it.text)
+}
+
+fn listed(fleet: &mut Fleet, peer: usize) -> Vec<String> {
+    fleet.shelves(peer).unwrap().listed.into_keys().map(|name| name.to_string()).collect()
+}
+
+fn the_story_needs(rule: Rule, story: fn()) {
+    story();
+    assert!(rule.dropped(|| catch_unwind(story)).is_err(), "the story does not need {rule:?}");
+}
+
+fn the_fuzzer_needs(rule: Rule) {
+    let fails = |seed| !fuzz::run_folders(seed, false).failures.is_empty();
+    let caught = (0..20_000).par_bridge().find_any(|&seed| rule.dropped(|| fails(seed)) && !fails(seed));
+    assert!(caught.is_some(), "no seed needs {rule:?}");
+}
+
+#[test]
+fn a_camp_gets_its_own_folder_and_holds_up_no_cleanup_in_another() {
+    let (mut fleet, camp) = (fleet(&[0, 1, 1], &[1, 2]), 2);
+    append(&mut fleet, BASE, ICE, ", blue");
+    append(&mut fleet, camp, ICE, ", cold");
+    let rota = fleet.read(BASE, CREW).unwrap();
+    fleet.edit(BASE, &rota, vec![driftline_text::Splice { position: 0, deleted: 2, inserted: "Cy".into() }]);
+    fleet.settle();
+    assert_eq!(text(&mut fleet, camp, ICE), text(&mut fleet, BASE, ICE));
+    assert_eq!((listed(&mut fleet, camp), fleet.markers(BASE)), (vec![ICE.to_owned()], 0));
+    assert_eq!(fleet.inspect(camp, |it| it.by_name().peek(CREW)), Some(Err(Rejection::NotHeld)));
+    let out = Filing::Rename { doc: ICE.into(), to: "crew/core".into() };
+    assert_eq!(fleet.file(camp, out), Some(Err(Rejection::NotHeld)));
+    fleet.assert_promises_kept();
+}
+
+fn a_folder_is_joined_with_all_that_was_written_meanwhile() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    append(&mut fleet, BASE, CREW, ", Cy");
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.create(camp, CREW);
+    assert_eq!(fleet.inspect(camp, |it| it.by_name().peek(CREW)), Some(Err(Rejection::Joining)));
+    fleet.heal();
+    fleet.settle();
+    append(&mut fleet, camp, CREW, ", Di");
+    fleet.settle();
+    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Bo, Cy, Di");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn join_by_base() {
+    the_story_needs(Rule::JoinByBase, a_folder_is_joined_with_all_that_was_written_meanwhile);
+}
+
+#[test]
+fn edit_needs_base() {
+    the_story_needs(Rule::EditNeedsBase, a_folder_is_joined_with_all_that_was_written_meanwhile);
+}
+
+#[test]
+fn resubscribe() {
+    the_fuzzer_needs(Rule::Resubscribe);
+}
+
+#[test]
+fn holds_within_folders() {
+    the_story_needs(Rule::HoldsWithinFolders, || {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        fleet.isolate(&[hub]);
+        append(&mut fleet, BASE, CREW, ", Cy");
+        fleet.settle();
+        fleet.isolate(&[BASE]);
+        fleet.connect(&[camp, hub]);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(text(&mut fleet, hub, CREW).unwrap(), "Bo, Cy");
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn serve_only_held() {
+    the_fuzzer_needs(Rule::ServeOnlyHeld);
+}
+
+#[test]
+fn join_no_older() {
+    the_story_needs(Rule::JoinNoOlder, || {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        fleet.isolate(&[hub]);
+        fleet.create(BASE, "crew/new");
+        append(&mut fleet, BASE, "crew/new", "Ed");
+        fleet.settle();
+        fleet.isolate(&[BASE]);
+        fleet.choose_folders(camp, Some(&["ice", "crew"]));
+        fleet.connect(&[camp, hub]);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(text(&mut fleet, camp, "crew/new").unwrap(), "Ed");
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn leave_when_cut() {
+    the_fuzzer_needs(Rule::LeaveWhenCut);
+}
+
+#[test]
+fn a_folder_that_is_dropped_at_sea_stays_until_its_edits_are_handed_in() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.isolate(&[camp]);
+    append(&mut fleet, camp, ICE, ", cold");
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.settle();
+    assert!(fleet.holds(camp, ICE) && listed(&mut fleet, camp).is_empty());
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12 m, cold".into(), false));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn leave_unstranded() {
+    the_fuzzer_needs(Rule::LeaveUnstranded);
+}
+
+#[test]
+fn a_removed_peer_issues_its_edits_again_before_it_drops_their_folder() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.isolate(&[camp]);
+    append(&mut fleet, camp, ICE, ", cold");
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.agree(BASE, Order::Remove(vec![camp]));
+    let core = fleet.read(BASE, ICE).unwrap();
+    fleet.edit(BASE, &core, vec![driftline_text::Splice { position: 2, deleted: 2, inserted: "".into() }]);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12, cold".into(), false));
+    assert_eq!(fleet.reports(camp).len(), 1);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn forget_ids() {
+    the_fuzzer_needs(Rule::ForgetIds);
+}
+
+#[test]
+fn voters_hold_all() {
+    the_story_needs(Rule::VotersHoldAll, || {
+        let mut fleet = fleet(&[0, 1, 2], &[1, 2]);
+        fleet.agree(BASE, Order::SetVoters(vec![]));
+        fleet.run_for(Duration::from_secs(900));
+        append(&mut fleet, BASE, CREW, ", Cy");
+        assert!(fleet.run_until(Fleet::is_at_rest), "no cut has the edit");
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn a_document_that_is_moved_in_is_fetched_and_one_that_is_moved_out_is_not_listed() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    for (doc, to) in [(CREW, "ice/rota"), (ICE, "old/core")] {
+        fleet.file(BASE, Filing::Rename { doc: doc.into(), to: to.into() }).unwrap().unwrap();
+    }
+    fleet.settle();
+    assert_eq!(listed(&mut fleet, camp), ["ice/rota"]);
+    append(&mut fleet, camp, CREW, ", Cy");
+    fleet.file(BASE, Filing::Rename { doc: "ice/rota".into(), to: CREW.into() }).unwrap().unwrap();
+    fleet.settle();
+    assert_eq!((text(&mut fleet, BASE, CREW).unwrap(), fleet.holds(camp, CREW)), ("Bo, Cy".into(), false));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_gateway_holds_a_shipmates_folder_and_does_not_list_it() {
+    let (mut fleet, [gateway, mate]) = (fleet(&[0, 1, 1], &[1, 2]), [1, 2]);
+    fleet.cut(mate, BASE);
+    fleet.cut(BASE, mate);
+    fleet.choose_folders(mate, Some(&["crew"]));
+    fleet.settle();
+    append(&mut fleet, mate, CREW, ", Cy");
+    fleet.settle();
+    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Bo, Cy");
+    assert_eq!(listed(&mut fleet, gateway), [ICE]);
+    assert_eq!(fleet.inspect(gateway, |it| Folders(it).kept_for("crew").len()), Some(1));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_voter_keeps_every_folder_until_it_has_lost_its_seat() {
+    let (mut fleet, hub) = (fleet(&[0, 1], &[]), 1);
+    fleet.isolate(&[hub]);
+    fleet.choose_folders(BASE, Some(&["ice"]));
+    fleet.settle();
+    assert!(fleet.holds(BASE, CREW));
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| !fleet.holds(BASE, CREW)));
+    assert_eq!(fleet.voters(BASE), Some(vec![hub]));
+    assert_eq!(text(&mut fleet, hub, CREW).unwrap(), "Bo");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_camp_is_no_copy_of_a_folder_that_it_lacks() {
+    let mut fleet = fleet(&[0, 1], &[1]);
+    append(&mut fleet, BASE, CREW, ", Cy");
+    fleet.settle();
+    assert_eq!(fleet.inspect(BASE, |it| it.health().reach), Some(Reach::ThisPeer));
+}
+
+#[test]
+fn random_storms_with_folders_keep_every_promise() {
+    let tally = fuzz::run(0..100, fuzz::run_folders, &Default::default());
+    assert!(tally.failures.is_empty(), "{tally}");
+    assert!(tally.counts.contains_key("folder joined") && tally.counts.contains_key("folder dropped"), "{tally}");
+}

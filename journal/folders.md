@@ -19,7 +19,7 @@ That changes no format but for two small slots and four messages, and a fleet of
 
 ## What the fuzzer found
 
-`driftline-lab fuzz --folders` draws joins, drops and moves into its ordinary storms. The first 100 seeds had 49 failures, and a later 200 had 31. Then the draws were widened, and 70 of 400 failed.
+`driftline-lab fuzz --folders` draws joins, drops and moves into its ordinary storms. The first 100 seeds had 49 failures, and a later 200 had 31. Then the draws were widened, and 70 of 400 failed. With the cures below and the checks that changed, 10 of 400 failed, and 6 of those are since mended.
 
 | Fault | Cure |
 |---|---|
@@ -28,6 +28,7 @@ That changes no format but for two small slots and four messages, and a fleet of
 | A document that was slow to arrive was taken for stuck, and so for damaged. It was also named to neighbours as missing. | Arriving is told from damaged. |
 | A joiner was not sent the documents that had been given up. | They are in the list. |
 | A peer dropped the only other copy of a change whose author then lost its disk. | A neighbour must have taken all that the peer's journals hold. |
+| A peer that had moved to another site took a former shipmate for its parent, was turned away, and came back within a second, for ever. The move was never agreed. | It stays away for five minutes. |
 | The last peer with every folder was removed. | The council refuses. |
 | A write-off took a peer's own edit in a folder that it had dropped, and it said nothing. | It reports a loss that it cannot name. |
 
@@ -39,8 +40,8 @@ Each applies only to a peer that lacks, or has lacked, some folder.
 - A peer is not asked for a document outside its folders, and fails if it has one.
 - Once it has dropped a folder, it no longer answers for others' changes there. It still answers for its own.
 - After a write-off it may say `unchecked` of an edit in a folder that it lacks, and may report an unnamed loss.
-- Damage does not count on a partial peer for the copy that it spares. When it advises a restore, the lab adds a full peer.
+- Damage does not count on a partial peer for the copy that it spares. When advice is to bring two peers together, the lab adds those that hold everything.
 
-## Figures
+## Still open
 
-FIGURES
+[A write-off in a dropped folder](bugs/write-off-in-a-dropped-folder.md), and [a folder that stays](bugs/a-folder-stays-for-a-pending-seal.md). The check from outside draws no folders.

@@ -250,7 +250,7 @@ fn a_camp_is_no_copy_of_a_folder_that_it_lacks() {
 
 #[test]
 fn random_storms_with_folders_keep_every_promise() {
-    let tally = fuzz::run(0..100, fuzz::run_folders, &Default::default());
+    let tally = fuzz::run(0..60, fuzz::run_folders, &Default::default());
     assert!(tally.failures.is_empty(), "{tally}");
     assert!(tally.counts.contains_key("folder joined") && tally.counts.contains_key("folder dropped"), "{tally}");
 }

@@ -1,4 +1,4 @@
-//! Peers that hold only some folders.
+//! Peers that hold only some folders. The exhaustive model drops all ten rules, and stories here drop five.
 
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz;
@@ -7,7 +7,6 @@ use driftline_protocol::Folders;
 use driftline_protocol::api::{Filing, Reach, Rejection};
 use driftline_protocol::ledger::Policy;
 use driftline_rules::Rule;
-use rayon::prelude::*;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -42,12 +41,6 @@ fn listed(fleet: &mut Fleet, peer: usize) -> Vec<String> {
 fn the_story_needs(rule: Rule, story: fn()) {
     story();
     assert!(rule.dropped(|| catch_unwind(story)).is_err(), "the story does not need {rule:?}");
-}
-
-fn the_fuzzer_needs(rule: Rule) {
-    let fails = |seed| !fuzz::run_folders(seed, false).failures.is_empty();
-    let caught = (0..20_000).par_bridge().find_any(|&seed| rule.dropped(|| fails(seed)) && !fails(seed));
-    assert!(caught.is_some(), "no seed needs {rule:?}");
 }
 
 #[test]
@@ -93,11 +86,6 @@ fn edit_needs_base() {
 }
 
 #[test]
-fn resubscribe() {
-    the_fuzzer_needs(Rule::Resubscribe);
-}
-
-#[test]
 fn holds_within_folders() {
     the_story_needs(Rule::HoldsWithinFolders, || {
         let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
@@ -112,11 +100,6 @@ fn holds_within_folders() {
         assert_eq!(text(&mut fleet, hub, CREW).unwrap(), "Bo, Cy");
         fleet.assert_promises_kept();
     });
-}
-
-#[test]
-fn serve_only_held() {
-    the_fuzzer_needs(Rule::ServeOnlyHeld);
 }
 
 #[test]
@@ -139,11 +122,6 @@ fn join_no_older() {
 }
 
 #[test]
-fn leave_when_cut() {
-    the_fuzzer_needs(Rule::LeaveWhenCut);
-}
-
-#[test]
 fn a_folder_that_is_dropped_at_sea_stays_until_its_edits_are_handed_in() {
     let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
     fleet.isolate(&[camp]);
@@ -155,11 +133,6 @@ fn a_folder_that_is_dropped_at_sea_stays_until_its_edits_are_handed_in() {
     fleet.settle();
     assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12 m, cold".into(), false));
     fleet.assert_promises_kept();
-}
-
-#[test]
-fn leave_unstranded() {
-    the_fuzzer_needs(Rule::LeaveUnstranded);
 }
 
 #[test]
@@ -177,11 +150,6 @@ fn a_removed_peer_issues_its_edits_again_before_it_drops_their_folder() {
     assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12, cold".into(), false));
     assert_eq!(fleet.reports(camp).len(), 1);
     fleet.assert_promises_kept();
-}
-
-#[test]
-fn forget_ids() {
-    the_fuzzer_needs(Rule::ForgetIds);
 }
 
 #[test]

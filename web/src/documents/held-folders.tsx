@@ -22,7 +22,8 @@ export function HeldFolders() {
   return (
     <p class="held-folders faint">
       {chosen?.length === 0 && "This laptop holds no folder. "}
-      {!!chosen?.length && `This laptop holds only: ${chosen.map(labelOf).join(", ")}. Lists and searches cover no others. `}
+      {!!chosen?.length &&
+        `This laptop holds only: ${chosen.map(labelOf).join(", ")}. Lists and searches cover no others. `}
       <button class="quiet" onClick={() => setChoosing(true)}>
         Choose folders
       </button>
@@ -42,7 +43,11 @@ function ChooseFolders({ onClose }: { onClose: () => void }) {
     onClose();
   }
   return (
-    <Dialog title="Folders on this laptop" submit={all && { label: "Save", busyLabel: "Saving…", run }} onClose={onClose}>
+    <Dialog
+      title="Folders on this laptop"
+      submit={all && { label: "Save", busyLabel: "Saving…", run }}
+      onClose={onClose}
+    >
       <p class="faint">Fewer folders cost the link less. Dropping one loses no edit, and deletes nothing elsewhere.</p>
       {!all && <p role="status">{trouble || "Asking the fleet for its folders…"}</p>}
       {all && (
@@ -70,7 +75,9 @@ function ChooseFolders({ onClose }: { onClose: () => void }) {
           ))}
         </div>
       )}
-      {all?.current === false && <p class="notice waiting">The fleet has not answered, so folders may be missing here.</p>}
+      {all?.current === false && (
+        <p class="notice waiting">The fleet has not answered, so folders may be missing here.</p>
+      )}
     </Dialog>
   );
 }

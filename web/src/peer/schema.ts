@@ -19,6 +19,7 @@ export type Code =
   | "read-only"
   | "not-operator"
   | "no-such-document"
+  | "not-held"
   | "no-such-edit"
   | "no-such-conflict"
   | "no-such-version"
@@ -98,6 +99,8 @@ export type FromPeer =
       status: number;
       type: "error";
     };
+
+export type Hold = "held" | "arriving" | "leaving" | "kept" | "not-held";
 
 export type LossKind =
   "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "maybe-doubled" | "undeleted" | "differed";
@@ -179,6 +182,10 @@ export interface Part {
   deletion: string | null;
   kind: PartKind;
   text: string;
+}
+
+export interface Choice {
+  chosen: string[] | null;
 }
 
 export interface Collision {
@@ -610,6 +617,7 @@ export interface Status {
   documents: number;
   dropped: number;
   epoch: number;
+  folders: string[] | null;
   heap_bytes: number;
   held: number;
   in_contact: number;
@@ -683,6 +691,21 @@ export interface TakeBack {
 
 export interface Token {
   token: string;
+}
+
+export interface TopFolder {
+  bytes: number | null;
+  documents: number | null;
+  kept_for: string[];
+  name: string;
+  state: Hold;
+}
+
+export interface TopFolders {
+  chosen: string[] | null;
+  current: boolean;
+  folders: TopFolder[];
+  voter: boolean;
 }
 
 export interface Trashed {

@@ -8,6 +8,7 @@ use crate::since_1970;
 use driftline_protocol::api::{Observation, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Member};
+use driftline_text::StreamId;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -24,6 +25,8 @@ pub enum ObservationRecord {
     },
     /// Whenever it reads that another checkpoint is stable.
     Stable(Index),
+    /// If the reader has begun the file with this, cuts leave out all earlier streams. An old fleet's would take megabytes each.
+    CutsFrom(StreamId),
 }
 
 impl ObservationRecord {
@@ -35,25 +38,39 @@ impl ObservationRecord {
 }
 
 #[derive(Clone)]
-pub struct Writer(Arc<File>);
+pub struct Writer {
+    file: Arc<File>,
+    cuts_from: StreamId,
+}
 
 impl Writer {
     pub fn open(path: &Path) -> io::Result<Writer> {
-        Ok(Writer(File::options().create(true).append(true).open(path)?.into()))
+        let (file, mut start) = (File::options().create(true).read(true).append(true).open(path)?, Vec::new());
+        (&file).take(32).read_to_end(&mut start)?;
+        let cuts_from = match start.get(4..).map(postcard::from_bytes) {
+            Some(Ok((0u64.., ObservationRecord::CutsFrom(stream)))) => stream,
+            _ => StreamId(0),
+        };
+        Ok(Writer { file: file.into(), cuts_from })
     }
 
     pub fn observe(&self, observation: &Observation) {
         // There is one of these for nearly every change that arrives, and an `await` tells the same.
-        if !matches!(observation, Observation::Grew { .. } | Observation::Looked { .. }) {
-            self.write(&ObservationRecord::Observation(observation.clone()));
+        if matches!(observation, Observation::Grew { .. } | Observation::Looked { .. }) {
+            return;
         }
+        let mut observation = observation.clone();
+        if let Observation::Acknowledged { cut, .. } | Observation::MayDiscard { cut, .. } = &mut observation {
+            *cut = cut.within(&(self.cuts_from..=StreamId(u64::MAX))).into();
+        }
+        self.write(&ObservationRecord::Observation(observation));
     }
 
     /// A gap would mislead the checker, so a peer that cannot write stops.
     pub fn write(&self, record: &ObservationRecord) {
         let entry = postcard::to_allocvec(&(since_1970().as_micros() as u64, record)).expect("it is plain data");
         let framed = [&(entry.len() as u32).to_le_bytes()[..], &entry].concat();
-        (&*self.0).write_all(&framed).expect("the observation file can be written");
+        (&*self.file).write_all(&framed).expect("the observation file can be written");
     }
 }
 
@@ -67,9 +84,10 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Empties the file.
-    pub fn create(path: &Path) -> io::Result<Reader> {
+    /// Empties the file. See [`ObservationRecord::CutsFrom`].
+    pub fn create(path: &Path, cuts_from: StreamId) -> io::Result<Reader> {
         File::create(path)?;
+        Writer::open(path)?.write(&ObservationRecord::CutsFrom(cuts_from));
         Reader::resume(path, 0)
     }
 

@@ -61,15 +61,14 @@ pub struct Thresholds {
     pub piece_bytes: usize,
     /// A transfer that has lasted this long is kept on both disks, and goes on from there if it is cut short.
     pub resumable_after: Duration,
-    /// A longer cut goes by way of a log that both ends of a thin link keep. So does one that would take it seconds.
-    pub lone_cut_bytes: usize,
     /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
     /// With more gaps than this in what it holds, a subscription to a parent elsewhere leaves out the scraps between them.
     pub subscription_holes: usize,
-    /// Once the newest group of streams has so many in a cut, new streams go into the next.
+    /// Once the newest group of streams has so many in a cut, new streams go into the next. So many also go into the
+    /// archive together, and into one answer on a link.
     pub group_streams: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub prioritised_docs: usize,
@@ -120,7 +119,6 @@ impl Thresholds {
         view_bytes: 224 << 10,
         piece_bytes: 2_500,
         resumable_after: Duration::from_secs(2),
-        lone_cut_bytes: 256 << 10,
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
         subscription_holes: 500,
@@ -140,7 +138,6 @@ impl Thresholds {
         view_bytes: 1_500,
         piece_bytes: 40,
         resumable_after: Duration::ZERO,
-        lone_cut_bytes: 50,
         batch_bytes: 60,
         low_priority_bytes: 1,
         subscription_holes: 1,

@@ -30,6 +30,11 @@ impl StreamId {
         (self.0 >> GROUP_SHIFT) as u16
     }
 
+    /// The lowest id that a stream of its group can have.
+    pub fn first_of_its_group(self) -> StreamId {
+        StreamId(u64::from(self.group()) << GROUP_SHIFT)
+    }
+
     /// The number of the peer that writes it.
     #[inline]
     pub fn author(self) -> u16 {

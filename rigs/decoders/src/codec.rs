@@ -94,7 +94,7 @@ fn read_versions(input: &[u8]) -> bool {
     let (mut decoder, mut last) = (VersionDecoder::new(), Arc::default());
     parts::split(input).all(|bytes| {
         let _ = decode_version(bytes, &last);
-        let Ok(version) = decoder.decode(bytes) else { return false };
+        let Ok(version) = decoder.decode(bytes, &last) else { return false };
         assert_eq!(decode_version(&encode_version(&version, &last), &last).as_ref(), Ok(&*version));
         let mut both = version.without(&last);
         both.merge(&last);

@@ -130,7 +130,8 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
     let (disk, members) =
         (MemoryDisk::new(), (0..3).map(|number| Founder { profile: profile(number), operator: true }).collect());
     let documents = vec![("log".into(), "wind 40 kn".into()), ("cargo".into(), "fuel".into())];
-    let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall: WALL, storage_id: 0 };
+    let founding =
+        Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall: WALL, storage_id: 0, past: None };
     found(Box::new(disk.clone()), founding).expect("the disk is sound");
     let mut peers = [0, 1, 2].map(|number| Machine::new(number, disk.fork()).start());
     let mut ledgers = vec![peers[0].ledger()];

@@ -13,6 +13,7 @@ pub mod heap;
 pub mod host;
 pub mod link;
 pub mod load;
+mod past;
 pub mod paths;
 mod plot;
 #[cfg(feature = "real")]

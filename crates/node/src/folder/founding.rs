@@ -32,7 +32,7 @@ pub fn found_fleet(
         members.push(Founder { profile, operator: *operator });
     }
     let fleet = u64::from_le_bytes(random());
-    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0 })?;
+    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0, past: None })?;
     unfinished.into_iter().try_for_each(|folder| folder.finish())
 }
 

@@ -12,7 +12,7 @@ use super::resume::Fingerprint;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
-use crate::ledger::Checkpoint;
+use crate::ledger::StoredCheckpoint;
 use crate::store::{self, Kind, Slot, Store};
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ pub struct KeptBase {
 }
 
 /// What a slot has before the base's bytes.
-type Heading = ([Checkpoint; 3], Form, usize);
+type Heading = ([StoredCheckpoint; 3], Form, usize);
 
 /// Oldest first.
 pub struct KeptBases(Vec<KeptBase>);
@@ -77,8 +77,11 @@ impl KeptBases {
         doc: &str,
         Shipment { change, stub_bytes, mends }: &Shipment,
     ) -> Fingerprint {
-        let heading: Heading =
-            ([&change.since, &change.at, &change.purged].map(Checkpoint::clone), change.form, *stub_bytes);
+        let heading: Heading = (
+            [&change.since, &change.at, &change.purged].map(|it| StoredCheckpoint::new(store, it)),
+            change.form,
+            *stub_bytes,
+        );
         let bytes = [&store::encode(&heading)[..], &change.bytes].concat();
         self.add(store, (to, doc, change.at.index), if *mends { What::Repair } else { What::Base }, bytes)
     }
@@ -140,17 +143,16 @@ impl KeptBases {
         doc: &str,
         suits: impl Fn(&NetChange) -> bool,
     ) -> Option<Shipment> {
-        let decode = |slot: &[u8], mends| {
-            let (([since, at, purged], form, stub_bytes), bytes): (Heading, _) =
-                postcard::take_from_bytes(slot).ok()?;
-            Some(Shipment {
-                change: NetChange { since, at, purged, form, bytes: bytes.to_vec().into() },
-                stub_bytes,
-                mends,
-            })
+        let load = |kept: &KeptBase| {
+            let slot = read(store, kept)?;
+            let ((checkpoints, form, stub_bytes), bytes): (Heading, _) = postcard::take_from_bytes(&slot).ok()?;
+            let bytes = bytes.to_vec().into();
+            let [since, at, purged] = checkpoints.map(|it| it.load(store).ok());
+            let change = NetChange { since: since?, at: at?, purged: purged?, form, bytes };
+            Some(Shipment { change, stub_bytes, mends: kept.what == What::Repair })
         };
         let listed = self.listed(to, doc, What::Base).chain(self.listed(to, doc, What::Repair));
-        listed.filter_map(|kept| decode(&read(store, kept)?, kept.what == What::Repair)).find(|it| suits(&it.change))
+        listed.filter_map(load).find(|it| suits(&it.change))
     }
 
     /// Lets go of those that nobody needs any longer.

@@ -10,7 +10,6 @@
 
 mod chunks;
 pub mod cost;
-mod cut_log;
 mod encoder;
 mod install;
 mod kept;
@@ -22,7 +21,6 @@ mod resume;
 mod thin;
 
 pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
-pub use cut_log::CutLog;
 pub use encoder::missing;
 pub use install::{Installed, Installing, Unfit, install_base};
 pub use kept::What;

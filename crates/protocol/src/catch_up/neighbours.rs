@@ -4,7 +4,7 @@ use crate::identity::Key;
 use crate::ledger::Roster;
 use crate::store::{Kind, Slot, Store};
 
-const KINDS: [Kind; 3] = [Kind::CutLog, Kind::LedgerChunks, Kind::SubscriptionChunks];
+const KINDS: [Kind; 2] = [Kind::LedgerChunks, Kind::SubscriptionChunks];
 
 /// Should two keys share one, they only undo each other's progress.
 pub(super) fn slot_of(kind: Kind, Key([a, b, c, d, ..]): Key) -> Slot {

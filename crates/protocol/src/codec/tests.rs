@@ -292,9 +292,9 @@ fn versions_come_back_the_same_and_damage_panics_nothing() {
         let version = if rng.random_bool(0.3) { old.clone() } else { Arc::new(version_near(rng, &old)) };
         assert_eq!(decode_version(&encode_version(&version, &old), &old).as_ref(), Ok(&*version));
         let mut bytes = encoder.encode(&version);
-        assert_eq!(decoder.decode(&bytes).as_ref(), Ok(&version));
+        assert_eq!(decoder.decode(&bytes, &old).as_ref(), Ok(&version));
         damage(rng, &mut bytes);
-        let _ = damaged.decode(&bytes);
+        let _ = damaged.decode(&bytes, &old);
         sent.push(version);
     }
 }

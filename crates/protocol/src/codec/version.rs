@@ -12,6 +12,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 /// Differences add up along a link, so the whole needs a limit too.
 const MAX_RANGES: usize = 1 << 24;
+const MOST_COMPARED: usize = 4096;
 const ORDER_BITS: u32 = 5;
 
 /// The more that `version` has in common with `against`, the fewer bytes it takes.
@@ -23,7 +24,7 @@ pub fn encode_version(version: &Version, against: &Version) -> Vec<u8> {
 
 /// `against` must be what the writer used: with any other, the result is an error or another version.
 pub fn decode_version(bytes: &[u8], against: &Version) -> Result<Version, Malformed> {
-    read_difference(BitReader::new(bytes), against)
+    read_difference(BitReader::new(bytes), against.clone())
 }
 
 /// Sends versions along one link, each against the closest of the last few. A repeat costs one byte.
@@ -36,6 +37,11 @@ impl VersionEncoder {
         VersionEncoder::default()
     }
 
+    /// The most streams that it can code against.
+    pub fn most_streams(&self) -> usize {
+        self.0.versions.iter().map(|version| version.stream_count()).max().unwrap_or_default()
+    }
+
     /// The decoder must be told the same, at the same point.
     pub fn know(&mut self, version: Arc<Version>) {
         self.0.remember(version);
@@ -43,17 +49,35 @@ impl VersionEncoder {
 
     /// The other end must decode these in the same order.
     pub fn encode(&mut self, version: &Arc<Version>) -> Vec<u8> {
+        self.encode_sparing(version, |_| None)
+    }
+
+    /// `spare` is shown what the version will be coded against. If it returns more ids, they count as known too, and the
+    /// decoder must be [given](VersionDecoder::give) them first.
+    pub fn encode_sparing(
+        &mut self,
+        version: &Arc<Version>,
+        spare: impl FnOnce(&Version) -> Option<Version>,
+    ) -> Vec<u8> {
         let recent = &self.0.versions;
         let same = recent.iter().position(|old| Arc::ptr_eq(old, version));
         if let Some(at) = same.or_else(|| recent.iter().position(|old| old == version)) {
             self.0.repeated = at;
             return vec![at as u8];
         }
-        let differences = recent.iter().map(|old| Difference::between(version, old)).enumerate();
-        let (at, difference) = differences.min_by_key(|(_, difference)| difference.rough_bits()).expect("never empty");
+        let last = version.streams().next_back().unwrap_or(StreamId(0));
+        let candidates = recent.iter().map(|old| old.within(&(StreamId(0)..=last))).enumerate();
+        let (at, mut against) = candidates.min_by_key(|(_, old)| rough_bits(version, old)).expect("never empty");
+        let (is_shortened, spared) = (against.stream_count() < recent[at].stream_count(), spare(&against));
         let mut out = BitWriter::default();
         out.put_bits(at as u64, 8);
-        difference.write(&mut out);
+        out.put_bits(is_shortened.into(), 1);
+        out.put_bits(spared.is_some().into(), 1);
+        if is_shortened {
+            out.put_bits(last.0, 64);
+        }
+        spared.iter().for_each(|spared| against.merge(spared));
+        Difference::between(version, &against).write(&mut out);
         self.0.remember(version.clone());
         out.finish()
     }
@@ -61,9 +85,15 @@ impl VersionEncoder {
 
 /// The receiving end of a [`VersionEncoder`].
 #[derive(Clone, Default)]
-pub struct VersionDecoder(RecentVersions);
+pub struct VersionDecoder {
+    recent: RecentVersions,
+    given: VecDeque<Version>,
+}
 
 impl VersionDecoder {
+    /// More than an encoder's caller may spare before it sends any of the versions.
+    pub const MOST_GIVEN: usize = 16;
+
     /// For a new link.
     pub fn new() -> VersionDecoder {
         VersionDecoder::default()
@@ -71,21 +101,49 @@ impl VersionDecoder {
 
     /// See [`VersionEncoder::know`].
     pub fn know(&mut self, version: Arc<Version>) {
-        self.0.remember(version);
+        self.recent.remember(version);
     }
 
-    /// A repeat comes back as the very same `Arc`.
-    pub fn decode(&mut self, bytes: &[u8]) -> Result<Arc<Version>, Malformed> {
+    /// See [`VersionEncoder::encode_sparing`].
+    pub fn give(&mut self, spared: Version) -> Result<(), Malformed> {
+        self.given.push_back(spared);
+        require(self.given.len() <= Self::MOST_GIVEN)
+    }
+
+    /// The result shares what it can with a version that it is `like`. A repeat comes back as the very same `Arc`.
+    pub fn decode(&mut self, bytes: &[u8], like: &Version) -> Result<Arc<Version>, Malformed> {
         let (&at, difference) = bytes.split_first().ok_or(Malformed)?;
-        let old = self.0.versions.get(at.into()).ok_or(Malformed)?;
+        let old = self.recent.versions.get(at.into()).ok_or(Malformed)?;
         if difference.is_empty() {
-            self.0.repeated = at.into();
+            self.recent.repeated = at.into();
             return Ok(old.clone());
         }
-        let version = Arc::new(decode_version(difference, old)?);
-        self.0.remember(version.clone());
+        let mut bits = BitReader::new(difference);
+        let (is_shortened, is_spared) = (bits.take_bits(1)? == 1, bits.take_bits(1)? == 1);
+        let last = StreamId(if is_shortened { bits.take_bits(64)? } else { u64::MAX });
+        let mut against = old.within(&(StreamId(0)..=last));
+        if is_spared {
+            against.merge(&self.given.pop_front().ok_or(Malformed)?);
+        }
+        let mut version = read_difference(bits, against)?;
+        version.share(like);
+        let version = Arc::new(version);
+        self.recent.remember(version.clone());
         Ok(version)
     }
+}
+
+/// What a version takes against another. Only so many streams are looked at, since a whole cut has a million.
+fn rough_bits(version: &Version, against: &Version) -> u64 {
+    let bits = |(_, new, old): (_, Counters, Counters)| match (Changed { gap: 0, old, new }) {
+        Changed { old, new, .. } if old.is_empty() => 40 + 24 * new.len() as u64,
+        changed => match changed.step(Direction::Forward).max(changed.step(Direction::Back)) {
+            0 => ranges::rough_bits(&changed.old, &changed.new),
+            step => 4 + u64::from(step.ilog2()),
+        },
+    };
+    let unseen = version.stream_count().abs_diff(against.stream_count()).saturating_sub(MOST_COMPARED);
+    version.differences(against).take(MOST_COMPARED).map(bits).sum::<u64>() + 64 * unseen as u64
 }
 
 /// What both ends of a link remember, oldest first.
@@ -164,16 +222,6 @@ impl<'a> Difference<'a> {
         difference
     }
 
-    fn rough_bits(&self) -> u64 {
-        let changed = self.changed.iter().map(|changed| {
-            match changed.step(Direction::Forward).max(changed.step(Direction::Back)) {
-                0 => ranges::rough_bits(&changed.old, &changed.new),
-                step => 4 + u64::from(step.ilog2()),
-            }
-        });
-        changed.chain(self.added.iter().map(|(_, ranges)| 64 + 24 * ranges.len() as u64)).sum()
-    }
-
     fn write(&self, out: &mut BitWriter) {
         out.put_number(self.changed.len() as u64, 0);
         if !self.changed.is_empty() {
@@ -227,7 +275,7 @@ fn read_stream(bits: &mut BitReader, before: StreamId) -> Result<StreamId, Malfo
 }
 
 /// The result shares with `against` every group that has not changed.
-fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Malformed> {
+fn read_difference(mut bits: BitReader, against: Version) -> Result<Version, Malformed> {
     let (mut streams, mut next) = (Vec::<(StreamId, SmallVec<[Range<u64>; 1]>)>::new(), 0usize);
     let changed = bits.take_number(0)?;
     let (backwards, order) =
@@ -254,7 +302,7 @@ fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Ma
     bits.finish()?;
     streams.sort_by_key(|(stream, _)| *stream);
     require(streams.is_sorted_by(|a, b| a.0 < b.0))?;
-    let mut version = against.clone();
+    let mut version = against;
     version.replace_streams(&streams);
     require(version.stream_count() + version.holes() <= MAX_RANGES)?;
     Ok(version)

@@ -6,6 +6,7 @@
 use super::message::{Message, WaitingCut};
 use super::slots::{WAITING_SLOT, cut_slot};
 use super::turn::Turn;
+use crate::archive::StoredCut;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
@@ -54,7 +55,7 @@ impl Waiting {
         if index == ledger.news() {
             return Some(Checkpoint { index, cut: ledger.newest().cut.clone() });
         }
-        let cut = decode_version(&store.read(cut_slot(index))?, &Version::default()).ok()?;
+        let cut = store.load::<StoredCut>(cut_slot(index))?.load(store).ok()?;
         Some(Checkpoint { index, cut: cut.into() })
     }
 
@@ -110,7 +111,8 @@ impl Waiting {
             && index > stable
         {
             self.kept.insert(at, index);
-            store.put(cut_slot(index), &encode_version(cut, &Version::default()));
+            let stored = StoredCut::new(store, cut);
+            store.save(cut_slot(index), &stored);
         }
         let passed = self.kept.partition_point(|&index| index <= stable);
         self.kept.drain(..passed).for_each(|index| store.delete(cut_slot(index)));

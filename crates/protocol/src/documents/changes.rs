@@ -114,7 +114,7 @@ impl Documents {
             // It is about to become the old copy, or the change names markers.
             self.make_view_whole(env, doc)?;
         }
-        let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), &mut env.rng);
+        let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), env);
 
         let change = self.edit_view(env, doc, first, &splices, &gone)?;
         let (ids, (settled, intent)) = (change.span(), intent_of(self, doc, &change));

@@ -7,7 +7,7 @@
 use super::journal;
 use crate::change::{Change, DocId, Index};
 use crate::env::{DocEvent, Effects};
-use crate::ledger::Checkpoint;
+use crate::ledger::{Checkpoint, StoredCheckpoint};
 use crate::store::{self, Damaged, Kind, Store};
 use driftline_text::{Document, Edit, Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -33,7 +33,9 @@ pub struct Previews(BTreeMap<DocId, Preview>);
 impl Previews {
     /// At a start. One that is damaged is dropped, and the journal may rest on it.
     pub(super) fn load(&mut self, store: &mut Store, doc: DocId) -> Result<(), Damaged> {
-        let stored = store.try_load(Kind::Preview.slot(doc.0)).inspect_err(|_| self.remove(store, doc))?;
+        let stored = store.try_load::<(StoredCheckpoint, Index)>(Kind::Preview.slot(doc.0));
+        let stored = stored.and_then(|it| it.map(|(at, since)| Ok((at.load(store)?, since))).transpose());
+        let stored = stored.inspect_err(|_| self.remove(store, doc))?;
         stored.into_iter().for_each(|(at, since)| self.insert(doc, at, since));
         Ok(())
     }
@@ -41,7 +43,8 @@ impl Previews {
     /// In place of any earlier one.
     pub(super) fn save(&mut self, store: &mut Store, doc: DocId, text: &Document, at: &Checkpoint, since: Index) {
         let since = self.get(doc).map_or(since, |earlier| earlier.since.max(since));
-        store.save(Kind::Preview.slot(doc.0), &(at, since, text.snapshot_fast()));
+        let stored = StoredCheckpoint::new(store, at);
+        store.save(Kind::Preview.slot(doc.0), &(stored, since, text.snapshot_fast()));
         self.insert(doc, at.clone(), since);
     }
 
@@ -116,7 +119,7 @@ impl Previews {
 /// The text of a preview that exists, without the journal.
 pub fn load(store: &mut Store, doc: DocId) -> Document {
     let slot = Kind::Preview.slot(doc.0);
-    let stored = store.load::<(Checkpoint, Index, Vec<u8>)>(slot);
+    let stored = store.load::<(StoredCheckpoint, Index, Vec<u8>)>(slot);
     let preview = stored.and_then(|(.., bytes)| Document::from_own_snapshot(&bytes).ok());
     preview.unwrap_or_else(|| store.fail(store::damaged(slot)))
 }

@@ -3,8 +3,8 @@
 
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Checkpoint, Ledger, Standing, WriteOff};
-use crate::store::{Kind, Room, Slot, Store};
+use crate::ledger::{Checkpoint, Ledger, Standing, StoredCheckpoint, WriteOff};
+use crate::store::{Damaged, Kind, Room, Slot, Store};
 use driftline_rules::Rule;
 use driftline_text::Span;
 use std::collections::BTreeMap;
@@ -36,19 +36,23 @@ impl Progress {
     pub(super) fn load(store: &mut Store) -> Progress {
         let numbers = store.numbers(Kind::Progress);
         let is_whole = numbers.into_iter().all(|number| store.try_read(Kind::Progress.slot(number)).is_ok());
-        let mut index = |slot| store.load::<Checkpoint>(slot).unwrap_or_default().index;
-        if !is_whole || (index(PURGED) > index(HELD) && Rule::HoldBeforePurge.holds()) {
-            Progress::forget(store);
-        }
+        let (held, purged) = match (load_checkpoint(store, HELD), load_checkpoint(store, PURGED)) {
+            (Ok(held), Ok(purged)) if is_whole && (purged.index <= held.index || !Rule::HoldBeforePurge.holds()) => {
+                (held, purged)
+            }
+            _ => {
+                Progress::forget(store);
+                Default::default()
+            }
+        };
+        let mut cuts = BTreeMap::new();
         for slot in store.numbers(Kind::Cut).into_iter().map(|number| Kind::Cut.slot(number)) {
-            if store.try_read(slot).is_err() {
-                store.delete(slot);
+            match load_checkpoint(store, slot) {
+                Ok(checkpoint) => _ = cuts.insert(checkpoint.index, checkpoint),
+                Err(Damaged) => store.delete(slot),
             }
         }
         let (read, admitted) = store.load(READ).unwrap_or_default();
-        let (held, purged) = (store.load(HELD).unwrap_or_default(), store.load(PURGED).unwrap_or_default());
-        let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
-        let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
         let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
         let (newest, write_offs, revoked, readers) = Default::default();
         Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, revoked, readers }
@@ -147,13 +151,13 @@ impl Progress {
     }
 
     pub(super) fn set_held(&mut self, store: &mut Store, checkpoint: Checkpoint) {
-        store.save(HELD, &checkpoint);
+        save_checkpoint(store, HELD, &checkpoint);
         self.held = checkpoint;
     }
 
     pub(super) fn set_purged(&mut self, store: &mut Store, checkpoint: Checkpoint) {
         assert!(checkpoint.index > self.purged.index, "a purge never goes back");
-        store.save(PURGED, &checkpoint);
+        save_checkpoint(store, PURGED, &checkpoint);
         self.purged = checkpoint;
     }
 
@@ -172,7 +176,7 @@ impl Progress {
     /// The same, however old it is.
     pub(super) fn keep_cut_of_old_copy(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
         if self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
-            store.save(Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
+            save_checkpoint(store, Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
         }
     }
 
@@ -186,4 +190,14 @@ impl Progress {
         assert!(self.held.index <= self.newest.index, "it holds a checkpoint that it has not read of");
         assert!(self.purged.index <= self.held.index || !Rule::HoldBeforePurge.holds(), "it purges what it lacks");
     }
+}
+
+fn save_checkpoint(store: &mut Store, slot: Slot, checkpoint: &Checkpoint) {
+    let stored = StoredCheckpoint::new(store, checkpoint);
+    store.save(slot, &stored);
+}
+
+/// Checkpoint zero if the slot does not exist.
+fn load_checkpoint(store: &mut Store, slot: Slot) -> Result<Checkpoint, Damaged> {
+    store.try_load::<StoredCheckpoint>(slot)?.map_or(Ok(Checkpoint::default()), |stored| stored.load(store))
 }

@@ -6,7 +6,7 @@ use super::samples::{Heard, Sample, Written};
 use crate::change::{Change, Index};
 use crate::env::Env;
 use crate::identity::PeerId;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, group_after, groups_that_a_stream_lasts};
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Id, StreamId, Version};
@@ -37,7 +37,7 @@ struct Past {
 pub struct Streams {
     /// The next id for each [`Fate`].
     next: [Option<Id>; 2],
-    /// How many groups after the first a new stream is.
+    /// How many groups after the first a new stream is, at least.
     group: u16,
     past: Past,
     /// For the neighbours, whose memories may go back too.
@@ -121,34 +121,29 @@ impl Streams {
         self.fresh_seed
     }
 
-    /// Follows a reading of the ledger, to choose the group of the next stream.
-    ///
-    /// A stream ends once its group is old. Otherwise each peer that runs for months would keep another group from being
-    /// shared. It lasts through enough groups for every member to begin two streams, so ending them cannot feed on itself.
+    /// Follows a reading of the ledger, to choose the group of the next stream, and to end one whose group is old.
     pub(super) fn follow_groups(&mut self, env: &mut Env, ledger: &Ledger) {
-        let (cut, size) = (&ledger.newest().cut, env.thresholds.group_streams);
-        let Some(last) = cut.streams().next_back().and_then(|it| it.group().checked_sub(StreamId::FIRST_GROUP)) else {
-            return;
-        };
-        let (Ok(first) | Err(first)) = cut.rank(StreamId::grouped(last, 0, 0));
-        self.group = last + u16::from(cut.stream_count() - first >= size);
-        let (newest, lasts) = (StreamId::grouped(self.group, 0, 0).group(), 1 + 2 * ledger.roster().len() / size);
-        let is_old = |next: &mut Id| usize::from(newest.saturating_sub(next.stream.group())) > lasts;
+        self.group = group_after(&ledger.newest().cut, env.thresholds.group_streams);
+        let newest = StreamId::grouped(self.group, 0, 0).group();
+        let lasts = groups_that_a_stream_lasts(ledger, env.thresholds.group_streams);
+        let is_old = |next: &mut Id| newest.saturating_sub(next.stream.group()) > lasts;
         if self.next[Fate::Sent as usize].take_if(is_old).is_some() {
             env.counts.bump("stream ended with its group");
         }
     }
 
     /// Where the next change begins. It is not used up until [`Streams::advance`].
-    pub(super) fn next_id(&mut self, fate: Fate, me: PeerId, have: &Version, rng: &mut impl Rng) -> Id {
+    pub(super) fn next_id(&mut self, fate: Fate, me: PeerId, have: &Version, env: &mut Env) -> Id {
         let next = &mut self.next[fate as usize];
         loop {
             // Only a machine that was reverted to a snapshot, memory and all, can find that its next id has been used.
             match *next {
                 Some(id) if !have.contains(id) => return id,
                 _ => {
-                    let random = ((rng.random::<u64>() ^ self.fresh_seed) >> u32::BITS) as u32;
-                    *next = Some(Id { stream: StreamId::grouped(self.group, me.0, random), counter: 0 });
+                    // A peer that starts again and again while it is cut off fills groups by itself.
+                    let group = self.group.max(group_after(have, env.thresholds.group_streams));
+                    let random = ((env.rng.random::<u64>() ^ self.fresh_seed) >> u32::BITS) as u32;
+                    *next = Some(Id { stream: StreamId::grouped(group, me.0, random), counter: 0 });
                 }
             }
         }

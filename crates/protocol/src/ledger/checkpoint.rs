@@ -1,7 +1,9 @@
 //! Checkpoints, and the rows by which members acknowledge them.
 
+use crate::archive::StoredCut;
 use crate::change::Index;
 use crate::identity::PeerId;
+use crate::store::{Damaged, Store};
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -13,6 +15,24 @@ pub struct Checkpoint {
     pub index: Index,
     /// The ids of the edits that it covers. A majority of the voters held each, and none of them can die.
     pub cut: Arc<Version>,
+}
+
+/// A [`Checkpoint`] on disk. Its cut would be megabytes if it were written as it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredCheckpoint {
+    pub index: Index,
+    pub cut: StoredCut,
+}
+
+impl StoredCheckpoint {
+    /// See [`StoredCut::new`].
+    pub fn new(store: &mut Store, checkpoint: &Checkpoint) -> StoredCheckpoint {
+        StoredCheckpoint { index: checkpoint.index, cut: StoredCut::new(store, &checkpoint.cut) }
+    }
+
+    pub fn load(&self, store: &mut Store) -> Result<Checkpoint, Damaged> {
+        Ok(Checkpoint { index: self.index, cut: Arc::new(self.cut.load(store)?) })
+    }
 }
 
 /// A member's acknowledgement, on its way to the ledger's table.

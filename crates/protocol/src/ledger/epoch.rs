@@ -9,7 +9,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
 use crate::time::Wall;
-use driftline_text::Version;
+use driftline_text::{Span, StreamId, Version};
 use serde::{Deserialize, Serialize};
 
 /// What began an epoch.
@@ -79,9 +79,9 @@ pub struct Epoch {
     pub by: Option<PeerId>,
     /// In the operator's words, or the policy's.
     pub reason: String,
-    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest. For a write-off,
-    /// the ids that it may have given up.
-    pub held: Version,
+    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest: see
+    /// [`Epoch::fleet_held`]. For a write-off, the ids that it may have given up.
+    pub(super) held: Box<[Span]>,
     /// Unless the council may begin such an epoch by itself.
     pub(super) warrant: Option<Box<Warrant>>,
     /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
@@ -90,7 +90,30 @@ pub struct Epoch {
     pub(super) seal: u64,
 }
 
+/// No peer has this number. In [`Epoch::held`], a stream of it says that all earlier groups are left out.
+const NOBODY: u16 = u16::MAX;
+
+/// For [`Epoch::held`]. A peer has a stream for each start, so those before the `oldest` group are left out, if that is any.
+pub(super) fn held_at_removal(peers: &[PeerId], cut: &Version, oldest: Option<u16>) -> Version {
+    let from = oldest.map_or(StreamId(0), |oldest| StreamId::grouped(oldest, 0, 0));
+    let recent = cut.within(&(from..=StreamId(u64::MAX)));
+    let theirs = recent.spans().filter(|span| peers.contains(&PeerId::author_of(span.start.stream)));
+    theirs.chain(oldest.map(|oldest| Span::new(StreamId::grouped(oldest, NOBODY, 0), 0..1))).collect()
+}
+
 impl Epoch {
+    /// Of a removal: those of its peers' own edits that a cut held by then.
+    ///
+    /// For the groups that the epoch leaves out, it goes by the `newest` cut. An edit there that has been cut since was dead at
+    /// the removal, because it is older than the stable checkpoint, and so is reported as one that was stranded.
+    pub(crate) fn fleet_held(&self, newest: &Version) -> Version {
+        let mut held = Version::from(self.held.to_vec());
+        if let Some(mark) = self.held.iter().map(|span| span.start.stream).find(|it| it.author() == NOBODY) {
+            held.merge(&newest.within(&(StreamId(0)..=StreamId(mark.first_of_its_group().0.saturating_sub(1)))));
+        }
+        held
+    }
+
     /// The seal that it must have after that one. It also covers what never changes in the `lines` of its peers.
     pub(super) fn seal_after(&self, seal: u64, lines: &[&Member]) -> u64 {
         let peers = Vec::from_iter(lines.iter().map(|line| (line.profile.key, line.rights)));

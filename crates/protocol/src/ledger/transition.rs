@@ -1,13 +1,14 @@
 //! The changes that several kinds of entry have in common: beginning an epoch, and recording a claim.
 
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, EpochKind};
+use super::epoch::{Epoch, EpochKind, held_at_removal};
+use super::groups::oldest_living_group;
 use super::roster::{Member, Rights, Standing};
 use super::state::Ledger;
 use super::warrant::{SignedMotion, Warrant};
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
-use driftline_text::{Span, Version};
+use driftline_text::Version;
 
 /// A ledger on its way from one index to the next. Its position is already the new one.
 pub(super) struct Transition<'a> {
@@ -37,9 +38,10 @@ impl Transition<'_> {
     }
 
     pub fn begin_epoch(&mut self, event: EpochKind, peers: Vec<PeerId>, warrant: Option<Warrant>, reason: String) {
-        let is_theirs =
-            |span: &Span| event == EpochKind::Removed && peers.contains(&PeerId::author_of(span.start.stream));
-        let held = self.ledger.newest.cut.spans().filter(is_theirs).collect();
+        let held = match event {
+            EpochKind::Removed => held_at_removal(&peers, &self.ledger.newest.cut, oldest_living_group(self.ledger)),
+            _ => Version::default(),
+        };
         let by = warrant.as_ref().map(|warrant| warrant.order.from);
         self.begin_epoch_with(event, peers, by, warrant, reason, held);
     }
@@ -74,7 +76,7 @@ impl Transition<'_> {
             peers,
             by,
             reason,
-            held,
+            held: held.spans().collect(),
             warrant: warrant.map(Box::new),
             follows: self.follows,
             seal,

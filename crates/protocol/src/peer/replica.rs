@@ -267,7 +267,7 @@ impl Replica {
                 Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
                 Kind::Dates => self.documents.mend_dates(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
-                Kind::CutLog | Kind::LedgerChunks | Kind::SubscriptionChunks => env.store.delete(slot),
+                Kind::LedgerChunks | Kind::SubscriptionChunks => env.store.delete(slot),
                 Kind::Seals | Kind::Wordings => self.seals.author.mend(&mut env.store, slot),
                 Kind::Kept => self.net_changes.kept.note_damaged(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.

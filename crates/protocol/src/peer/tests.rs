@@ -42,7 +42,7 @@ impl Site {
         );
         found(
             Box::new(disk.clone()),
-            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 },
+            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0, past: None },
         )
         .unwrap();
         let disks = [(); 3].map(|()| disk.fork());
@@ -117,7 +117,8 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
     let (members, documents) =
         (vec![Founder { profile: profile(0), operator: true }], vec![("log".into(), "ice".into())]);
-    let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 };
+    let founding =
+        Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0, past: None };
     found(Box::new(disk.clone()), founding).unwrap();
     let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
     let first = open().read(slot).unwrap();

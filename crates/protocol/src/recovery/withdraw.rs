@@ -55,7 +55,8 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
     // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
     let earlier = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= documents.progress.read());
-    let reissued = Version::from(Vec::from_iter(earlier.flat_map(|(_, claim)| Vec::from(claim.ids))));
+    let uncut = earlier.map(|(_, claim)| claim.ids.without(&ledger.newest().cut));
+    let reissued = Version::from(Vec::from_iter(uncut.flat_map(Vec::from)));
     let has_joined = documents.me().is_some();
     let mut withdrawn = Vec::new();
     for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {

@@ -4,9 +4,10 @@
 //! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
+use crate::archive;
 use crate::catch_up::{
-    Brings, Chunks, CutLog, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix,
-    Recipient, Remnant, Shipment, Unfit, What,
+    Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
+    Remnant, Shipment, Unfit, What,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -25,7 +26,6 @@ use crate::stub::Stub;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version, ids_in};
 use std::ops::Deref;
-use std::sync::Arc;
 
 /// A loan of the documents to one link, for one call.
 pub struct DocAccess<'a> {
@@ -202,28 +202,12 @@ impl DocAccess<'_> {
 
 /// Transfers that outlast a link.
 impl DocAccess<'_> {
-    pub(super) fn cut_log(&mut self, with: Key) -> CutLog {
-        CutLog::load(&mut self.env.store, with)
+    pub(super) fn archive(&mut self) -> &Version {
+        archive::open(&mut self.env.store)
     }
 
-    /// See [`CutLog::follow`].
-    pub(super) fn follow_cut(
-        &mut self,
-        with: Key,
-        cut: &Arc<Version>,
-        near_bytes: usize,
-    ) -> (CutLog, Vec<Arc<Version>>) {
-        let mut log = self.cut_log(with);
-        let cuts = log.follow(&mut self.env.store, cut, near_bytes);
-        (log, cuts)
-    }
-
-    pub(super) fn clear_cut_log(&mut self, log: &mut CutLog) {
-        log.clear(&mut self.env.store);
-    }
-
-    pub(super) fn add_to_cut_log(&mut self, log: &mut CutLog, bytes: &[u8]) {
-        log.append(&mut self.env.store, bytes);
+    pub(super) fn add_to_archive(&mut self, ids: &Version) {
+        archive::add(&mut self.env.store, ids);
     }
 
     pub(super) fn chunks(&mut self, kind: Kind, from: Key) -> Chunks {

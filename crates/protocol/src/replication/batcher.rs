@@ -10,7 +10,8 @@ use super::context::LinkContext;
 use super::dates::{CLOSELY, ROUGHLY};
 use super::large_change::LargeChange;
 use super::low_priority::{LowPriorityQueue, Place};
-use super::message::{CheckpointRef, Message};
+use super::message::{CheckpointRef, CodedCut, Message};
+use super::old_streams::Offers;
 use super::patience::{Patience, Price, Reader};
 use super::shared::SharedCheckpoints;
 use super::their_parts::TheirParts;
@@ -94,6 +95,7 @@ pub struct Batcher {
     /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
     holds: VecDeque<(Place, Checkpoint)>,
     pub shared: SharedCheckpoints,
+    pub offers: Offers,
     warning: BacklogWarning,
     /// The later entries of the low-priority queue may rest on the live batch.
     batch_began: Place,
@@ -120,6 +122,7 @@ impl Batcher {
             long_bytes: usize::MAX,
             holds: VecDeque::new(),
             shared: SharedCheckpoints::default(),
+            offers: Offers::new(&thresholds),
             warning: BacklogWarning::default(),
             batch_began: Place::default(),
             last_batch: Time::default(),
@@ -350,8 +353,10 @@ impl Batcher {
     }
 
     /// For the live channel, likewise.
-    pub fn code_cut(&mut self, cut: &Arc<Version>) -> Vec<u8> {
-        self.live.cuts.encode(cut)
+    pub fn code_cut(&mut self, cut: &Arc<Version>) -> CodedCut {
+        let is_long = cut.stream_count() > self.live.cuts.most_streams() + self.thresholds.group_streams / 2;
+        let after = self.shared.last().filter(|_| is_long).inspect(|it| self.live.cuts.know(it.cut.clone()));
+        CodedCut { after: after.map(|it| it.index), bytes: self.live.code_cut(cut, &mut self.offers, self.long_bytes) }
     }
 
     /// How to name one on either channel. Bulk may be overtaken by any number of ledger updates, so it counts on none.
@@ -359,14 +364,11 @@ impl Batcher {
         match channel {
             Channel::Live => self.mention(checkpoint),
             Channel::Bulk => {
-                CheckpointRef::Coded(checkpoint.index, self.writer(channel, network).cuts.encode(&checkpoint.cut))
+                let bulk = self.bulk.get_or_insert_with(|| Box::new(self.live.begin_bulk(network)));
+                let bytes = bulk.code_cut(&checkpoint.cut, &mut self.offers, self.long_bytes);
+                CheckpointRef::Coded(checkpoint.index, CodedCut { after: None, bytes })
             }
         }
-    }
-
-    /// The neighbour comes to know these at this point of the live channel.
-    pub fn know_cuts(&mut self, cuts: &[Arc<Version>]) {
-        cuts.iter().for_each(|cut| self.live.cuts.know(cut.clone()));
     }
 }
 

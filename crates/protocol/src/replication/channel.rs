@@ -7,12 +7,15 @@ use super::access::DocAccess;
 use super::context::LinkContext;
 use super::dates::{DateReader, DateWriter};
 use super::message::{CHANGES, Message};
+use super::old_streams::Offers;
 use super::stubs::{StubWriter, StubsAhead};
 use crate::change::{Change, DocId};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, VersionDecoder, VersionEncoder};
 use crate::network::{Channel, LinkId, Network};
 use crate::store;
 use crate::time::Time;
+use driftline_text::Version;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Gathers changes into a batch. Any other message goes after that, so the neighbour hears all in the order given.
@@ -25,6 +28,8 @@ pub struct ChannelWriter {
     pieces: Vec<Vec<u8>>,
     stubs: StubWriter,
     pub cuts: VersionEncoder,
+    /// They go ahead of the next message.
+    offers: Vec<Vec<u8>>,
     dates: DateWriter,
 }
 
@@ -38,6 +43,7 @@ impl ChannelWriter {
             pieces: Vec::new(),
             stubs: StubWriter::default(),
             cuts,
+            offers: Vec::new(),
             dates,
         }
     }
@@ -46,6 +52,15 @@ impl ChannelWriter {
     pub fn begin_bulk(&mut self, network: &mut Network) -> ChannelWriter {
         self.send(&Message::BeginBulk, network);
         ChannelWriter { channel: Channel::Bulk, ..self.clone() }
+    }
+
+    /// These must be sent in the order that they are made.
+    pub fn code_cut(&mut self, cut: &Arc<Version>, offers: &mut Offers, long_bytes: usize) -> Vec<u8> {
+        self.cuts.encode_sparing(cut, |against| {
+            let (offer, named) = offers.make(cut, against, long_bytes)?;
+            self.offers.push(store::encode(&Message::OldStreams(offer)));
+            Some(named)
+        })
     }
 
     /// Must come before any change or base of this document, so that the neighbour can tell when it was edited.
@@ -112,7 +127,11 @@ impl ChannelWriter {
 
     fn transmit(&mut self, bytes: Vec<u8>, network: &mut Network) -> usize {
         let len = bytes.len();
-        self.dates.unsent.drain(..).chain([bytes]).for_each(|bytes| network.send(self.link, self.channel, bytes));
+        self.offers
+            .drain(..)
+            .chain(self.dates.unsent.drain(..))
+            .chain([bytes])
+            .for_each(|bytes| network.send(self.link, self.channel, bytes));
         len
     }
 }

@@ -6,6 +6,8 @@
 use super::access::DocAccess;
 use super::arriving::Arriving;
 use super::freshness::Freshness;
+use super::message::Garbage;
+use super::old_streams::Fetch;
 use super::placement::Placement;
 use crate::catch_up::{Installing, NetChange, PartId, Unfit};
 use crate::change::DocId;
@@ -55,6 +57,8 @@ pub struct Intake {
     installing: Option<Installing>,
     /// Its part stays until then, since a large one takes seconds.
     part_of_installing: Option<PartId>,
+    /// The next message has a cut that rests on these streams, and is not heard until they have come.
+    pub(super) fetch: Option<Box<Fetch>>,
     unheard: VecDeque<(Channel, Vec<u8>)>,
     unheard_bytes: usize,
 }
@@ -75,16 +79,18 @@ impl Intake {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_fed() && self.installing.is_none() && self.receiving_since().is_none()
+        self.is_fed() && self.installing.is_none() && self.fetch.is_none() && self.receiving_since().is_none()
     }
 
-    pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) {
+    /// Fails if too much has gathered behind a fetch. The next link goes on with that.
+    pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) -> Result<(), Garbage> {
         self.unheard_bytes += bytes.len();
         self.unheard.push_back((channel, bytes));
+        if self.fetch.is_some() && self.unheard_bytes > MAX_UNHEARD_BYTES { Err(Garbage) } else { Ok(()) }
     }
 
     pub fn can_resume(&self) -> bool {
-        self.installing.as_ref().map_or(!self.unheard.is_empty(), Installing::is_decoded)
+        self.installing.as_ref().map_or(self.fetch.is_none() && !self.unheard.is_empty(), Installing::is_decoded)
     }
 
     /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
@@ -101,9 +107,9 @@ impl Intake {
         }
     }
 
-    /// None while a base is being decoded.
+    /// None while a base is being decoded, or old streams are being fetched.
     pub fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
-        let (channel, bytes) = self.unheard.pop_front_if(|_| self.installing.is_none())?;
+        let (channel, bytes) = self.unheard.pop_front_if(|_| self.installing.is_none() && self.fetch.is_none())?;
         self.unheard_bytes -= bytes.len();
         Some((channel, bytes))
     }
@@ -119,7 +125,8 @@ impl Intake {
 
     /// Whether something is arriving, or is said to be on its way, and the last base did fit.
     pub fn is_advancing(&self) -> bool {
-        self.refusals == 0 && (self.freshness.is_being_paid() || self.receiving_since().is_some())
+        self.refusals == 0
+            && (self.freshness.is_being_paid() || self.receiving_since().is_some() || self.fetch.is_some())
     }
 
     pub fn keeps_refusing(&self) -> bool {

@@ -11,22 +11,21 @@ use super::freshness::Freshness;
 use super::held_back::HeldBack;
 use super::intake::Intake;
 use super::long_messages::LongMessages;
-use super::message::{Message, Wish};
+use super::message::{Garbage, Message, Wish};
+use super::old_streams::talk::Talk;
 use super::overlap::{FolderRequests, Overlap};
 use super::presumption::Presumption;
 use super::suspects::LinkClaims;
 use super::trust::Trust;
-use crate::catch_up::{CutLog, Prefix};
 use crate::change::{DocId, Index};
 use crate::documents::Sample;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Bookmark, TableCoder};
-use crate::network::{LinkId, Network};
+use crate::network::{Channel, LinkId, Network};
 use crate::time::Time;
 use crate::wait::Cause;
 use driftline_text::{Span, Version};
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 /// A link as the network announces it.
 pub struct NewLink {
@@ -34,25 +33,6 @@ pub struct NewLink {
     pub key: Key,
     pub local: bool,
     pub upward: bool,
-}
-
-/// How far a link has got in [agreeing on cuts](super::common_cuts).
-#[derive(Default)]
-pub(super) enum CommonCuts {
-    #[default]
-    Undecided,
-    /// The parent's steps.
-    Offered,
-    Answered(Prefix),
-    Sent(Vec<Arc<Version>>),
-    /// The child's. The log is complete at that length.
-    Asked(CutLog),
-    Awaited(CutLog),
-    Arriving(CutLog, usize),
-    Arrived(Vec<Arc<Version>>),
-    Agreed,
-    /// The cuts are short, or else it is for the other end to offer.
-    Needless,
 }
 
 /// Replication's state for one of the network's links: the feed each way, and what is known of the neighbour.
@@ -102,7 +82,7 @@ pub struct Link {
     /// None while no bulk is on its way here.
     pub(super) bulk: Option<Box<ChannelReader>>,
     pub(super) presumption: Presumption,
-    pub(super) common_cuts: CommonCuts,
+    pub(super) unsent_talk: Vec<Talk>,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
     pub(super) table_told: TableCoder,
@@ -149,7 +129,7 @@ impl Link {
             live: ChannelReader::new(&cx.docs),
             bulk: None,
             presumption: Presumption::default(),
-            common_cuts: CommonCuts::default(),
+            unsent_talk: Vec::new(),
             backlog: Backlog::default(),
             table_told: TableCoder::default(),
             table_heard: TableCoder::default(),
@@ -288,6 +268,13 @@ impl Link {
             self.first_read.map(|read| read.position.index) <= self.their_read,
             "a neighbour's ledger never goes back"
         );
+    }
+
+    pub(super) fn reader(&mut self, channel: Channel) -> Result<&mut ChannelReader, Garbage> {
+        match channel {
+            Channel::Live => Ok(&mut self.live),
+            Channel::Bulk => self.bulk.as_deref_mut().ok_or(Garbage),
+        }
     }
 
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {

@@ -42,6 +42,11 @@ impl SharedCheckpoints {
         index >= self.ours_from && self.newest().any(|newest| newest == index)
     }
 
+    /// The last to be added, if this end may name it.
+    pub fn last(&self) -> Option<&Checkpoint> {
+        self.kept.back().filter(|last| self.may_name(last.index))
+    }
+
     /// The index before which this end will name none, if it is time to say so.
     pub fn news(&mut self) -> Option<Index> {
         (self.untold >= UNTOLD).then(|| {

@@ -3,16 +3,20 @@
 use crate::change::{Change, Index};
 use crate::identity::PeerId;
 use crate::ledger::{Epoch, EpochKind, Ledger, Standing};
+use driftline_text::Version;
+use std::sync::Arc;
 
 /// Worked out afresh at each reading of the ledger.
 #[derive(Default)]
 pub(super) struct Absence {
-    /// This peer's first removal since the last admission that it has heeded. The fleet had least of its edits then.
-    pub(super) first_removal: Option<Epoch>,
+    /// What the fleet held at this peer's first removal since the last admission that it has heeded. It had least of its
+    /// edits then.
+    pub(super) first_removal: Option<Version>,
     /// Its standing, if it is retired or revoked.
     pub(super) for_good: Option<Standing>,
     /// Each of its removals, with the return that ended it.
     removals: Vec<(Epoch, Option<Index>)>,
+    newest_cut: Arc<Version>,
 }
 
 impl Absence {
@@ -30,7 +34,9 @@ impl Absence {
         self.for_good = ledger.roster().get(me).map(|me| me.standing).filter(|it| it.is_final());
         // A removal may share its entry with the admission before it.
         let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == EpochKind::Removed);
-        self.first_removal = since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last().cloned();
+        let first_removal = since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last();
+        self.newest_cut = ledger.newest().cut.clone();
+        self.first_removal = first_removal.map(|removal| removal.fleet_held(&self.newest_cut));
     }
 
     pub(super) fn was_ever_removed(&self) -> bool {
@@ -40,6 +46,6 @@ impl Absence {
     /// Whether the fleet lacked this change at a removal whose end it predates.
     pub(super) fn fleet_lacked(&self, ours: &Change) -> bool {
         let since = self.removals.iter().filter(|(_, returned)| returned.is_none_or(|at| ours.basis < at));
-        since.into_iter().any(|(removal, _)| !removal.held.covers(ours.span()))
+        since.into_iter().any(|(removal, _)| !removal.fleet_held(&self.newest_cut).covers(ours.span()))
     }
 }

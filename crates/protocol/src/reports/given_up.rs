@@ -30,7 +30,7 @@ impl Reports {
         let told = self.log.read(&mut env.store, documents).into_iter();
         let told = Version::from_iter(told.map(|report| documents.renumberings.current(First(report.ids))));
         let is_owed = |span: Span| {
-            let was_lacked = absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(span));
+            let was_lacked = absence.first_removal.as_ref().is_some_and(|held| !held.covers(span));
             was_lacked || !cut.covers(span) && (told.covers(span) || absence.for_good.is_some())
         };
         let mut changes =

@@ -31,10 +31,10 @@ impl Reports {
         }
         if !me.is_member() {
             // Others may still bring some of its changes into a cut, and the next base may lack the markers.
-            let ours: Version = ledger.newest().cut.spans().filter(|&span| documents.is_ours(span)).collect();
-            let held = self.absence.first_removal.as_ref().map(|removal| removal.held.clone()).unwrap_or_default();
-            let new = ours.without(&self.done.delivered).without(&held);
-            self.done.delivered = ours;
+            let cut = &ledger.newest().cut;
+            let held = self.absence.first_removal.clone().unwrap_or_default();
+            let new = cut.without(&std::mem::replace(&mut self.done.delivered, Version::clone(cut))).without(&held);
+            let new = Version::from_iter(new.spans().filter(|&span| documents.is_ours(span)));
             if !new.is_empty() {
                 self.open_undelivered(&mut env.store, documents, |span| new.covers(span));
             }
@@ -48,9 +48,9 @@ impl Reports {
     /// For the journalled changes that the fleet lacked at this peer's removal. Usually none has died, since some other
     /// member is nearly always silent, and so cleanup has not passed the removed peer.
     fn open_undelivered(&mut self, store: &mut Store, documents: &Documents, wanted: impl Fn(Span) -> bool) {
-        let Some(removal) = &self.absence.first_removal else { return };
+        let Some(held) = &self.absence.first_removal else { return };
         let has_ours = |meta: &Metadata| meta.journal.tips.iter().any(|&tip| documents.is_ours(tip.into()));
-        let is_owed = |span| documents.is_ours(span) && wanted(span) && !removal.held.covers(span);
+        let is_owed = |span| documents.is_ours(span) && wanted(span) && !held.covers(span);
         for doc in documents.catalog.docs_where(has_ours) {
             let mut cases = Vec::new();
             journal::for_each(store, doc, is_owed, |change| cases.push(Case::new(documents, change, Cause::Removal)));

@@ -70,7 +70,7 @@ impl Store {
         self.wal.empty_log(&mut *self.contents.disk, log, generation)?;
         self.wal.frame.clear();
         self.syncs.note_all_durable();
-        self.flush = Flush::WhenDue;
+        (self.flush, self.keeps_older_log) = (Flush::WhenDue, false);
         Ok(())
     }
 
@@ -86,6 +86,7 @@ impl Store {
             return self.flush_and_wait();
         }
         self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log, self.wal.generation.wrapping_add(1))?;
+        self.keeps_older_log = true;
         self.write_blobs()
     }
 

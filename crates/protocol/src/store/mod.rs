@@ -8,6 +8,7 @@
 //! fails the next commit. Since nothing leaves a peer before a commit, whatever was computed from a failed read is
 //! never seen.
 
+mod archived;
 mod blobs;
 mod block;
 mod commit;
@@ -69,10 +70,13 @@ pub struct Store {
     pub(crate) syncs: Syncs,
     flush: Flush,
     flush_at_bytes: u64,
+    /// Nobody waited for the last flush, so the log that it replaces is still there.
+    keeps_older_log: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
     /// What the driver last said.
     pub room: Room,
+    pub(crate) archive: archived::Archived,
     scrub: Scrub,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
@@ -93,8 +97,10 @@ impl Store {
             syncs: Syncs::new(),
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
+            keeps_older_log: false,
             is_typed_on: false,
             room: Room::Unknown,
+            archive: Default::default(),
             scrub: Scrub::default(),
             loss,
             orphans,
@@ -178,7 +184,7 @@ impl Store {
 
     /// Makes the next commit a flush, and has it wait for that.
     pub fn want_flush(&mut self) {
-        if !self.contents.is_flushed() {
+        if !self.contents.is_flushed() || self.keeps_older_log {
             self.flush = self.flush.max(Flush::Now);
         }
     }

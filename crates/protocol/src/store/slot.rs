@@ -45,7 +45,7 @@ pub enum Kind {
     EarlierLives,
     /// A base that a neighbour has a part of.
     Kept,
-    /// The cuts that a neighbour keeps too.
+    /// Only formats before 18 have these.
     CutLog,
     /// What has come of a neighbour's long ledger update.
     LedgerChunks,
@@ -57,6 +57,8 @@ pub enum Kind {
     Wordings,
     /// Tickets that were issued here, and that the council has yet to hear of.
     Tickets,
+    /// One addition to the old streams that all stored cuts share.
+    Archive,
 }
 
 /// The name of one thing in the store.
@@ -92,6 +94,7 @@ impl Kind {
                 | Kind::Council
                 | Kind::Progress
                 | Kind::Cut
+                | Kind::Archive
                 | Kind::Metadata
                 | Kind::Losses
                 | Kind::Tickets

@@ -21,6 +21,7 @@ const LAYERS: &[&[&str]] = &[
     &["env", "council", "network"],
     &["api", "chronicle", "wait"],
     &["ledger", "disk_age"],
+    &["archive"],
     &["store", "codec"],
     &["config", "lulls"],
     &["selection"],

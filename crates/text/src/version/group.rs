@@ -247,8 +247,10 @@ impl Part for Group {
     }
 
     fn includes(&self, other: &Group) -> bool {
-        other.entries.len() <= self.entries.len()
-            && other.beside(self).all(|(theirs, ours)| ours.is_some_and(|ours| self.covers(ours, other, theirs)))
+        let is_same = self.digest.get().is_some_and(|ours| other.digest.get() == Some(ours));
+        is_same
+            || other.entries.len() <= self.entries.len()
+                && other.beside(self).all(|(theirs, ours)| ours.is_some_and(|ours| self.covers(ours, other, theirs)))
     }
 
     fn overlaps(&self, other: &Group) -> bool {
@@ -285,10 +287,17 @@ impl Part for Group {
     }
 
     fn share(&mut self, _: &Group) {}
+
+    fn copy_like(&self, _: Option<&Group>) -> Group {
+        self.clone()
+    }
 }
 
 impl PartialEq for Group {
     fn eq(&self, other: &Group) -> bool {
+        if let Some((ours, theirs)) = self.digest.get().zip(other.digest.get()) {
+            return ours == theirs;
+        }
         let is_same = |(&ours, &theirs): (&Entry, &Entry)| match ours.place().zip(theirs.place()) {
             Some((ours, theirs)) => self.irregular[ours] == other.irregular[theirs],
             None => ours == theirs,

@@ -190,6 +190,13 @@ impl Version {
         Version(self.0.within(streams))
     }
 
+    /// All of it, in order, in parts of so many streams.
+    pub fn parts(&self, streams: usize) -> impl Iterator<Item = Version> {
+        let count = self.stream_count();
+        let stream = move |rank: usize| self.nth_stream(rank.min(count - 1)).expect("the rank is below the count").0;
+        (0..count).step_by(streams).map(move |first| self.within(&(stream(first)..=stream(first + streams - 1))))
+    }
+
     /// Gives these streams these counters in place of those that they have. The streams must rise, and each one's ranges
     /// too, with gaps between them.
     pub fn replace_streams<C: AsRef<[Range<u64>]>>(&mut self, streams: &[(StreamId, C)]) {
@@ -210,6 +217,11 @@ impl Version {
     /// Gives up its own copy of whatever `other` has just the same. That only saves memory and time.
     pub fn share(&mut self, other: &Version) {
         self.0.share(&other.0);
+    }
+
+    /// A copy that shares nothing with it, and what it can with `like`. For a caller that accounts for who holds memory.
+    pub fn copy_like(&self, like: &Version) -> Version {
+        Version(self.0.copy_like(Some(&like.0)))
     }
 
     /// A hash of the set, which is the same however it was made. It is stored, so it must never change.

@@ -24,6 +24,7 @@ pub trait Part: Clone + Default + PartialEq {
     fn without(&self, other: &Self) -> Self;
     fn within(&self, streams: &RangeInclusive<StreamId>) -> Self;
     fn share(&mut self, other: &Self);
+    fn copy_like(&self, like: Option<&Self>) -> Self;
 }
 
 #[derive(Default)]
@@ -166,6 +167,13 @@ impl<T: Part> Part for Row<T> {
         Row::of(met.map(|(key, part)| {
             let is_inside = streams.contains(part.bounds().start()) && streams.contains(part.bounds().end());
             (*key, if is_inside { part.clone() } else { Arc::new(part.within(streams)) })
+        }))
+    }
+
+    fn copy_like(&self, like: Option<&Row<T>>) -> Row<T> {
+        Row::of(self.parts.iter().map(|(key, ours)| match like.and_then(|like| like.shared(*key)) {
+            Some(theirs) if theirs == ours => (*key, theirs.clone()),
+            theirs => (*key, Arc::new(ours.copy_like(theirs.map(|it| &**it)))),
         }))
     }
 

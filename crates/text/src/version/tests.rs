@@ -32,6 +32,7 @@ fn behaves_like_a_set_of_ids() {
         let mut rebuilt = Version::from(Vec::from_iter(a_ids.iter().map(|&id| Span::from(id))));
         assert_eq!((&a, a.digest()), (&rebuilt, rebuilt.digest()));
         rebuilt.share(&b);
+        assert_eq!(a, a.copy_like(&b));
         assert_eq!(a, rebuilt);
         assert_eq!([a == b, a.digest() == b.digest()], [a_ids == b_ids; 2]);
         assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);

@@ -8,9 +8,6 @@ use driftline_text::{Edit, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The founding checkpoint, which every founding member holds without saying so.
-const FIRST: Index = Index(1);
-
 const SLICES: u64 = 240;
 
 /// For each slice of a run, the longest that a deletion of that time waited for its marker to go, in seconds.
@@ -65,7 +62,10 @@ impl Cleanup {
         let shrinks =
             shrinks.map(|(_, (later, _))| format!("the cut of checkpoint {} is behind an earlier one", later.0));
 
-        let mut discard_permits = agreed.discard_permits.iter().filter(|((checkpoint, _), _)| *checkpoint > FIRST);
+        let mut discard_permits = agreed
+            .discard_permits
+            .iter()
+            .filter(|((checkpoint, _), _)| *checkpoint > evidence.fleet_record.first_checkpoint);
         let early = discard_permits.find_map(|(&(checkpoint, epoch), &(at, peer))| {
             let has_acknowledged = |member: usize| {
                 let all = &evidence.records[member].acknowledged;

@@ -1,10 +1,11 @@
 //! What is recorded once for the whole fleet. Any thread may add to it, and the result is the same in any order.
 
 use super::write_off::{WriteOff, void_in};
+use driftline_protocol::Founding;
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Checkpoint;
 use driftline_protocol::time::Time;
-use driftline_text::{Edit, Id, Span, Version};
+use driftline_text::{Edit, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -14,9 +15,14 @@ const SHARDS: usize = 64;
 
 type Discards = FxHashMap<Arc<str>, BTreeMap<Index, Time>>;
 
+#[derive(Default)]
 pub struct FleetRecord {
-    /// The edit that wrote each document's first text.
-    pub(super) founding: BTreeMap<Arc<str>, Edit>,
+    /// The edits that wrote each document's first text.
+    pub(super) founding: BTreeMap<Arc<str>, Vec<Edit>>,
+    /// Every founding member holds it without saying so. All that the ledger has up to it is from before the run.
+    pub first_checkpoint: Index,
+    pub first_epoch: u64,
+    pub first_cut: Arc<Version>,
     agreed: Mutex<Agreed>,
     /// For each document and checkpoint, when any peer first discarded its markers.
     discards: Vec<Mutex<Discards>>,
@@ -44,24 +50,23 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl FleetRecord {
-    /// `documents` are the names and texts that the fleet was founded with, and `first_cut` has their ids, in order.
-    pub fn new(documents: &[(String, String)], first_cut: &Version) -> FleetRecord {
-        let mut next = first_cut.spans().next().map(|span| span.start);
-        let mut founding = BTreeMap::new();
-        for (name, text) in documents {
-            let id: Id = next.expect("the first cut covers the first texts");
-            let edit = match text.as_str() {
-                "" => Edit::Delete { id, targets: Default::default() },
-                text => Edit::Insert { id, anchor: None, clock: 0, text: text.into() },
-            };
-            next = Some(edit.span().end());
-            founding.insert(name.as_str().into(), edit);
+    pub fn new(founding: &Founding) -> FleetRecord {
+        let texts = founding.first_texts().map(|it| it.expect("a first text can be written"));
+        let ledger = founding.ledger();
+        // Its groups keep their digests, which spares comparing them with each peer's.
+        ledger.newest().cut.digest();
+        FleetRecord {
+            founding: texts.map(|(name, _, edits)| (name.into(), edits)).collect(),
+            first_checkpoint: ledger.newest().index,
+            first_epoch: ledger.epoch(),
+            first_cut: ledger.newest().cut.clone(),
+            agreed: Mutex::default(),
+            discards: (0..SHARDS).map(|_| Mutex::default()).collect(),
         }
-        FleetRecord { founding, agreed: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
     }
 
     /// Each document's first text.
-    pub fn founding_edits(&self) -> impl Iterator<Item = (&Arc<str>, &Edit)> {
+    pub fn founding_edits(&self) -> impl Iterator<Item = (&Arc<str>, &Vec<Edit>)> {
         self.founding.iter()
     }
 
@@ -96,7 +101,8 @@ impl FleetRecord {
 
     /// A peer has read that this is the cut of `checkpoint`.
     pub fn cut(&self, checkpoint: Index, cut: &Version) {
-        let first = self.agreed().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
+        let like = self.agreed().cuts.values().next_back().unwrap_or(&self.first_cut).clone();
+        let first = self.agreed().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.copy_like(&like))).clone();
         if *first != *cut {
             self.agreed().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
         }

@@ -85,7 +85,7 @@ impl History {
             }
             _ => history.originals.push(Original { author, ids: entry.span(), entry }),
         };
-        if let Some(edit) = evidence.fleet_record.founding.get(doc) {
+        for edit in evidence.fleet_record.founding.get(doc).into_iter().flatten() {
             add(None, Entry { micros: 0, origin: Origin::Founding, edits: [edit.clone()].into() });
         }
         for (peer, record) in evidence.records.iter().enumerate() {

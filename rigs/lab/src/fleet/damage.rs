@@ -86,7 +86,7 @@ impl Survey {
     }
 
     fn may_lack_text(&self) -> bool {
-        let matters = [Kind::Base, Kind::Losses, Kind::Progress, Kind::Ledger, Kind::Metadata];
+        let matters = [Kind::Base, Kind::Losses, Kind::Progress, Kind::Ledger, Kind::Archive, Kind::Metadata];
         self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
     }
 }

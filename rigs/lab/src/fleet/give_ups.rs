@@ -34,7 +34,12 @@ impl Fleet {
             self.machines[peer].host.record.at_stake.merge(&text);
         }
         for (doc, at) in closed.into_iter().flat_map(|(doc, at)| [(seals_of(&doc).into(), at), (doc, at)]) {
-            let first = setup.fleet_record.founding_edits().filter(|(name, _)| **name == doc).map(|(_, it)| it.span());
+            let first = setup
+                .fleet_record
+                .founding_edits()
+                .filter(|(name, _)| **name == doc)
+                .flat_map(|(_, edits)| edits)
+                .map(|it| it.span());
             setup.fleet_record.give_up(&doc, at, self.changes.get(&doc).into_iter().flatten().copied().chain(first));
         }
         for output in outputs {

@@ -32,6 +32,7 @@ pub use waits::{LONG_WAIT, Stated};
 use crate::chance::generator;
 use crate::check::Record;
 use crate::host::{FleetSetup, Host, Listener};
+use crate::scenario::Past;
 use crate::scenario::START;
 use crate::sim::event_queue::EventQueue;
 use client::Client;
@@ -72,6 +73,7 @@ pub struct Plan {
     pub memory_budget_bytes: usize,
     pub thresholds: Thresholds,
     pub policy: Policy,
+    pub past: Past,
     /// The chance that a document is read and held against the replica when it has changed.
     pub audit_chance: f64,
     /// Whether to print all that happens.
@@ -99,6 +101,7 @@ impl Plan {
             memory_budget_bytes: Config::DEFAULT_MEMORY_BUDGET_BYTES,
             thresholds: Thresholds::USUAL,
             policy: Policy::NEVER_REMOVE,
+            past: Past::default(),
             audit_chance: 1.0,
             trace: false,
         }
@@ -197,7 +200,8 @@ impl Fleet {
             )
         };
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
-        let setup = Arc::new(FleetSetup::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
+        let setup =
+            Arc::new(FleetSetup::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy, &plan.past));
         let machine = |peer| {
             let mut host = Host::new(&setup, peer);
             (host.config.memory_budget_bytes, host.config.thresholds) = (plan.memory_budget_bytes, plan.thresholds);
@@ -237,7 +241,11 @@ impl Fleet {
             loosened: BTreeSet::new(),
             loose_text: BTreeSet::new(),
             edits: edits::Edits::default(),
-            changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
+            changes: setup
+                .fleet_record
+                .founding_edits()
+                .map(|(doc, edits)| (doc.clone(), edits.iter().map(|it| it.span()).collect()))
+                .collect(),
             setup,
             plan,
         };

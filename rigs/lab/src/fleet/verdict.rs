@@ -35,6 +35,10 @@ impl Fleet {
     ///
     /// # Panics
     /// Unless the peer is awake.
+    pub fn heap_bytes(&self, peer: usize) -> usize {
+        self.machines[peer].host.heap_bytes()
+    }
+
     pub fn markers(&mut self, peer: usize) -> u64 {
         self.inspect(peer, |inspector| inspector.health().markers).expect("the peer is awake")
     }

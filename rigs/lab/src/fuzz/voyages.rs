@@ -86,6 +86,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
     let mut thresholds = if rng.random() { Thresholds::TINY } else { Thresholds::USUAL };
     thresholds.limits = Thresholds::USUAL.limits;
     let plan = Plan {
+        past: Default::default(),
         seed,
         site_kbit: if rng.random_bool(0.75) { Plan::USUAL_KBIT.into() } else { vec![10_000, 9_999, 9_998, 12] },
         metered_sites: super::draw_metered_sites(seed, 6),

@@ -35,6 +35,7 @@ fn removals(ledger: &Ledger, setup: &FleetSetup) -> Vec<String> {
     let removed = ledger
         .history()
         .iter()
+        .filter(|epoch| epoch.index > setup.fleet_record.first_checkpoint)
         .filter(|epoch| matches!(epoch.event, EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked))
         .flat_map(|epoch| &epoch.peers);
     let removed = removed.filter_map(|&id| ledger.roster().get(id));
@@ -43,10 +44,10 @@ fn removals(ledger: &Ledger, setup: &FleetSetup) -> Vec<String> {
 
 /// The members of a past epoch, each with its newest admission.
 fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
+    let peers = BTreeMap::from_iter(FleetSetup::peers_in(ledger.roster()).map(|(peer, line)| (line.id, peer)));
     let mut members = BTreeMap::new();
     for epoch in &ledger.history()[..epoch as usize] {
-        let named = epoch.peers.iter().filter_map(|&id| ledger.roster().get(id));
-        for peer in named.map(|member| FleetSetup::peer_of(&member.profile.key)) {
+        for &peer in epoch.peers.iter().filter_map(|id| peers.get(id)) {
             match epoch.event {
                 EpochKind::Founded | EpochKind::Joined | EpochKind::Returned => _ = members.insert(peer, epoch.index),
                 EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked => _ = members.remove(&peer),
@@ -76,12 +77,10 @@ impl Host {
         let news = self.inspect(|inspector| {
             let ledger = inspector.ledger()?;
             // One poll can pass through several epochs, and discard in any of them.
-            let passed =
-                (known.unwrap_or(0) + 1..ledger.epoch()).filter(|&epoch| setup.fleet_record.lacks_epoch(epoch));
+            let passed = (known.map_or(setup.fleet_record.first_epoch, |known| known + 1)..ledger.epoch())
+                .filter(|&epoch| setup.fleet_record.lacks_epoch(epoch));
             passed.for_each(|epoch| uncharged(|| setup.fleet_record.epoch(epoch, members_in(ledger, epoch))));
-            let roster = ledger.roster().iter();
-            let roster =
-                roster.map(|member| (FleetSetup::peer_of(&member.profile.key), member.standing, member.admitted));
+            let roster = FleetSetup::peers_in(ledger.roster()).map(|(peer, line)| (peer, line.standing, line.admitted));
             Some((ledger.epoch(), roster.collect::<Vec<_>>()))
         });
         let Some(Some((epoch, roster))) = news else { return };

@@ -3,13 +3,15 @@
 use super::blob_pool::BlobPool;
 use crate::chance::generator;
 use crate::check::FleetRecord;
+use crate::past;
+use crate::scenario::Past;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Invitation, Key, Profile, Secret};
-use driftline_protocol::ledger::{Founder, Policy};
+use driftline_protocol::ledger::{Founder, Member, Policy, Roster};
 use driftline_protocol::selection::Selection;
 use driftline_protocol::store::MemoryDisk;
-use driftline_protocol::time::{Time, Wall};
-use driftline_protocol::{Founding, Peer, found};
+use driftline_protocol::time::Wall;
+use driftline_protocol::{Founding, found};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, LazyLock};
@@ -59,6 +61,7 @@ impl FleetSetup {
         founders: usize,
         documents: Vec<(String, String)>,
         policy: Policy,
+        past: &Past,
     ) -> FleetSetup {
         let folders = Vec::from_iter(peers.iter().map(|peer| peer.4.clone()));
         let profile = |(peer, (name, site, [up_kbit, down_kbit], metered, folders)): (usize, Introduction)| Profile {
@@ -75,23 +78,22 @@ impl FleetSetup {
             instance: Default::default(),
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
-        let members =
+        let members: Vec<_> =
             profiles[..founders].iter().map(|profile| Founder { profile: profile.clone(), operator: true }).collect();
-        let founding =
-            Founding { fleet: seed, members, policy, documents: documents.clone(), wall: FOUNDED, storage_id: 0 };
-        let first_disk = MemoryDisk::new();
+        let past = past::draw(seed, past, &members, secret_in(seed, 0), &documents);
+        let founding = Founding { fleet: seed, members, policy, documents, wall: FOUNDED, storage_id: 0, past };
+        let (first_disk, fleet_record) = (MemoryDisk::new(), FleetRecord::new(&founding));
         found(Box::new(first_disk.clone()), founding).expect("a new disk works");
-
-        let config = Config { secret: secret_in(seed, 0), ..Config::new(profiles[0].clone()) };
-        let mut peer =
-            Peer::open(config, Box::new(first_disk.fork()), 0, Time::default(), FOUNDED).expect("just founded");
-        let inspector = peer.inspect().expect("a new disk works");
-        let fleet_record = FleetRecord::new(&documents, &inspector.ledger().expect("just founded").newest().cut);
         FleetSetup { profiles, folders, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
     }
 
     pub fn peer_of(key: &Key) -> usize {
         OWNERS[key]
+    }
+
+    /// Each line of the roster with its peer, but for the laptops that were replaced before the run.
+    pub fn peers_in(roster: &Roster) -> impl Iterator<Item = (usize, &Member)> {
+        roster.iter().filter_map(|line| Some((*OWNERS.get(&line.profile.key)?, line)))
     }
 
     pub(super) fn invitation(&self, peer: usize) -> Invitation {

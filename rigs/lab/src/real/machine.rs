@@ -2,6 +2,7 @@
 
 use super::gauge::Gauge;
 use super::setup::HostSetup;
+use crate::past;
 use crate::timeline::{Action, Ending};
 use anyhow::{Context, Result, ensure};
 use driftline::Client;
@@ -75,7 +76,7 @@ impl<'a> Machine<'a> {
         if self.watch.is_none() && setup.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
             self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
         }
-        let observation_log = Reader::create(&observation_file)?;
+        let observation_log = Reader::create(&observation_file, past::first_living_stream(&setup.scenario.past))?;
         let log = setup.places.logs.join(format!("{}.log", setup.name(self.peer)));
         let (library, mut slowed) = (self.beside("so"), Ok(()));
         let mut process =

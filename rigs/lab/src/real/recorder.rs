@@ -123,6 +123,7 @@ impl<'a> Recorder<'a> {
                     self.write(Entry::IsRemoved(state == State::Removed));
                     epoch.iter().try_for_each(|(epoch, members)| deduplicator.epoch(record_file, *epoch, members))?;
                 }
+                ObservationRecord::CutsFrom(_) => {}
                 ObservationRecord::Stable(checkpoint) => self.write(Entry::ReadStable(checkpoint)),
             }
         }

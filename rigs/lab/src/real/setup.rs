@@ -4,6 +4,7 @@ use super::hosts::Hosts;
 use crate::chance::generator;
 use crate::link;
 use crate::load::Load;
+use crate::past;
 use crate::paths::Paths;
 use crate::scenario::{Layout, Scenario};
 use crate::timeline::Timeline;
@@ -97,7 +98,7 @@ impl HostSetup<'_> {
             folder.create_with(&self.settings(peer), secret(self.scenario.seed, peer))?;
             folders.push(folder);
         }
-        found_in(&folders, founding(self.scenario.seed, &self.timeline.layout, &self.load))
+        found_in(&folders, founding(self.scenario, &self.timeline.layout, &self.load))
     }
 
     /// Of one of this host's peers.
@@ -143,17 +144,21 @@ pub fn observation_name(peer: &str) -> String {
 }
 
 /// All of it follows from the scenario, so every host founds the same fleet without asking any other.
-pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
+pub fn founding(scenario: &Scenario, layout: &Layout, load: &Load) -> Founding {
+    let seed = scenario.seed;
     let member = |peer| {
         let settings = public_settings(layout, load, peer);
         Founder { profile: settings.profile(secret(seed, peer).key(), settings.listen), operator: true }
     };
     let document = |doc| (load.name(doc), load.initial_text(doc));
+    let members: Vec<_> = (0..founders(layout)).map(member).collect();
+    let documents: Vec<_> = (0..load.initial_sizes.len()).into_par_iter().map(document).collect();
     Founding {
+        past: past::draw(seed, &scenario.past, &members, secret(seed, 0), &documents),
         fleet: generator(seed, "fleet", 0).random(),
-        members: (0..founders(layout)).map(member).collect(),
+        members,
         policy: Policy::NEVER_REMOVE,
-        documents: (0..load.initial_sizes.len()).into_par_iter().map(document).collect(),
+        documents,
         wall: Wall::default(),
         storage_id: 0,
     }

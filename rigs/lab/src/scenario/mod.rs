@@ -32,6 +32,7 @@ pub struct Scenario {
     /// The least and the most that a sync takes, in place of the disk's own time.
     #[serde(deserialize_with = "clock::pair")]
     pub sync: Option<(Duration, Duration)>,
+    pub past: Past,
     pub sites: Vec<Group>,
     pub documents: Documents,
     pub load: Traffic,
@@ -47,6 +48,7 @@ impl Default for Scenario {
             settle: Duration::from_secs(120),
             clock_scale: 1.0,
             sync: None,
+            past: Past::default(),
             sites: Vec::new(),
             documents: Documents::default(),
             load: Traffic::default(),
@@ -54,6 +56,16 @@ impl Default for Scenario {
             expect: BTreeMap::new(),
         }
     }
+}
+
+/// What the fleet is founded as having lived through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Past {
+    pub days: u32,
+    pub starts: usize,
+    pub returns: usize,
+    pub retired: usize,
 }
 
 /// Sites that are alike.
@@ -286,6 +298,9 @@ impl Scenario {
         let fits = |holds| (1..=documents.folders.unwrap_or(0)).contains(&holds);
         ensure!(self.sites.iter().all(|it| it.holds.is_none_or(fits)), "`holds` is from 1 to the number of `folders`");
         ensure!(self.sites.iter().any(|it| it.holds.is_none()), "some site must hold every folder");
+        let Past { days, starts, returns, retired } = self.past;
+        ensure!(days <= 36_500 && starts <= 8_000_000, "a [past] has 36,500 `days` and 8,000,000 `starts` at most");
+        ensure!(returns <= 100_000 && retired <= 20_000, "a [past] has 100,000 `returns` and 20,000 `retired` at most");
         ensure!(documents.count > 0, "there must be at least one document");
         ensure!(amount(documents.median) && amount(documents.sigma), "`median` and `sigma` may not be negative");
         ensure!(amount(load.rate) && load.grow >= 0.0, "`rate` and `grow` may not be negative");

@@ -91,7 +91,7 @@ impl Sweep {
 /// The oldest admission under which `peer` can be a member, by this host's roster.
 pub fn admission_due(host: &mut Host, peer: usize) -> Option<Index> {
     host.inspect(|inspector| {
-        let entry = inspector.ledger()?.roster().iter().find(|it| FleetSetup::peer_of(&it.profile.key) == peer)?;
+        let (_, entry) = FleetSetup::peers_in(inspector.ledger()?.roster()).find(|it| it.0 == peer)?;
         Some(Index(entry.admitted.0 + u64::from(!entry.is_member())))
     })?
 }

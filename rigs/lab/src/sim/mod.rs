@@ -87,6 +87,7 @@ impl World {
             founders,
             documents,
             Policy::NEVER_REMOVE,
+            &scenario.past,
         );
 
         let mut rng = generator(scenario.seed, "audits", 0);

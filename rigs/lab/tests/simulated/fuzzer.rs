@@ -5,10 +5,23 @@ use std::sync::atomic::AtomicU64;
 
 const SEEDS: u64 = 600;
 
+const PATHS_OF_AN_OLD_FLEET: [&str; 7] = [
+    "stream ended with its group",
+    "old streams found",
+    "old streams lacked",
+    "old streams named again",
+    "old streams fetched",
+    "ends of old streams fetched",
+    "old streams kept for the next link",
+];
+
 #[test]
 fn the_first_seeds_pass() {
     let tally = fuzz::run(0..SEEDS, fuzz::run_seed, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
+    for path in PATHS_OF_AN_OLD_FLEET {
+        assert!(tally.counts.contains_key(path), "no seed counts {path:?}");
+    }
 }
 
 #[test]

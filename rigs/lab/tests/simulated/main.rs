@@ -1,6 +1,7 @@
 //! Whole fleets of real peers, on virtual time.
 
 mod administration;
+mod age;
 mod catching_up;
 mod chains;
 mod checker;

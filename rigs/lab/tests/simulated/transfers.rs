@@ -466,7 +466,17 @@ fn after_a_long_cut() -> (Fleet, &'static str) {
         fleet.stop(LAPTOP);
     };
     lengthen(&mut fleet, 1500, " After 1500.");
-    assert!(arrives(&mut fleet, SHIP, " After 1500.", 8, lose_power), "{:?}", fleet.counts());
+    // The text can show before the 1,500 changes have all come, and the next contact would then be spent on those.
+    let has_it_all = |fleet: &mut Fleet| {
+        let has_all = arrives(fleet, SHIP, " After 1500.", 1, |_| ())
+            && fleet.inspect(SHIP, |it| it.have().stream_count()) > Some(1500);
+        if !has_all {
+            fleet.isolate(&[SHIP]);
+            lose_power(fleet);
+        }
+        has_all
+    };
+    assert!((0..8).any(|_| has_it_all(&mut fleet)), "{:?}", fleet.counts());
     lengthen(&mut fleet, 150, " After 150.");
     (fleet, " After 150.")
 }
@@ -476,8 +486,7 @@ fn lose_power(fleet: &mut Fleet) {
 }
 
 #[test]
-#[should_panic(expected = "it crosses again")]
-fn known_issue_a_long_cut_crosses_again_from_each_new_parent() {
+fn a_long_cut_does_not_cross_again_from_a_new_parent() {
     let (mut fleet, news) = after_a_long_cut();
     fleet.stop(SHORE);
     let has_arrived = |fleet: &mut Fleet| {

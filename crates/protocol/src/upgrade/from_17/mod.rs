@@ -1,5 +1,6 @@
 //! From format 17 to 18. Each step has a file, with private copies of the types as format 17 stored them.
 
+mod cuts;
 mod holding;
 
 use crate::store::OldStore;
@@ -8,4 +9,5 @@ use crate::store::OldStore;
 #[rustfmt::skip]
 pub const STEPS: &[fn(&mut OldStore)] = &[
     holding::convert,
+    cuts::convert,
 ];

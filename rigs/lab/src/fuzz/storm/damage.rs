@@ -34,7 +34,7 @@ const TARGETS: [Kind; 13] = [
 ];
 
 /// Chance would hardly ever hit both copies of these.
-const KEPT_TWICE: [Kind; 8] = [
+const KEPT_TWICE: [Kind; 9] = [
     Kind::Metadata,
     Kind::Metadata,
     Kind::Metadata,
@@ -42,6 +42,7 @@ const KEPT_TWICE: [Kind; 8] = [
     Kind::Ledger,
     Kind::Council,
     Kind::Progress,
+    Kind::Archive,
     Kind::Losses,
 ];
 

@@ -21,6 +21,7 @@ use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
 use crate::host::{Backup, Order};
+use crate::scenario::Past;
 use disks::LostDisks;
 use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::ledger::Policy;
@@ -186,6 +187,10 @@ impl Storm {
                 warn_after: Duration::from_secs(40),
                 remove_after: rng.random_bool(0.2).then_some(Duration::from_secs(80)),
                 awaits_hand_in: !rng.random::<bool>(),
+            },
+            past: Past {
+                starts: *[0, 0, 40, 700].choose(&mut generator(seed, "past starts", 0)).expect("not empty"),
+                ..Past::default()
             },
             // Looking loads documents, so some seeds go unwatched.
             audit_chance: *[0.0, 0.05, 0.3].choose(&mut rng).expect("not empty"),

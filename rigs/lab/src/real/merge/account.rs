@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn cleanup_has_passed_a_peer_only_if_it_reads_of_that_before_it_acknowledges() {
         let cut = |len| Version::from_iter([Span::new(StreamId(7), 0..len)]);
-        let fleet_record = FleetRecord::new(&[], &Version::default());
+        let fleet_record = FleetRecord::default();
         [(2, cut(2)), (5, cut(5)), (9, cut(9))].iter().for_each(|(index, cut)| fleet_record.cut(Index(*index), cut));
         let passed_by = |entries: Vec<Entry>| {
             let account = Account::read(0, ("ship", "sea"), entries.into_iter().map(Ok), &fleet_record, |at| at);

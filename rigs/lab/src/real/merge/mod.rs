@@ -13,6 +13,7 @@ use super::clock::Clock;
 use super::hosts::host_of;
 use super::record_file::{self, Opening, Record};
 use super::setup;
+use crate::check::LastLook;
 use crate::check::{self, FleetRecord};
 use crate::delay;
 use crate::load::Load;
@@ -38,10 +39,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let clock = Clock::starting_at(start, scenario.clock_scale);
     let timeline = &Timeline::new(scenario);
     let (layout, paths) = (&timeline.layout, &Paths::new(timeline));
-    let fleet_record = {
-        let founding = setup::founding(scenario.seed, layout, &Load::new(scenario, timeline));
-        &FleetRecord::new(&founding.documents, &founding.cut())
-    };
+    let fleet_record = &FleetRecord::new(&setup::founding(scenario, layout, &Load::new(scenario, timeline)));
     let summaries: Vec<HostSummary> =
         records.par_iter().map(|record| HostSummary::read(record, fleet_record)).collect();
     let clocks = Clocks::compare(&summaries, timeline.ends, scenario.clock_scale);
@@ -53,6 +51,9 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
         if destroyed.contains(&host) {
             let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
             account.destroy(&files[host].with_file_name(setup::observation_name(name)), fleet_record, at)?;
+        }
+        if let Some(LastLook { removals, .. }) = &mut account.look {
+            removals.drain(..removals.len().min(scenario.past.returns + scenario.past.retired));
         }
         Ok(account)
     };

@@ -1,0 +1,146 @@
+//! Cuts on disk. Their old streams lie there once, in the **archive**, and each cut is stored as its difference from that.
+//!
+//! The archive is a version that only grows. Each addition has a slot, and begins a **generation**. A stored cut names the
+//! generation that it was coded against, which is today's archive without the later additions. So nothing is ever rewritten
+//! or collected. The archive means nothing by itself: it may have ids that are in no cut.
+//!
+//! It is kept twice. If an addition is lost even so, the later ones go too, and the cuts that rest on them read as damaged.
+
+use crate::codec::{decode_version, encode_version};
+use crate::store::{Damaged, Kind, Store};
+use driftline_text::{StreamId, Version};
+use serde::{Deserialize, Serialize};
+
+/// A larger addition is made in several, so that none takes much memory to code.
+const MOST_STREAMS_AT_ONCE: usize = 4096;
+
+/// A cut as it is stored. It takes a byte or two for each stream that is recent, however old the fleet is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCut {
+    generation: u32,
+    /// What the archive has after this stream is left out, since the cut may be older than the archive.
+    last: StreamId,
+    difference: Vec<u8>,
+    /// A generation's number is used again after damage.
+    digest: [u8; 8],
+}
+
+impl StoredCut {
+    /// It may add to the archive, so the result must not reach the disk before the next commit.
+    pub fn new(store: &mut Store, cut: &Version) -> StoredCut {
+        let (fresh, archived) = (cut.without(open(store)), &store.archive.ids);
+        let unknown = fresh.streams().filter(|&stream| !archived.has_stream(stream)).count();
+        // A stream that is still being written is in each addition again. That may at most double the archive.
+        if unknown >= store.archive.least_streams && 2 * unknown >= fresh.stream_count() {
+            add(store, &fresh);
+        }
+        store.archive.ids.share(cut);
+        StoredCut::against(&store.archive.ids, store.archive.generation.unwrap_or_default(), cut)
+    }
+
+    /// One that spells out every stream, and so needs no archive.
+    pub fn alone(cut: &Version) -> StoredCut {
+        StoredCut::against(&Version::default(), 0, cut)
+    }
+
+    fn against(archived: &Version, generation: u32, cut: &Version) -> StoredCut {
+        let last = cut.streams().next_back().unwrap_or(StreamId(0));
+        let difference = encode_version(cut, &archived.within(&(StreamId(0)..=last)));
+        StoredCut { generation, last, difference, digest: digest(cut) }
+    }
+
+    /// It reads each addition that has been made since it was stored, and shares its old groups with all other cuts.
+    pub fn load(&self, store: &mut Store) -> Result<Version, Damaged> {
+        let mut archived = open(store).within(&(StreamId(0)..=self.last));
+        for later in (self.generation..store.archive.generation.unwrap_or_default()).rev() {
+            archived = archived.without(&addition(store, later + 1)?);
+        }
+        let mut cut = decode_version(&self.difference, &archived).map_err(|_| Damaged)?;
+        cut.share(&store.archive.ids);
+        (digest(&cut) == self.digest).then_some(cut).ok_or(Damaged)
+    }
+}
+
+fn digest(cut: &Version) -> [u8; 8] {
+    *cut.digest().first_chunk().expect("a digest is longer")
+}
+
+/// The whole archive. The first call reads it, and deletes what follows any damage.
+pub fn open(store: &mut Store) -> &Version {
+    if store.archive.generation.is_none() {
+        let mut generation = 0;
+        for number in store.numbers(Kind::Archive) {
+            match addition(store, number) {
+                Ok(ids) if number == generation + 1 => {
+                    store.archive.ids.merge(&ids);
+                    generation = number;
+                }
+                _ => store.delete(Kind::Archive.slot(number)),
+            }
+        }
+        store.archive.generation = Some(generation);
+    }
+    &store.archive.ids
+}
+
+/// Adds those of `ids` that it lacks.
+pub fn add(store: &mut Store, ids: &Version) {
+    let fresh = ids.without(open(store));
+    for part in fresh.parts(MOST_STREAMS_AT_ONCE) {
+        let generation = store.archive.generation.unwrap_or_default() + 1;
+        store.put(Kind::Archive.slot(generation), &encode_version(&part, &Version::default()));
+        store.archive.generation = Some(generation);
+    }
+    store.archive.ids.merge(&fresh);
+}
+
+fn addition(store: &mut Store, generation: u32) -> Result<Version, Damaged> {
+    let bytes = store.try_read(Kind::Archive.slot(generation))?.ok_or(Damaged)?;
+    decode_version(&bytes, &Version::default()).map_err(|_| Damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{MemoryDisk, encode};
+    use driftline_text::Span;
+
+    /// Each stream goes on growing for a while after the next has begun.
+    fn cut_after(starts: u32) -> Version {
+        let stream = |start: u32| StreamId::grouped((start / 256) as u16, (start % 40) as u16, start);
+        (0..starts).map(|start| Span::new(stream(start), 0..u64::from(starts - start).min(100))).collect()
+    }
+
+    fn store_of_cuts(disk: &MemoryDisk) -> Vec<(Version, StoredCut)> {
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
+        let cuts = [0, 10, 5_000, 5_100, 5_400, 4_900, 9_000, 9_001].map(cut_after);
+        let stored = cuts.map(|cut| (StoredCut::new(&mut store, &cut), cut)).map(|(stored, cut)| (cut, stored));
+        store.commit().unwrap();
+        stored.into()
+    }
+
+    #[test]
+    fn cuts_of_any_age_are_short_and_come_back_after_a_restart() {
+        let disk = MemoryDisk::new();
+        let cuts = store_of_cuts(&disk);
+        let mut store = Store::open(Box::new(disk)).unwrap();
+        for (cut, stored) in cuts {
+            assert!(encode(&stored).len() < 1500, "{}", encode(&stored).len());
+            assert_eq!(stored.load(&mut store), Ok(cut));
+        }
+    }
+
+    #[test]
+    fn a_lost_addition_damages_the_later_cuts_and_never_changes_one() {
+        let disk = MemoryDisk::new();
+        let cuts = store_of_cuts(&disk);
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
+        store.delete(Kind::Archive.slot(3));
+        store.commit().unwrap();
+        let mut store = Store::open(Box::new(disk)).unwrap();
+        StoredCut::new(&mut store, &cut_after(20_000));
+        for (cut, stored) in cuts {
+            assert_eq!(stored.load(&mut store), if stored.generation < 3 { Ok(cut) } else { Err(Damaged) });
+        }
+    }
+}

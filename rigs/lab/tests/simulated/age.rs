@@ -1,0 +1,160 @@
+//! Years of starts cost a few bytes each, once: in memory, on disk and on links.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_lab::report::Report;
+use driftline_lab::scenario::{Past, Scenario};
+use driftline_lab::sim;
+use driftline_protocol::api::Outcome;
+use driftline_protocol::config::Thresholds;
+use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_text::{Splice, StreamId};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+const SHORE: usize = 0;
+const LAPTOP: usize = 1;
+const SHIP: usize = 2;
+
+fn fleet_after(starts: usize, thresholds: Thresholds) -> Fleet {
+    let past = Past { starts, ..Past::default() };
+    let mut fleet = Fleet::new(Plan { past, thresholds, audit_chance: 0.0, ..Plan::new(&[0, 0, 3], "Day 1.") });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.settle();
+    fleet
+}
+
+/// Each leaves an id and no text. A checkpoint follows every `together` of them.
+fn start_and_write(fleet: &mut Fleet, starts: usize, together: usize) {
+    for start in 1..=starts {
+        fleet.crash(LAPTOP, Crash::Kill);
+        fleet.start(LAPTOP);
+        let now = fleet.read(LAPTOP, Fleet::LOG).unwrap();
+        assert!(fleet.edit_from(LAPTOP, &now, Splice { position: 0, deleted: 0, inserted: "".into() }));
+        if start % together == 0 {
+            fleet.run_for(Duration::from_secs(60));
+        }
+    }
+    fleet.settle();
+}
+
+fn count(fleet: &mut Fleet, name: &str) -> u64 {
+    fleet.counts().get(name).copied().unwrap_or(0)
+}
+
+#[test]
+fn a_fleet_that_is_founded_old_weighs_what_one_does_that_has_aged() {
+    const STARTS: usize = 3000;
+    let weigh = |mut fleet: Fleet| {
+        fleet.stop(SHIP);
+        fleet.start(SHIP);
+        fleet.append(SHORE, " Day 2.");
+        fleet.settle();
+        let (streams, disk) = fleet.inspect(SHIP, |it| (it.have().stream_count(), it.health().disk_bytes)).unwrap();
+        let weight = [streams, fleet.heap_bytes(SHIP), disk as usize];
+        fleet.assert_promises_kept();
+        weight
+    };
+    let mut aged = fleet_after(0, Thresholds::USUAL);
+    start_and_write(&mut aged, STARTS, 50);
+    let [young, founded, aged] =
+        [fleet_after(0, Thresholds::USUAL), fleet_after(STARTS, Thresholds::USUAL), aged].map(weigh);
+    let [founded, aged] = [founded, aged].map(|old| [0, 1, 2].map(|at| (old[at] - young[at]) as f64 / STARTS as f64));
+    println!("for each start, founded old: {founded:?}; aged: {aged:?}");
+    assert!((founded[0] - aged[0]).abs() < 0.01, "they differ in streams");
+    assert!(founded[1].max(aged[1]) < 40.0 && founded[2].max(aged[2]) < 25.0, "{founded:?}, {aged:?}");
+}
+
+const THREE_YEARS_IN_SHORT: &str = r#"
+duration = "3m"
+events = [
+  { at = "10s", do = "outage", who = ["ship.0"], for = "100s" },
+  { at = "20s", do = "remove", who = ["ship.0"] },
+  { at = "40s", do = "kill", who = ["ship.1"], for = "15s" },
+  { at = "60s", do = "join", who = ["ship.2"] },
+  { at = "110s", do = "return", who = ["ship.0"] },
+]
+sites = [
+  { name = "base", count = 3, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" },
+  { name = "ship", count = 3, peers = 2 },
+]
+load = { rate = 30 }
+"#;
+
+#[test]
+fn three_years_cost_a_few_megabytes_and_no_time_or_traffic() {
+    let run = |past: &str| -> Report {
+        let report =
+            sim::run(&Scenario::parse(&format!("{THREE_YEARS_IN_SHORT}{past}")).unwrap(), 1, &AtomicU64::new(0));
+        assert!(report.passed, "{report}");
+        report
+    };
+    let (young, old) = (run(""), run("past = { days = 1095, starts = 200000, returns = 30, retired = 10 }"));
+    println!("{young}\n{old}");
+    let (young, old) = (young.figures, old.figures);
+    assert!(old.peak_memory.unwrap() < young.peak_memory.unwrap() + (6 << 20));
+    assert!(old.delay_p99.unwrap() < 1.3 * young.delay_p99.unwrap());
+    assert!(old.bytes_per_edit.unwrap() < 1.3 * young.bytes_per_edit.unwrap());
+}
+
+#[test]
+fn a_new_link_in_an_old_fleet_fetches_nothing() {
+    let mut fleet = fleet_after(20_000, Thresholds::USUAL);
+    fleet.append(SHIP, " Ice.");
+    fleet.settle();
+    fleet.stop(SHIP);
+    fleet.append(SHORE, " Day 2.");
+    fleet.run_for(Duration::from_secs(120));
+    fleet.start(SHIP);
+    fleet.settle();
+    assert!(count(&mut fleet, "old streams found") > 0);
+    assert_eq!(count(&mut fleet, "old streams lacked"), 0);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_whose_archive_is_lost_fetches_it_again_and_keeps_its_edits() {
+    let mut fleet = fleet_after(20_000, Thresholds::USUAL);
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, " Ice.");
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Archive.slot(2))]));
+    fleet.heal();
+    fleet.start(SHIP);
+    fleet.settle();
+    assert!(count(&mut fleet, "old streams fetched") > 0);
+    assert_eq!([SHORE, SHIP].map(|peer| fleet.text(peer)), ["Day 1. Ice."; 2]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_stream_ends_once_its_group_is_old() {
+    let mut fleet = fleet_after(0, Thresholds { group_streams: 4, ..Thresholds::USUAL });
+    let streams_after = |fleet: &mut Fleet, starts| {
+        start_and_write(fleet, starts, 4);
+        fleet.append(SHORE, " Calm.");
+        let is_written_ashore = |stream: &StreamId| stream.author() == SHORE as u16 && stream.group() > 0;
+        fleet.inspect(SHORE, |it| it.have().streams().filter(is_written_ashore).count()).unwrap()
+    };
+    assert_eq!([0, 4, 20].map(|starts| streams_after(&mut fleet, starts)), [1, 1, 2]);
+    fleet.assert_promises_kept();
+}
+
+/// A removal's epoch lists only the recent groups of what the fleet held.
+#[test]
+fn a_removal_in_an_old_fleet_reports_what_the_fleet_lacked_and_nothing_older() {
+    let mut fleet = fleet_after(0, Thresholds { group_streams: 4, ..Thresholds::USUAL });
+    fleet.append(SHIP, " Old.");
+    start_and_write(&mut fleet, 40, 4);
+    fleet.append(SHIP, " Held.");
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, " Lacked.");
+    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+    start_and_write(&mut fleet, 40, 4);
+    fleet.heal();
+    fleet.settle();
+    let reports = Vec::from_iter(fleet.reports(SHIP).into_iter().map(|report| (report.text, report.outcome)));
+    assert_eq!(reports, [(" Lacked.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}

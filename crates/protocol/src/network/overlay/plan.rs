@@ -80,7 +80,10 @@ impl Plan {
         let hub_speed = (downlink * HUB_SPEED).max(seats[0].up / HUB_SPEED);
         let most_hubs = USUAL_HUBS.max(sites.len() / SITES_PER_HUB);
         let hubs = seats.iter().take(most_hubs).take_while(|seat| seat.up >= hub_speed).count();
-        let largest_share = downlink.min(uplink / NARROWEST_FAN_OUT).max(1);
+        // Where uplinks differ, the faster ones can carry a load that the median one could not pass on.
+        let upper_quartile = seats.get(hubs + seats[hubs..].iter().filter(|seat| seat.up > 0).count() / 4);
+        let faster_uplink = upper_quartile.map_or(uplink, |seat| seat.up.max(uplink));
+        let largest_share = downlink.min(faster_uplink / NARROWEST_FAN_OUT).max(1);
         let need = (load + load / 4).max(downlink.min(uplink) / WIDEST_FAN_OUT).clamp(1, largest_share);
 
         let mut plan = Plan { seats, seat_of, layers: Vec::new(), hubs, share: 0, need };

@@ -86,3 +86,17 @@ Filler that never sets out, to a site that cannot be reached, would make any lin
 - That a site should not move until it has caught up. After a split that is just when it should, since its planned parent has an uplink to spare.
 - That solicitations into a dead link cost nothing. On `short-passes.toml` they added a third to the bytes. They are paced by the link's probes now.
 - That the old figures showed a wide tree to have the worse tail. They showed that its orphans had nowhere to go.
+
+## Unequal uplinks
+
+The plan gave no child more than half of the *median* uplink, so that an ordinary relay has two children. Where uplinks differ, the load can be more than that, and the faster third could still carry it. They were then given more children than they could feed.
+The limit is now half of the upper quartile, hubs aside. A fleet of equal links has the same plan as before.
+
+`unequal-links.toml` has uplinks of 88 to 1,056 kbit/s, three heavy writers, and a load that takes 42% of all uplinks. Four minutes of it, simulated, with authors kept from sealing, one run each:
+
+| Half of | `delay_p99` | `all_p99` |
+|---|--:|--:|
+| The median | 32 s | 5.2 min |
+| **The upper quartile** | 9.3 s | 27 s |
+
+Several trees were again not built. With unequal links, the relays of one tree have most of all the uplinks anyway. With equal ones, as in `mesh`, half stay idle.

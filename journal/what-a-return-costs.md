@@ -32,3 +32,36 @@ A claim that renumbers, and the empty ones of a revocation, a write-off or a giv
 
 A quarter of the processor during the return in `half-returns.toml` went on asking whether a keystroke is clear of the stranded text, by a pass through every marker of the old copy.
 Nineteen in twenty follow a stranded character, and so are not clear. That is now looked at first.
+
+## Where half a fleet's return goes
+
+`half-returns.toml` takes too long to simulate for a trace, so it was cut to a split of 20 minutes, which strands 79,000 edits on each of ten peers. The peers were made to print each claim and
+each message, and authors were kept from sealing as they typed, since that made the run many times slower. All figures are simulated, one run each, and a return is chaotic: a small change gives another race.
+
+| | `delay_p99` | Claims granted, denied |
+|---|--:|--:|
+| d614c6e3, which has no seals | 126 s | 9, 6 |
+| With seals, and feeds that go on after a claim | 250 s | 13, 90 |
+| **And a claim overtakes the bulk in transit** | 180 s | 13, 13 |
+| And the sites divide the documents | 276 s | 33, 18 |
+| The same without the overtaking, and with mates that still claim | 222 s | 35, 21 |
+
+- **A claim waited at every hop.** A ledger update that brought one could not overtake bulk, and no change could follow until it had gone. That was needed only because the feed that brought
+  a claim was exempt from the restart. Now that feed is watched for the claimed ids like any other, and only a barrier waits.
+- **Nearly half of the bytes were large changes**, which went before any large document was issued again. By their timing they are the seals. They fill the returning sites' uplinks, and a claim still takes 20 s to be decided.
+- **The slowest hundredth is the returning side's own readers.** They see an old copy until the last of its stranded changes is home, though the shore's edits came minutes before.
+
+### Dividing the documents
+
+All five gateways hold everything and claim it, and a claim is refused whole for any overlap. So each document was given to one site by a hash, and a peer left the others alone for as long as their changes kept arriving.
+It lost. Each site's claims were smaller and more, each took as long to decide, and the patience ran out before most documents had even caught up. It was not merged.
+
+**A wrong guess:** that the race was the limit. It is the bytes.
+
+### The floor, and what is left
+
+In the full scenario 700,000 edits must reach 15 sites. At about 10 bytes each, which is about what the short run shows without the large changes, the fastest tree that its relays can make takes 160 s, and the seals nearly double that.
+So 200 s cannot be had while each stranded change is issued again as it was typed. Most of that text was deleted again at sea. To issue only the net change would cure it, but every receipt and report names those ids.
+Refreshing an open document's old copy during a long return, as is done when the council is silent, would end the readers' wait. Neither was built.
+
+A refresh or a merge still moves every stranded change of its document. `return-interrupted.toml` shows that: 30 simulated minutes took under three real ones, and the six after the link failed again took three more.

@@ -1,5 +1,7 @@
 # One coder for a hub's children
 
+**This was built, and is not merged.** It passed 200 fuzz seeds, but never ran beside chosen folders, and no gain has been seen on real peers.
+
 ## The problem
 
 With 26 children at 4,000 edits a second, a real hub took 84 µs for each edit, and 57% of that coded the same change again for each child. Each link has its own picture of who is typing what, of some 270 kB,

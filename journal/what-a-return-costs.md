@@ -42,12 +42,12 @@ each message, and authors were kept from sealing as they typed, since that made 
 |---|--:|--:|
 | d614c6e3, which has no seals | 126 s | 9, 6 |
 | With seals, and feeds that go on after a claim | 250 s | 13, 90 |
-| **And a claim overtakes the bulk in transit** | 180 s | 13, 13 |
+| And a claim overtakes the bulk in transit (not merged) | 180 s | 13, 13 |
 | And the sites divide the documents | 276 s | 33, 18 |
 | The same without the overtaking, and with mates that still claim | 222 s | 35, 21 |
 
 - **A claim waited at every hop.** A ledger update that brought one could not overtake bulk, and no change could follow until it had gone. That was needed only because the feed that brought
-  a claim was exempt from the restart. Now that feed is watched for the claimed ids like any other, and only a barrier waits.
+  a claim was exempt from the restart. If that feed is watched for the claimed ids like any other, only a barrier need wait. That passed 200 fuzz seeds, but never ran beside chosen folders, and is not merged.
 - **Nearly half of the bytes were large changes**, which went before any large document was issued again. By their timing they are the seals. They fill the returning sites' uplinks, and a claim still takes 20 s to be decided.
 - **The slowest hundredth is the returning side's own readers.** They see an old copy until the last of its stranded changes is home, though the shore's edits came minutes before.
 

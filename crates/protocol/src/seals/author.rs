@@ -233,9 +233,9 @@ impl Author {
     }
 
     pub fn check_invariants(&self, documents: &Documents) {
-        for (&doc, pending) in
-            self.pending.iter().filter(|(doc, it)| it.revision == Some(documents.catalog[**doc].revision))
-        {
+        for (&doc, pending) in self.pending.iter().filter(|(doc, it)| {
+            documents.catalog.is_listed(**doc) && it.revision == Some(documents.catalog[**doc].revision)
+        }) {
             let texts = documents.views.get(doc).map(|view| Text::new(&view.document, &documents.renumberings));
             texts.into_iter().for_each(|text| pending.check_invariants(text));
         }

@@ -1,12 +1,15 @@
 # After an upgrade, a report says `unchecked` though its author deleted nothing there
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: `make upgrade-fleets` at baa77075, seeds 587307287 and 587307288
 - Cases: none
-- Test: none
+- Test: `a_character_that_its_author_had_deleted_is_no_footing` in `crates/protocol/src/upgrade/from_16/reports.rs`
 
 **How it shows.** Two of four upgraded fleets broke R5, in 5 of their 3,284 reports. Every other promise that the story checks held, over 14,107 saved edits.
 Four runs from before reports came from receipts had all passed.
 
-**Cause.** Not traced. Look first at the footings that the conversion gives to the first release's receipts.
+**Cause**, by reading. The conversion finds a footing by following anchors back to a character that a checkpoint had. The author may have deleted that one before typing on, and it is then no footing:
+a real one is live. Once its marker was purged, the answer seemed to hang on a character that the author had deleted.
+
+**Fix.** Such an insert gets its anchor for a footing, which is all that the first release went by. A change of sides is still seen.

@@ -40,6 +40,8 @@ pub(super) enum Due {
     OnCatchingUp,
     /// No sooner.
     OnACut,
+    /// Nor may that ever be: damage has taken all their edits, which only another peer can bring back.
+    OnAReturn,
 }
 
 /// What stays in memory about one document's cases.
@@ -74,7 +76,12 @@ impl Cases {
     }
 
     pub(super) fn await_a_first_look(&self) -> bool {
-        self.0.values().any(|open| open.due != Due::OnACut)
+        self.0.values().any(|open| open.due < Due::OnACut)
+    }
+
+    /// Whether any is of an edit that this peer has.
+    pub(super) fn need_receipts(&self) -> bool {
+        self.0.values().any(|open| open.due != Due::OnAReturn)
     }
 
     /// The documents that are whole, and have come far enough for a look.
@@ -113,7 +120,7 @@ impl Cases {
     }
 
     /// After a look at checkpoint `level`, only these are left of the document's.
-    pub(super) fn keep_only(&mut self, store: &mut Store, doc: DocId, cases: &[Case], level: Index) {
+    pub(super) fn keep_only(&mut self, store: &mut Store, doc: DocId, cases: &[Case], level: Index, due: Due) {
         if cases.is_empty() {
             store.delete(Kind::Unreported.slot(doc.0));
             return self.forget(doc);
@@ -122,7 +129,7 @@ impl Cases {
         cases.iter().for_each(|case| entries.push(&store::encode(case)));
         store.put_entries(Kind::Unreported.slot(doc.0), entries);
         let ids = cases.iter().map(|case| case.ids).collect();
-        self.0.insert(doc, Open { due: Due::OnACut, ids, checked_at: level });
+        self.0.insert(doc, Open { due, ids, checked_at: level });
     }
 
     /// The caller deletes its slot.

@@ -141,11 +141,19 @@ impl Reports {
         let evidence = Evidence::gather(store, documents, &self.receipts, doc, &copy, &ids);
 
         let (mut news, mut open, mut settled, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut astray, mut missing) = (First::<Version>::default(), 0);
         for mut case in cases {
             let (span, told) = (case.change.span(), told.get(&case.ids.0.start).copied());
             let is_stranded = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span)) && !is_last_chance;
             if !documents.holds(doc, span) {
-                open.extend(is_stranded.then_some(case));
+                // Damage has taken it. A shipmate may issue it again, and its report then needs a last look.
+                let may_return = !is_stranded
+                    && !is_last_chance
+                    && told.is_some()
+                    && !level.cut.covers(span)
+                    && self.receipts.for_ids(store, case.ids).is_some();
+                missing += usize::from(may_return);
+                open.extend((is_stranded || may_return).then_some(case));
                 continue;
             }
             let (is_cut, receipt) = (level.cut.covers(span), self.receipts.for_ids(store, case.ids));
@@ -156,6 +164,12 @@ impl Reports {
                 }
                 verdict => verdict,
             };
+            // What was typed on from an edit that has moved has gone along with it, and is not kept quiet either.
+            let mut anchors =
+                receipt.iter().flat_map(|it| &it.intent).flat_map(|it| &it.inserts).flat_map(|it| it.anchor);
+            if verdict.0 == Outcome::Moved || anchors.any(|anchor| astray.0.contains(anchor)) {
+                astray.insert(case.ids);
+            }
             env.counts.add("first report", u64::from(told.is_none()));
             case.was_cut = is_cut;
             news.extend((told != Some(verdict)).then(|| (case.clone(), verdict)));
@@ -168,7 +182,10 @@ impl Reports {
             }
         }
         self.log.write(store, documents, &self.receipts, doc, news, &copy);
+        self.log.tell(store, &astray.0);
         self.log.settle(store, First::from_iter(settled), &First::from_iter(exact));
-        self.cases.keep_only(store, doc, &open, level.index);
+        env.counts.add("case kept for a lost edit", missing as u64);
+        let due = if missing == open.len() { Due::OnAReturn } else { Due::OnACut };
+        self.cases.keep_only(store, doc, &open, level.index, due);
     }
 }

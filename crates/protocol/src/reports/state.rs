@@ -159,7 +159,7 @@ impl Reports {
         self.stubs.expire(&mut env.store, self.receipts.running_seconds(env.now));
         self.aliases.expire(&mut env.store, self.receipts.running_seconds(env.now));
         self.run.expire(&mut env.store, &documents.progress.purged().cut);
-        if documents.stranded.is_empty() && self.cases.docs().next().is_none() {
+        if documents.stranded.is_empty() && !self.cases.need_receipts() {
             let mut done = documents.renumberings.all_first(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());
             done.merge(self.losses.given_up());

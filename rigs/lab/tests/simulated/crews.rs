@@ -551,6 +551,23 @@ fn a_member_whose_edit_has_moved_with_stranded_text_is_told() {
     fleet.assert_promises_kept();
 }
 
+/// The camp has no checkpoint with the hail, so its footing lies before that, and stands.
+#[test]
+fn so_is_it_of_what_it_typed_on_from_there() {
+    let (mut fleet, [base, ship, _, camp]) = a_ship_that_cannot_claim();
+    fleet.insert_after(ship, " Ice.", " Hail.");
+    fleet.settle();
+    fleet.append(camp, " Sun");
+    fleet.append(camp, " at noon.");
+    fleet.isolate(&[camp]);
+    fleet.delete(ship, " Hail.");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Fog. Ice. Sun at noon.");
+    assert_eq!(outcomes(&mut fleet, camp), [(" Sun".into(), Outcome::Moved), (" at noon.".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
 #[test]
 #[should_panic(expected = "it was never removed")]
 fn known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted() {

@@ -1,7 +1,7 @@
 //! What a peer can no longer know for sure, it says: no loss goes unsaid, and no edit is `exact` by default.
 
-use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
-use crate::reports::{fleet_with_a_vessel, outcomes, remove_and_outrun};
+use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home, restart};
+use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun};
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome};
@@ -156,5 +156,35 @@ fn a_provisional_exact_does_not_become_final_when_damage_takes_its_correction() 
     fleet.flip_a_bit(ship, "log\x01\x05 Ice.");
     come_home(&mut fleet, ship);
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_that_damage_took_and_a_shipmate_brought_back_is_judged_again() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    fleet.isolate(&[ship]);
+    for number in 0..8 {
+        // By the end its journal has left the layers.
+        fleet.create(ship, &format!("notes {number}"));
+        restart(&mut fleet, ship);
+    }
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Journal.slot(0))]));
+    fleet.start(ship);
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1.", "only the mate has it");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Ice.");
+    assert!(fleet.counts()["case kept for a lost edit"] > 0);
+    assert_eq!(outcomes(&mut fleet, ship)[0], (" Ice.".into(), Outcome::Exact));
     fleet.assert_promises_kept();
 }

@@ -150,9 +150,15 @@ fn add_intents(store: &mut Store, doc: DocId, wanted: &Version, intents: &mut BT
             afloat.entry(id).or_insert((edit.span().end(), anchor));
         }
     }
+    let mut deleted = Version::default();
     for change in changes.iter().chain(&cut).filter(|change| wanted.covers(change.span())) {
         let mut intent = Intent::of(&change.edits);
-        intent.inserts.iter_mut().for_each(|insert| insert.footing = footing(&mut afloat, insert.anchor));
+        for insert in &mut intent.inserts {
+            // A character that its author had deleted by then was no footing, and which one was is not known.
+            let found = footing(&mut afloat, insert.anchor);
+            insert.footing = if found.is_some_and(|found| deleted.contains(found)) { insert.anchor } else { found };
+        }
+        deleted.extend(intent.targets.iter().copied());
         intents.entry(change.span().start).or_insert(intent);
     }
 }
@@ -216,5 +222,21 @@ mod tests {
         let found = Vec::from_iter(receipts.into_iter().map(|it| it.intent.unwrap().inserts[0]));
         assert!(found.iter().all(|insert| insert.footing == Some(id(1, 7))));
         assert_eq!(found[2].anchor, Some(id(3, 2)));
+    }
+
+    #[test]
+    fn a_character_that_its_author_had_deleted_is_no_footing() {
+        let id = |stream, counter| Id { stream: StreamId(stream), counter };
+        let insert = |id, anchor| Edit::Insert { id, anchor: Some(anchor), clock: 1, text: "ice".into() };
+        let delete = Edit::Delete { id: id(2, 3), targets: [id(1, 7).into()].into() };
+        let mut old = OldStore::open(Box::new(MemoryDisk::new())).unwrap();
+        for edit in [insert(id(2, 0), id(1, 7)), delete, insert(id(2, 4), id(2, 2))] {
+            old.store.push(Kind::Receipts.slot(0), &("id", DocId(0), edit.span(), 1u64, Index(0), None::<u32>, 9u64));
+            old.store.push(Kind::Stranded.slot(0), &Change { basis: Index(1), edits: [edit].into() });
+        }
+        convert(&mut old);
+        let receipts = old.store.load_all::<reports::Receipt>(Kind::Receipts.slot(0));
+        let footings = receipts.into_iter().flat_map(|it| it.intent.unwrap().inserts).map(|it| it.footing);
+        assert_eq!(Vec::from_iter(footings), [Some(id(1, 7)), Some(id(2, 2))]);
     }
 }

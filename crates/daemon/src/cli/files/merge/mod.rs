@@ -19,6 +19,9 @@ use regions::{Region, regions, share_a_line};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+/// In bytes. A peer holds edits to the same measure.
+const SHORTEST_PARAGRAPH: usize = 80;
+
 /// One edit to the document.
 pub struct Merged {
     /// All deletes come first, so that what is inserted takes the edit's last ids.
@@ -76,13 +79,15 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str) -> 
     let texts = Texts { base, document, file };
     let regions = regions(&texts, theirs, ours);
     let lifted = texts.lifted(&regions);
+    let is_same = |it: &Region| texts.document.all[it.document.clone()] == texts.file.all[it.file.clone()];
+    let has_one_source = regions.iter().any(|it| it.is_theirs && it.is_ours && !it.base.is_empty() && is_same(it));
     let change = |(at, region): (usize, &Region)| {
         let above = regions[..at].last().filter(|above| above.is_theirs && above.touches(region));
         let below = regions.get(at + 1).filter(|below| below.is_theirs && region.touches(below));
         let has_lifted = |lines: &[Line]| !lifted.is_empty() && lines.iter().any(|line| lifted.contains(line.words));
         let mut change = match (region.is_theirs, region.is_ours) {
             (false, _) => texts.ours_alone(region, above, below),
-            (true, true) if region.base.is_empty() => texts.both_added(region),
+            (true, true) if region.base.is_empty() || region.is_added_twice => texts.both_added(region, has_one_source),
             (true, true) => return texts.both_changed(region),
             (true, false) => {
                 let finding = has_lifted(&texts.document.all[region.document.clone()]).then_some(Finding::Beside);
@@ -143,14 +148,18 @@ impl<'a> Texts<'a> {
         }
     }
 
-    /// Equal lines may be two entries, as when two people each took a drum. So they stand twice.
-    fn both_added(&self, region: &Region) -> Change {
+    /// Equal lines may be two entries, as when two people each took a drum. So they stand twice. At the end that is no
+    /// conflict, unless they are a paragraph, or the same correction elsewhere shows that both sides have `one_source`.
+    fn both_added(&self, region: &Region, one_source: bool) -> Change {
         let (theirs, ours) = (&self.document.all[region.document.clone()], &self.file.all[region.file.clone()]);
         let change = Change::insert(region.document.end, region.file.clone());
         let is_appended = self.base.all[region.base.end..].iter().all(Line::is_blank);
+        let is_paragraph = ours.iter().any(Line::is_blank)
+            && ours.iter().map(|it| it.words.len()).sum::<usize>() >= SHORTEST_PARAGRAPH;
+        let are_entries = is_appended && !one_source && !(is_paragraph && theirs == ours);
         if theirs == ours && !ours.iter().any(Line::says_something) {
             Change { typed: region.file.end..region.file.end, ..change }
-        } else if !is_appended && share_a_line(theirs, ours) {
+        } else if !are_entries && share_a_line(theirs, ours) {
             change.in_conflict(region.clone())
         } else {
             Change { finding: Some(Finding::Beside), ..change }

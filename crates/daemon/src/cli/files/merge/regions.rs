@@ -16,6 +16,8 @@ pub struct Region {
     pub is_theirs: bool,
     /// Whether the file has.
     pub is_ours: bool,
+    /// Each side has only added lines, and its lines of the base are the blank ones between the two additions.
+    pub is_added_twice: bool,
 }
 
 impl Region {
@@ -36,7 +38,7 @@ pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<R
             let last = regions.last().cloned().unwrap_or_default();
             let starts = [&last.base, &last.document, &last.file].map(|it| it.end + old.start - last.base.end);
             let [base, document, file] = starts.map(|start| start..start);
-            Region { base, document, file, is_theirs: false, is_ours: false }
+            Region { base, document, file, ..Region::default() }
         });
         let more = old.end.saturating_sub(region.base.end);
         [&mut region.base, &mut region.document, &mut region.file].into_iter().for_each(|lines| lines.end += more);
@@ -49,10 +51,14 @@ pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<R
         regions.push(region);
     }
     regions.dedup_by(|next, last| {
-        let is_one = last.touches(next) && repeat_each_other(texts, last, next);
+        // A paragraph can be added on either side of a blank line, with the same result.
+        let is_across_blanks = last.base.is_empty()
+            && next.base.is_empty()
+            && texts.base.all[last.base.end..next.base.start].iter().all(Line::is_blank);
+        let is_one = (last.touches(next) || is_across_blanks) && repeat_each_other(texts, last, next);
         if is_one {
             (last.base.end, last.document.end, last.file.end) = (next.base.end, next.document.end, next.file.end);
-            (last.is_theirs, last.is_ours) = (true, true);
+            (last.is_theirs, last.is_ours, last.is_added_twice) = (true, true, is_across_blanks);
         }
         is_one
     });

@@ -259,3 +259,20 @@ fn no_new_line_is_lost_and_none_is_made_up_however_often_a_file_is_imported() {
         }
     }
 }
+
+#[test]
+fn what_both_added_is_a_conflict_across_a_blank_line_and_at_the_end_unless_it_may_be_two_entries() {
+    let is_conflict = |theirs: &[(usize, usize, &str)], file: &str| {
+        let mut export = Export::of("Oil\n\nFuel\n");
+        theirs.iter().for_each(|&(position, deleted, text)| export.patch(Patch(position, deleted, text.into())));
+        export.import(file).findings.iter().any(|&(finding, _)| finding == Conflict)
+    };
+    for theirs in [(4, 0, "\nRope\n"), (5, 0, "Rope\n\n")] {
+        assert!(is_conflict(&[theirs], "Oil\n\nRope\n\nFuel\n"));
+    }
+    let paragraph =
+        "\nWarning: never open the valve while the pump is running, or the hose will burst at its collar.\n";
+    assert!(is_conflict(&[(10, 0, paragraph)], &format!("Oil\n\nFuel\n{paragraph}")));
+    assert!(is_conflict(&[(10, 0, "Rope\n"), (3, 0, "s")], "Oils\n\nFuel\nRope\n"));
+    assert!(!is_conflict(&[(10, 0, "Rope\n")], "Oils\n\nFuel\nRope\n"));
+}

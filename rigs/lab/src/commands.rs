@@ -1,6 +1,6 @@
 //! The commands that take long, and how they show their progress.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use driftline_lab::report::Report;
 use driftline_lab::scenario::{Scenario, parse_duration, show_seconds};
@@ -83,6 +83,29 @@ pub struct Fuzz {
     /// Has peers join and drop folders among the other faults.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers"])]
     folders: bool,
+    /// Then shrinks the first seed that failed to a few steps, and writes them to this file.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["voyages", "backups", "corrections", "readers", "folders", "trace"])]
+    // Off, since it plays that seed some hundreds of times. See journal/shrinking.md.
+    shrink: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Replay {
+    /// A history, as `fuzz --shrink` writes one.
+    file: PathBuf,
+    /// Prints all that happens.
+    #[arg(long)]
+    trace: bool,
+}
+
+impl Replay {
+    pub fn execute(self) -> Result<bool> {
+        let text = std::fs::read_to_string(&self.file).with_context(|| format!("reading {}", self.file.display()))?;
+        let failures = fuzz::replay(&text.parse()?, self.trace).failures;
+        failures.values().flatten().for_each(|failure| println!("{failure}"));
+        println!("{}", if failures.is_empty() { "PASSED" } else { "FAILED" });
+        Ok(failures.is_empty())
+    }
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -136,6 +159,12 @@ impl Fuzz {
         let describe = |done| format!("{done} of {} seeds", self.seeds);
         let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, run_seed, done)));
         println!("{tally}");
+        if let Some((file, &seed)) = self.shrink.zip(tally.failures.keys().next()) {
+            let history =
+                pool.install(|| fuzz::shrink(seed)).context("its steps do not fail when they are played again")?;
+            std::fs::write(&file, history.to_string()).with_context(|| format!("writing {}", file.display()))?;
+            println!("{} steps fail in the same way: driftline-lab replay {}", history.steps.len(), file.display());
+        }
         Ok(tally.failures.is_empty())
     }
 }

@@ -6,7 +6,7 @@ mod many_hosts;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use commands::{Fuzz, Run};
+use commands::{Fuzz, Replay, Run};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::timeline::Timeline;
 use driftline_lab::trace::{self, Trace};
@@ -34,6 +34,8 @@ enum Command {
     Merge(many_hosts::Merge),
     /// Runs small random fleets through random faults, in the simulator. Exits with 0 only if all pass.
     Fuzz(Fuzz),
+    /// Plays the steps of a history that the fuzzer has shrunk. Exits with 0 only if it passes.
+    Replay(Replay),
     /// Checks a scenario file, and lists what will happen in it.
     Timeline { file: PathBuf },
     /// Draws the report of a simulated run as SVG: load, backlog, cleanup's lag, markers, memory and disk over time.
@@ -71,6 +73,7 @@ fn execute(command: Command) -> Result<bool> {
         #[cfg(feature = "real")]
         Command::Merge(merge) => merge.execute(),
         Command::Fuzz(fuzz) => fuzz.execute(),
+        Command::Replay(replay) => replay.execute(),
         Command::Timeline { file } => {
             for cue in Timeline::new(&Scenario::read(&file)?).cues {
                 println!("{:>12.3} s  {:?}", cue.at.micros as f64 / 1e6, cue.action);

@@ -2,6 +2,7 @@
 
 mod backups;
 mod corrections;
+mod history;
 mod places;
 mod readers;
 mod removal_races;
@@ -10,7 +11,10 @@ mod voyages;
 mod writing;
 
 use crate::chance::generator;
+pub use history::History;
 use rand::Rng;
+pub use storm::record;
+
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -50,6 +54,23 @@ pub fn run_seed(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], with peers that hold only some folders.
 pub fn run_folders(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || storm::run(seed, true, trace))
+}
+
+/// Like [`run_seed`], for the steps that [`record`] gave, or some of them.
+pub fn replay(history: &History, trace: bool) -> Tally {
+    tally_of(history.seed, || storm::replay(history, trace))
+}
+
+/// Few steps that fail as this seed does, if it does. Its failure may then name other numbers, and other text.
+pub fn shrink(seed: u64) -> Option<History> {
+    let kind = |history: &History| {
+        let first = replay(history, false).failures.into_values().flatten().next()?;
+        let words = first.split_whitespace().filter(|word| word.chars().all(|c| c.is_ascii_alphabetic()));
+        Some(Vec::from_iter(words.map(String::from)))
+    };
+    let history = record(seed);
+    let wanted = kind(&history)?;
+    Some(history.shrink(|shorter| kind(shorter).as_ref() == Some(&wanted)))
 }
 
 /// Like [`run_seed`], for crews that come and go.

@@ -1,6 +1,7 @@
 //! A fixed share of the fuzzer's seeds.
 
-use driftline_lab::fuzz;
+use driftline_lab::fuzz::{self, History};
+use driftline_rules::Rule;
 use std::sync::atomic::AtomicU64;
 
 const SEEDS: u64 = 600;
@@ -39,4 +40,35 @@ fn the_first_seeds_with_backups_put_back_pass() {
 fn the_first_seeds_with_readers_pass() {
     let tally = fuzz::run(0..20, fuzz::run_readers, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn a_seeds_steps_play_the_same_history_again_and_survive_as_text() {
+    let faults = |tally: fuzz::Tally| Vec::from_iter(tally.counts.into_iter().filter(|it| !it.0.starts_with("fuzz: ")));
+    for seed in 0..10 {
+        let history: History = fuzz::record(seed).to_string().parse().unwrap();
+        assert_eq!(faults(fuzz::replay(&history, false)), faults(fuzz::run_seed(seed, false)), "seed {seed}");
+    }
+    assert!(["", "seed 1\n0 0 0 dance", "seed 1\n0 calm"].iter().all(|text| text.parse::<History>().is_err()));
+}
+
+#[test]
+#[ignore = "it plays hundreds of histories; run it after a change to how they are shrunk"]
+fn a_planted_bug_shrinks_to_under_twenty_steps() {
+    let fails = |history: &History| !fuzz::replay(history, false).failures.is_empty();
+    let shows_it = |history: &History| Rule::VisibleAnchor.dropped(|| fails(history)) && !fails(history);
+    let long = (0..SEEDS).map(|seed| Rule::VisibleAnchor.dropped(|| fuzz::record(seed))).find(shows_it).unwrap();
+    let short = long.clone().shrink(shows_it);
+    println!("Of {} steps, these are left:\n{short}", long.steps.len());
+    assert!(short.steps.len() < 20 && shows_it(&short));
+}
+
+#[test]
+fn every_kept_history_passes() {
+    let files = Vec::from_iter(std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/histories")).unwrap());
+    assert!(!files.is_empty());
+    for path in files.into_iter().map(|file| file.unwrap().path()) {
+        let failures = fuzz::replay(&std::fs::read_to_string(&path).unwrap().parse().unwrap(), false).failures;
+        assert!(failures.is_empty(), "{}: {failures:?}", path.display());
+    }
 }

@@ -11,10 +11,14 @@ impl Storm {
     /// A member falls silent in the middle of the last faults. The fleet is judged without it, and then it comes back.
     ///
     /// That works in about half of the seeds. The other fleets are too small, or have no council without it.
-    pub(super) fn last_calm(&mut self) -> bool {
-        if !self.fleet.has_failed() && self.send_one_away() {
+    pub(super) fn end_with_one_away(&mut self) -> bool {
+        if !self.fleet.has_failed() && self.step("a member falls silent", 0) {
             self.run();
         }
+        self.step("last calm", 0)
+    }
+
+    pub(super) fn last_calm(&mut self) -> bool {
         let is_calm = self.calm();
         if self.fleet.away().is_none() {
             return is_calm;
@@ -29,7 +33,7 @@ impl Storm {
         self.calm()
     }
 
-    fn send_one_away(&mut self) -> bool {
+    pub(super) fn send_one_away(&mut self) -> bool {
         let (host, voters) = (self.spared_founder(), (0..self.invited).find_map(|via| self.fleet.voters(via)));
         let may_go = |peer: &usize| ![host, self.spared].contains(&Some(*peer)) && !self.expelled.contains(peer);
         let candidates = Vec::from_iter((0..self.invited).filter(may_go));

@@ -15,8 +15,11 @@ mod limits;
 mod links;
 mod lost_cut;
 mod names;
+mod steps;
 
-use super::removal_races::RemovalRaces;
+pub use steps::action_named;
+
+use super::history::History;
 use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
@@ -30,6 +33,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use steps::Recorder;
 
 type Counts = BTreeMap<&'static str, u64>;
 
@@ -114,38 +118,31 @@ struct Storm {
     /// Found before the last verdict.
     failures: Vec<String>,
     counts: Counts,
+    recorder: Recorder,
 }
 
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, has_folders: bool, trace: bool) -> (Vec<String>, Counts) {
     let mut storm = Storm::new(seed, has_folders, trace);
-    let (storms, has_races) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
-    let weathered = (1..=storms).all(|number| {
-        storm.run();
-        if !storm.fleet.has_failed() && storm.rng.random_bool(0.25) {
-            storm.follow_advice();
-        }
-        if number == storms && !has_races { storm.last_calm() } else { storm.calm() }
-    });
-    if weathered && has_races {
-        if storm.rng.random_bool(0.05) && storm.clone_a_folder() {
-            storm.counts.insert("fuzz: clone", 1);
-            storm.calm();
-        }
-        let Storm { rng, fleet, writers, documents, counts, .. } = &mut storm;
-        counts.extend(
-            RemovalRaces::new(rng, fleet, writers, documents)
-                .map(|mut removal_races| removal_races.run())
-                .map(|()| ("fuzz: removal races", 1)),
-        );
-        storm.last_calm();
-    } else if weathered && storm.rng.random() && storm.lose_the_cut() {
-        storm.counts.insert("fuzz: all who hold the cut lose their disks", 1);
-        storm.calm();
-    } else if weathered && storm.damage_the_only_holder() {
-        storm.counts.insert("fuzz: the only holder of the cut is damaged", 1);
-        storm.calm();
-    }
+    storm.draw();
+    verdict(storm)
+}
+
+/// The steps that [`run`] takes, up to any panic.
+pub fn record(seed: u64) -> History {
+    let mut storm = Storm::new(seed, false, false);
+    let _is_found_again = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| storm.draw()));
+    History { seed, steps: storm.recorder.steps }
+}
+
+/// Like [`run`], with the steps given.
+pub fn replay(history: &History, trace: bool) -> (Vec<String>, Counts) {
+    let mut storm = Storm::new(history.seed, false, trace);
+    storm.replay(history);
+    verdict(storm)
+}
+
+fn verdict(mut storm: Storm) -> (Vec<String>, Counts) {
     storm
         .counts
         .insert("fuzz: thin links", storm.plan.site_kbit.iter().any(|kbit| limits::THIN_KBIT.contains(kbit)).into());
@@ -226,6 +223,7 @@ impl Storm {
             expelled: Vec::new(),
             failures: Vec::new(),
             counts: Counts::new(),
+            recorder: Recorder::new(seed),
         }
     }
 
@@ -236,27 +234,28 @@ impl Storm {
         };
         let weights = Weights::new(MOVES.iter().map(weigh));
         let (patience, restart_chance) = (rng.random_range(0.02..0.3), rng.random_range(0.05..0.6));
-        self.change_weather(0);
+        self.step("weather", 0);
         for _ in 0..self.rng.random_range(20..150) {
-            let (name, .., make) = MOVES[weights.draw(&mut self.rng)];
+            let (name, ..) = MOVES[weights.draw(&mut self.rng)];
             let peer = self.any_peer();
-            *self.counts.entry(name).or_default() += u64::from(make(self, peer));
+            *self.counts.entry(name).or_default() += u64::from(self.step(name, peer));
             if self.filing_chance > 0.0 && self.rng.random_bool(self.filing_chance) {
-                self.refile(peer);
+                self.step("filing", peer);
             }
             if self.history_chance > 0.0 && self.rng.random_bool(self.history_chance) {
-                self.use_history(peer);
+                self.step("history", peer);
             }
             if self.choosing_chance > 0.0 && self.rng.random_bool(self.choosing_chance) {
-                self.choose_folders();
+                self.step("choice of folders", peer);
             }
             if self.rng.random_bool(restart_chance) {
                 let peer = self.any_peer();
-                self.restart(peer);
+                self.step("start", peer);
             }
             let most_millis =
                 if self.rng.random_bool(patience) { 45_000 } else { [0, 20, 800, 3000][self.rng.random_range(0..4)] };
-            self.fleet.run_for(Duration::from_millis(self.rng.random_range(0..=most_millis)));
+            let millis = self.rng.random_range(0..=most_millis);
+            self.wait(millis);
 
             if self.fleet.has_failed() {
                 return;

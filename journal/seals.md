@@ -54,6 +54,11 @@ In all that is 277 of 299 found, and 17 of 600 flagged. The manual is the Django
 seeing these misses, so none of the three is held out. Git counts a change that both sides made once, and we keep it twice and flag it, which is why backports differ.
 The misses that were read are neighbouring words that each side changed, and like additions at the end of a text.
 
+A second, larger sample had 167 files of this project, and 63 and 104 pages of the manual, chosen in the same ways. It gave 425 of 456 found, and 17 of 607 flagged. The first and last sets were also run before the cut in bytes, with the same figures.
+Its worst set was an import after an edit on the backports, 14 of 22. There both sides had added one paragraph, on different sides of a blank line or at the end, and `import` kept both unflagged. It now flags those.
+
+Flagging neighbouring words that each side changed would find about one merge in thirty more. It was not built: each seal would name a word more on both sides, and more would break.
+
 ## The two gaps
 
 - **A changed line break** is closed: added lines must still begin and end lines. In 100,000 random merges with one side sealed (`SEEDS=100000`, in `seals/tests.rs`), 76,594 words
@@ -78,12 +83,25 @@ Simulated `peak-short`, one run each. Its typists put the cursor anywhere in a f
 | Answers cut to the conflict, at most three sides, and none to an answer | 6.26 | 2.5 s |
 | And no seal for a brief interruption, unless it breaks | 4.45 | 2.3 s |
 | And answers wait in a crowded document | 4.23 | 2.4 s |
+| And no copy of live typing that was taken in, nor of context that still stands | 4.01 | 2.3 s |
 
 The aim was 3%, and the first estimate 5%. Both were wrong. The estimate left out answers, which in the fourth row were as many as the seals, 1,623 against 1,581, and over twice as long in a smaller fleet.
 It also took only outages to make edits late, whereas a surge or a lost hub made documents stale for a moment everywhere. Answers now also wait while many peers have unbroken seals
 in a document. That puts most of their bytes off until after the rush, and beyond this run's end, rather than saving them.
 
-Processor time was misjudged too. The outside check never ended: a large document and its companion evicted each other's views at every late edit, and each status
+The last row came of counting what the lines hold. Of 385,000 characters, 84,000 were copies of others' live typing: a passage at the end of a text took in all of the line that was
+appended after it, again and again. Another 65,000 were answers' context, copied by whole runs of which little was deleted. Now there are 223,000, in 1,400 seals and 1,050 answers:
+74,000 name streams, 108,000 are other numbers, and 41,000 are text. So seals still add 14%. These would take off more, and were only argued:
+
+| | Would save | Why not yet |
+|---|---|---|
+| Name a stream by its author and twelve bits | A quarter of the characters | A seal comes before its edits, so a reader would have to resolve names late, and among three years of streams. |
+| Hand a late seal to the first peer ashore, which publishes it only if it breaks | The unbroken seals | It needs a new message, and that peer cannot tell a rival from a deliberate correction. |
+| Publish an answer only when somebody reads the conflict | Half, in a fleet where nobody reads | Its author may be away by then. |
+
+None reaches 3% here. This workload's typists really collide about a thousand times, and two wordings of 25 bytes for each are already 4%.
+
+Processor time was misjudged too, and [again](what-a-seal-costs.md). The outside check never ended: a large document and its companion evicted each other's views at every late edit, and each status
 loaded both. Hidden documents' views now have their own budget, a status works out no sides, and a document that must be loaded is left alone in proportion to its size.
 Any replacement inside a conflict also published all its wordings again. Now only one does that keeps the passage, or words of its lines.
 

@@ -1,16 +1,22 @@
 # Real `peak-short` ends with markers
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: `make figures WITH="--only real/peak-short"` at baa77075, once, with 600 peers on 32 cores and one disk
 - Cases: none
-- Test: none
+- Test: `markers_go_while_only_hidden_documents_change` in `rigs/lab/tests/simulated/names.rs`
 
 **How it shows.** The run fails: two minutes after the load, with all in contact, `base.0.3` still has 504,522 markers, and others have some too. `cleanup_lag` was 324 s.
 Only the first three failures were kept, and all were of this kind. [The record](../../scenarios/figures.json) has the other figures.
 
-**Cause.** Not traced. The machine was overloaded in the surge, with a load of 400. The simulated run passed at 82022313, which has seals too.
-Look first at [what seals cost](seals-make-each-keystroke-dear.md), and at the answers that are published after the load has ended.
+**Cause.** The simulated run passes, but shows the same lag: 5.3 minutes, against 4.4 at d614c6e3. Seals and answers go on being written for some twenty seconds after the last key, and that cost twice.
+
+1. Most markers wait for a quiet fleet, which meant that all that a peer held was stable, its hidden documents too.
+2. Once nothing is left to cut, the checkpoint that makes the last one stable follows in two seconds. One late answer made that thirty, and a member's row does not count until a cut has its answers.
+
+**Fix.** Hidden documents no longer count against a quiet fleet. By itself that gave 5.2 minutes, so it was not the main cause. And if only seals have changed since the last checkpoint, the next follows in two seconds.
+
+**Not seen.** The real run has not been repeated.
 
 **It is new since d614c6e3.** Three runs each, in turns, on another machine of 32 cores that did nothing else: `driftline-lab run scenarios/peak-short.toml --mode real`.
 The newer build had the seals of 82022313, and so not the last two cuts of their processor time.

@@ -2,6 +2,7 @@
 
 use crate::kept::{Kept, format_of, run, says_the_same, texts};
 use crate::station::{Station, until};
+use driftline::http::conflicts::Conflict;
 use driftline_node::disk;
 use driftline_protocol::api::{Reach, State};
 use serde_json::Value;
@@ -73,6 +74,28 @@ async fn every_unsent_edit_is_delivered_and_a_file_changed_under_an_old_base_imp
         expected.insert("added.md".into(), "Added as a file.\n".into());
         assert_eq!(texts(ada).await.unwrap(), expected);
         until("the ship has that too", async || texts(ship).await.filter(|texts| *texts == expected)).await;
+    }
+}
+
+/// `killed` has deleted the line of day 11, and told nobody. The first release made no seals.
+#[tokio::test]
+async fn an_unsent_edit_that_meets_a_correction_is_a_conflict() {
+    for kept in Kept::all("fleet") {
+        let mut stations = kept.stations();
+        for name in ["ada", "bo", "cy"] {
+            stations.get_mut(name).unwrap().start().await;
+        }
+        let ada = &stations["ada"];
+        ada.reaches("it is in contact", |it| it.confirmed).await;
+        let position = ada.read("log.md").await.unwrap().text.find("wind 21 kn").unwrap() + "wind 2".len();
+        let correction = serde_json::json!({"id": "correction", "patches": [[position, 1, "5"]]});
+        ada.client().post::<Value>("/v1/docs/log.md/edits", &correction).await.unwrap();
+        stations.get_mut("killed").unwrap().start().await;
+        let is_killeds = |it: &Conflict| it.text.contains("5Day") && it.sides.iter().any(|it| it.author == "killed");
+        until("the conflict has the side that was unsent", async || {
+            stations["bo"].client().get::<Vec<Conflict>>("/v1/conflicts").await.ok()?.into_iter().find(is_killeds)
+        })
+        .await;
     }
 }
 

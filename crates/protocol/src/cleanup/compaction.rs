@@ -7,6 +7,7 @@ use crate::change::DocId;
 use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, purge_view, review_views};
 use crate::env::Env;
 use crate::ledger::Standing;
+use crate::naming::is_hidden;
 use crate::store::Room;
 use crate::time::Time;
 use rand::Rng;
@@ -166,9 +167,18 @@ impl Compactor {
     }
 }
 
-/// Whether all that this peer holds is stable, and may be purged.
+/// Whether all that people have written is stable, and may be purged.
+///
+/// Hidden documents do not count. Peers go on writing seals and answers for minutes after the last key, and each of those
+/// would put off the cleanup of every document by two checkpoints.
 fn is_quiet(documents: &Documents) -> bool {
-    documents.progress.purged().cut.includes(documents.have())
+    let purged = documents.progress.purged();
+    let is_stable = |meta: &Metadata| {
+        meta.base.changed <= purged.index && !meta.journal.goes_beyond(|tip| purged.cut.contains(tip))
+    };
+    purged.cut.includes(documents.have())
+        || documents.previews.iter().all(|(doc, _)| is_hidden(documents.identity(doc)))
+            && documents.catalog.iter().all(|(_, meta)| is_stable(meta) || is_hidden(&meta.identity))
 }
 
 /// Whether a compaction would write a large base again, with no marker to drop and little to add.

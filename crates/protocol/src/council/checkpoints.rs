@@ -155,6 +155,9 @@ impl Checkpoints {
             let urgent = turn.ledger.epoch_is_new();
             let due = if urgent {
                 after_last(LEAST_INTERVAL)
+            } else if last.is_some_and(|last| turn.cx.only_seals.contains(&last)) {
+                // Seals trail the last edits, and nothing becomes stable until a checkpoint has them too.
+                after_last(spaced(LEAST_INTERVAL, turn)).max(uncut_since + LEAST_INTERVAL)
             } else {
                 after_last(spaced(INTERVAL, turn)).max(uncut_since + GATHER)
             };

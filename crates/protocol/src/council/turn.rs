@@ -10,6 +10,7 @@ use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
 use driftline_text::Version;
 use rand::rngs::SmallRng;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How many links a message between two voters usually crosses.
@@ -58,6 +59,8 @@ pub struct Context<'a> {
     pub lag: Duration,
     /// The least that any of this peer's links has been found to carry. It stands for a rate that nobody has set.
     pub thinnest_kbit: u32,
+    /// From the last change to anything but seals, to the last change to those.
+    pub only_seals: Range<Time>,
 }
 
 pub(super) struct Turn<'a, 'cx> {

@@ -65,6 +65,7 @@ impl Candidate<'_> {
         let mut seal = self.ours.clone();
         let is_past =
             |run: &Run| text.stretches(run.ids).iter().any(|it| it.start < extent.start || extent.end < it.end);
+        seal.context = seal.context.map(|side| side.iter().flat_map(|run| run.split_at_deletions(text)).collect());
         let [before, after] = &mut seal.context;
         let needed = |runs: &mut dyn Iterator<Item = &Run>| runs.take_while(|run| !is_past(run)).count();
         let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));

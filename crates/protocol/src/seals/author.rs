@@ -1,5 +1,6 @@
 //! This peer as an author: sealing each edit, and publishing the seals of those that turn out to be late.
 
+use super::afterwards;
 use super::changed::Changed;
 use super::disputes;
 use super::kept::{OwnWordings, UNCUT};
@@ -84,6 +85,24 @@ impl Author {
         let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
         let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
         Author { pending, published: BTreeMap::new(), kept: OwnWordings::open(&mut env.store) }
+    }
+
+    /// Seals this peer's unsent edits that have no seal, as none of the first release's has. They are all late.
+    pub fn seal_unsent(&mut self, env: &mut Env, documents: &mut Documents) {
+        for doc in Vec::from_iter(documents.catalog.ordinary_docs()) {
+            let stranded = documents.stranded.get(doc).into_iter().flat_map(|it| it.ids.spans());
+            let all = documents.catalog[doc].journal.tips.iter().map(|&tip| tip.into()).chain(stranded);
+            let unsent = all.filter(|&ids| documents.is_ours(ids) && !documents.progress.newest().cut.covers(ids));
+            for stream in BTreeSet::from_iter(unsent.map(|ids| ids.start.stream)) {
+                let (pending, now) = (self.pending.entry(doc).or_default(), env.now);
+                let published = Published::read(env, documents, doc).seals.into_iter().map(|(_, seal)| seal.edit);
+                let sealed = published.chain(pending.seals.iter().map(|own| own.seal.edit));
+                let sealed = sealed.filter(|edit| edit.stream == stream).max();
+                let new = afterwards::seal(env, documents, doc, stream, sealed);
+                pending.seals.extend(new.into_iter().map(|seal| Own::new(seal, now, now, true)));
+                pending.save(&mut env.store, doc);
+            }
+        }
     }
 
     pub fn deadline(&self) -> Time {

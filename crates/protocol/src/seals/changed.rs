@@ -39,7 +39,7 @@ impl Changed {
 
     /// From a little before the first to a little after the last, in the old text and in the new.
     pub fn surroundings(&self) -> Stretch {
-        const MARGIN: usize = 100;
+        const MARGIN: usize = 160;
         let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Stretch { old: 0..0, new: 0..0 } };
         let start = first.old.start.saturating_sub(MARGIN);
         Stretch { old: start..last.old.end + MARGIN, new: start..last.new.end + MARGIN }

@@ -8,6 +8,7 @@
 //! removes it before editing under it. So a seal is broken just when its passage has met an edit from someone who was apart.
 //! `docs/conflicts.md` has the rules.
 
+mod afterwards;
 mod answers;
 mod author;
 mod changed;

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// The text of a longer run is not copied. It is read from the document, for as long as it stands there.
 const LONGEST_COPIED: u64 = 400;
+/// Naming the parts of a shorter one would take more than its text.
+const LONGEST_UNSPLIT: u64 = 8;
 
 /// How a character came to be in a passage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,24 @@ impl Run {
             }
         }
         runs
+    }
+
+    /// Its parts that still stand in a row, and those between that have been deleted, in order. A short one stays whole.
+    pub fn split_at_deletions(&self, text: Text) -> Vec<Run> {
+        let Some(copy) = self.text.as_ref().filter(|_| self.ids.len > LONGEST_UNSPLIT) else {
+            return vec![self.clone()];
+        };
+        let live = text.stretches(self.ids).into_iter().flat_map(|stretch| text.ids(stretch));
+        let edges = live
+            .flat_map(|ids| [ids.start, ids.end()])
+            .map(|id| id.counter.saturating_sub(self.ids.start.counter).min(self.ids.len));
+        let edges = Vec::from_iter([0].into_iter().chain(edges).chain([self.ids.len]));
+        let part = |edges: &[u64]| Run {
+            ids: Span { start: self.ids.start.plus(edges[0]), len: edges[1] - edges[0] },
+            origin: self.origin,
+            text: Some(copy.chars().take(edges[1] as usize).skip(edges[0] as usize).collect()),
+        };
+        edges.windows(2).filter(|edges| edges[0] < edges[1]).map(part).collect()
     }
 
     pub fn is_added(&self) -> bool {

@@ -10,7 +10,7 @@
 
 use super::line;
 use super::passage::Origins;
-use super::seal::{Demand, Seal, Verdict};
+use super::seal::{Demand, LONGEST_REPEATED, Seal, Verdict};
 use super::text::{Text, touch};
 use crate::api::Revision;
 use crate::change::{DocId, Index};
@@ -18,6 +18,7 @@ use crate::documents::Documents;
 use crate::identity::PeerSet;
 use crate::store::{Kind, Store};
 use crate::time::Time;
+use driftline_text::Version;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -126,9 +127,21 @@ impl Own {
         origins.add(passage);
         let (demand, range) = match self.seal.demand {
             Demand::Appended | Demand::FirstText if text.is_whole_lines(extent.clone()) => (Demand::Appended, extent),
-            _ => (Demand::Words, text.words_around(extent)),
+            // A passage that is run into at the end of a text is broken to the end of its line, but takes in only a word.
+            Demand::Words | Demand::Inserted => {
+                (Demand::Words, text.to_word_ends(passage.place(text).unwrap_or(extent)))
+            }
+            _ => (Demand::Words, text.to_word_ends(extent)),
         };
-        self.change_to(Seal::new(text, range, &origins, demand, edit, seen));
+        let had = Version::from_iter(passage.runs.iter().filter(|run| run.text.is_some()).map(|run| run.ids));
+        let mut seal = Seal::new(text, range, &origins, demand, edit, seen);
+        // What others have put into it is theirs to keep a copy of.
+        seal.passage
+            .runs
+            .iter_mut()
+            .filter(|run| run.ids.len > LONGEST_REPEATED && !had.covers(run.ids))
+            .for_each(|run| run.text = None);
+        self.change_to(seal);
         self.due = (now + TYPING_PAUSE).min(self.last_key + CREW_TYPING);
     }
 

@@ -38,7 +38,7 @@ pub struct Reviews {
     docs: BTreeMap<DocId, Review>,
     rests_until: BTreeMap<DocId, Time>,
     /// When anything but seals last changed.
-    last_edit: Option<Time>,
+    pub last_edit: Option<Time>,
     /// Some review waits for the next such change, to remove seals that have served.
     awaits_an_edit: bool,
     /// No review is due before this.

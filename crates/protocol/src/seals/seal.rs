@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// What an author typed is in the document, so a published seal repeats it only if it is this short.
-const LONGEST_REPEATED: u64 = 8;
+pub const LONGEST_REPEATED: u64 = 8;
 /// How many runs of its context, on each side, the published seal of a deletion names.
 const MOST_BEARINGS: usize = 1;
 /// How many runs of its line a seal has on each side.

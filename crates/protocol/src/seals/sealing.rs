@@ -4,6 +4,7 @@
 //! that was made without seeing a seal can break it.
 
 use super::changed::Changed;
+use super::conflicts;
 use super::disputes::Touched;
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
@@ -109,12 +110,11 @@ impl Sealing {
         };
         let matters = |extent: &Range<usize>| !changed.touching(extent).is_empty() && extent.len() <= longest;
         let is_near_a_conflict = near.iter().any(|(_, verdict)| matches!(verdict, Verdict::Broken(it) if matters(it)));
+        let mut among = Vec::from_iter(near.iter().map(|&(at, _)| at).filter(|_| is_near_a_conflict));
         // A conflict that is short enough for a key has all of its seals near that key.
-        let among = match is_near_a_conflict {
-            false => Vec::new(),
-            true if is_key => near.iter().map(|&(at, _)| at).collect(),
-            true => (0..published.len()).collect(),
-        };
+        if is_near_a_conflict && !is_key {
+            among = with_all_that_join(text, published, among, matters);
+        }
         let conflicts = Touched::all(text, published, &among, &changed, matters);
         Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }
     }
@@ -164,6 +164,29 @@ impl Sealing {
     }
 }
 
+/// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`.
+fn with_all_that_join(
+    text: Text,
+    seals: &[&Seal],
+    mut among: Vec<usize>,
+    matter: impl Fn(&Range<usize>) -> bool,
+) -> Vec<usize> {
+    let mut reach = NEAR;
+    loop {
+        let clashes = conflicts::find(text, &Vec::from_iter(among.iter().map(|&at| seals[at])));
+        let extents = clashes.into_iter().map(|clash| clash.extent).filter(&matter);
+        let around =
+            Version::from_iter(extents.flat_map(|it| text.ids(it.start.saturating_sub(reach)..it.end + reach)));
+        let joins =
+            |at: &usize| among.binary_search(at).is_ok() || seals[*at].all_runs().any(|run| around.touches(run.ids));
+        let more = Vec::from_iter((0..seals.len()).filter(joins));
+        if more.len() == among.len() {
+            return among;
+        }
+        (among, reach) = (more, (2 * reach).min(text.len()));
+    }
+}
+
 /// From left to right.
 pub fn seals_over(
     text: Text,
@@ -185,7 +208,7 @@ pub fn seals_over(
             Some(lines) if is_at_the_end(text, lines) => Demand::Appended,
             Some(_) => Demand::Lines,
         };
-        let range = lines.unwrap_or_else(|| text.words_around(part.range));
+        let range = lines.unwrap_or_else(|| text.to_word_ends(part.range));
         let seal = Seal::new(text, range.clone(), origins, demand, edit, seen);
         match halves(text, &seal, range) {
             Some([first, second]) => {
@@ -247,7 +270,13 @@ fn halves(text: Text, seal: &Seal, range: Range<usize>) -> Option<[Range<usize>;
             return None;
         }
     }
-    let space = text.words_around(middle..middle).end;
-    let halves = [range.start..space, space + 1..range.end];
-    (space + 1 < range.end && text.words_around(halves[0].clone()).end == space).then_some(halves)
+    // The character at the cut is a neighbour of both. Where a word has no end within reach, any will do.
+    let word = text.to_word_ends(middle..middle);
+    let is_fit = |&cut: &usize| {
+        range.start < cut
+            && cut + 1 < range.end
+            && text.to_word_ends(range.start..cut).end == cut
+            && text.to_word_ends(cut + 1..range.end).start == cut + 1
+    };
+    [word.end, word.start.saturating_sub(1)].into_iter().find(is_fit).map(|cut| [range.start..cut, cut + 1..range.end])
 }

@@ -4,18 +4,16 @@
 //! is out of the council's reach, its gateway seals whatever a shipmate has left unsealed. No rival can have come by then, so
 //! its text is still the author's.
 
-use super::passage::Origins;
-use super::published::{self, Editor, Published, look_at};
-use super::seal::{Demand, Seal};
-use super::sealing::{self, Part};
-use super::text::Text;
-use crate::change::{Change, DocId};
-use crate::documents::{journal, shows};
+use super::afterwards;
+use super::published::{self, Editor, Published};
+use super::seal::Seal;
+use crate::change::DocId;
+use crate::documents::shows;
 use crate::first::First;
 use crate::identity::PeerId;
 use crate::naming::is_hidden;
 use crate::time::Time;
-use driftline_text::{Edit, Id, Span, Version};
+use driftline_text::Id;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -71,33 +69,8 @@ fn seal_for_author(editor: &mut Editor, doc: DocId, last: Id) {
     if sealed >= Some(last) || !shows(documents, doc, First(last.into())) {
         return;
     }
-    let (mut changes, cut) = (Vec::new(), &documents.progress.newest().cut);
-    let is_unsealed = |ids: Span| ids.start.stream == last.stream && Some(ids.start) > sealed && !cut.covers(ids);
-    journal::for_each(&mut env.store, doc, is_unsealed, |change| changes.push(change));
-    let seals = look_at(env, documents, doc, |text| seals_of(text, &changes, last)).unwrap_or_default();
+    let seals = Vec::from_iter(afterwards::seal(env, documents, doc, last.stream, sealed).iter().map(Seal::brief));
     if !seals.is_empty() && published::rewrite(editor, doc, Default::default(), &seals).is_ok() {
         editor.env.counts.bump("sealed for a shipmate");
     }
-}
-
-fn seals_of(text: Text, changes: &[Change], last: Id) -> Vec<Seal> {
-    let Some(seen) = changes.iter().map(|change| change.basis).min() else { return Vec::new() };
-    let origins = Origins { typed: Version::from_iter(changes.iter().map(Change::span)), ..Origins::default() };
-    let mut parts = Vec::new();
-    for edit in changes.iter().flat_map(|change| &change.edits) {
-        let mut add = |range, only_adds| parts.push(Part { range: text.words_around(range), only_adds });
-        match edit {
-            Edit::Insert { .. } => text.stretches(edit.span()).into_iter().for_each(|range| add(range, true)),
-            // No checkpoint has the delete, so its markers are still there.
-            Edit::Delete { targets, .. } => targets.iter().for_each(|&ids| {
-                text.document.position_of(ids.start).into_iter().for_each(|at| add(at..at, origins.typed.covers(ids)))
-            }),
-        }
-    }
-    let seals = sealing::seals_over(text, parts, &origins, false, last, seen);
-    seals
-        .iter()
-        .filter(|seal| seal.demand != Demand::Appended || !seal.passage.ends_its_line())
-        .map(Seal::brief)
-        .collect()
 }

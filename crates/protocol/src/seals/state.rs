@@ -11,6 +11,7 @@ use crate::identity::PeerId;
 use crate::naming::sealed_by;
 use crate::store::{Kind, Store};
 use crate::time::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Long enough for the fleet to notice that its original is running too.
@@ -25,6 +26,8 @@ pub struct Seals {
     pub reader: Reader,
     /// When this peer last reached a majority of the voters.
     last_contact: Option<Time>,
+    /// When any document's seals last changed.
+    last_change: Time,
 }
 
 impl Seals {
@@ -49,6 +52,11 @@ impl Seals {
         self.last_contact.is_none_or(|at| at + LONGEST_STALL <= now)
     }
 
+    /// The time in which seals have gone on changing, since anything else last did. It is usually empty.
+    pub fn alone(&self) -> Range<Time> {
+        self.reviews.last_edit.unwrap_or_default()..self.last_change
+    }
+
     /// The document has been given up, with its companion.
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.author.forget(store, doc);
@@ -67,6 +75,7 @@ impl Seals {
             self.reviews.note_edit(now);
             return self.author.note(documents, doc, change);
         };
+        self.last_change = now;
         let is_own = change.is_some_and(|change| Some(PeerId::author_of(change.span().start.stream)) == documents.me());
         if is_own || self.author.kept.has_after(doc, Default::default()) {
             self.reviews.note(doc, now);

@@ -215,6 +215,16 @@ fn long_typing_is_sealed_in_parts_that_stay_small() {
 }
 
 #[test]
+fn so_is_typing_in_a_text_that_has_no_white_space() {
+    let ([mut ship, _], rng) = (apart(&"氷".repeat(1000)), &mut SmallRng::seed_from_u64(1));
+    for _ in 0..500 {
+        ship.edit(&[(rng.random_range(0..1000), 1, "海")]);
+    }
+    assert!(ship.pending.iter().all(|seal| seal.passage.runs.len() <= 128), "they have grown together");
+    assert!(ship.pending.iter().all(|seal| matches!(seal.judge(ship.text()), Verdict::Intact(_))));
+}
+
+#[test]
 fn a_line_that_is_cut_short_or_garbled_is_skipped_or_harmless() {
     let mut reader = reader_of_58_psi();
     let lines = Vec::from_iter(reader.published.iter().map(line::write));

@@ -10,6 +10,8 @@ use std::ops::Range;
 /// How far a word or a line is followed in each direction.
 const WORD_REACH: usize = 64;
 const LINE_REACH: usize = 200;
+/// What counts as a word on a side that has no white space within reach.
+const UNBROKEN_REACH: usize = 16;
 const WIDEST_WINDOW: usize = 2000;
 
 /// A visible copy. It shows no markers, so previews, net changes and cleanup cannot change what a seal finds.
@@ -88,19 +90,33 @@ impl<'a> Text<'a> {
                 || self.is_line_end(start) && self.is_line_end(end))
     }
 
-    /// `range`, widened until there is white space on both sides.
+    /// `range`, widened until there is white space on both sides, or else a little.
     pub fn words_around(self, range: Range<usize>) -> Range<usize> {
-        self.widen(range, WORD_REACH, ends_word)
+        self.widen(range, WORD_REACH, UNBROKEN_REACH, ends_word)
+    }
+
+    /// The same, but a side with no white space within reach stays where it is. So it can be repeated.
+    pub fn to_word_ends(self, range: Range<usize>) -> Range<usize> {
+        self.widen(range, WORD_REACH, 0, ends_word)
     }
 
     /// `range`, widened until there is a line end on both sides.
     pub fn line_around(self, range: Range<usize>) -> Range<usize> {
-        self.widen(range, LINE_REACH, |c| c == '\n')
+        self.widen(range, LINE_REACH, LINE_REACH, |c| c == '\n')
     }
 
-    fn widen(self, Range { start, end }: Range<usize>, reach: usize, stops: fn(char) -> bool) -> Range<usize> {
+    /// By `otherwise` on a side where nothing `stops` it within `reach`.
+    fn widen(
+        self,
+        Range { start, end }: Range<usize>,
+        reach: usize,
+        otherwise: usize,
+        stops: fn(char) -> bool,
+    ) -> Range<usize> {
         let before = self.slice(start.saturating_sub(reach)..start).chars().rev().take_while(|&c| !stops(c)).count();
-        start - before..end + self.slice(end..end + reach).chars().take_while(|&c| !stops(c)).count()
+        let after = self.slice(end..end + reach).chars().take_while(|&c| !stops(c)).count();
+        let [before, after] = [before, after].map(|found| if found < reach { found } else { otherwise });
+        start - before..end + after
     }
 }
 

@@ -286,3 +286,18 @@ fn the_names_outlast_being_given_up_and_a_ship_is_told_of_the_rename_that_went_w
     assert_eq!(list(&mut fleet, BASE), ["older: Day 1."]);
     fleet.assert_promises_kept();
 }
+
+/// Seals and their answers come in just the same way, for minutes after the last key.
+#[test]
+fn markers_go_while_only_hidden_documents_change() {
+    let (mut fleet, [base, _]) = Fleet::with_text([0, 1], "wind 40 kn");
+    write(&mut fleet, base, "plan-0", "Sail.\n");
+    fleet.delete(base, "40");
+    let markers = |fleet: &mut Fleet| fleet.inspect(base, |it| it.listing(Fleet::LOG).unwrap().markers);
+    assert_eq!(markers(&mut fleet), Some(2));
+    for round in 0..30 {
+        rename(&mut fleet, base, &format!("plan-{round}"), &format!("plan-{}", round + 1));
+        fleet.run_for(Duration::from_secs(10));
+    }
+    assert_eq!(markers(&mut fleet), Some(0));
+}

@@ -333,6 +333,7 @@ impl Fleet {
                 contact: &contact,
                 lag,
                 thinnest_kbit: 352,
+                only_seals: Default::default(),
             },
         );
         store.commit().unwrap();

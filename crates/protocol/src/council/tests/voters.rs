@@ -233,6 +233,7 @@ fn garbage_never_panics_a_voter() {
                     contact,
                     lag: Default::default(),
                     thinnest_kbit: 352,
+                    only_seals: Default::default(),
                 },
             );
             ledger.clone_from(running.council.ledger().unwrap());

@@ -1,0 +1,55 @@
+//! Making seals afterwards, from the changes themselves, for edits whose author has left none.
+//!
+//! That is right only while no rival has come, since the seals describe the text as it now is.
+
+use super::passage::Origins;
+use super::published::look_at;
+use super::seal::{Demand, Seal};
+use super::sealing::{self, Part};
+use super::text::Text;
+use crate::change::{Change, DocId};
+use crate::documents::{Documents, journal, stranded};
+use crate::env::Env;
+use driftline_text::{Edit, Id, Span, StreamId, Version};
+
+/// For the changes of one `stream` that no checkpoint has, and that follow the last one that is `sealed`.
+pub fn seal(env: &mut Env, documents: &mut Documents, doc: DocId, stream: StreamId, sealed: Option<Id>) -> Vec<Seal> {
+    let (mut changes, cut) = (Vec::new(), &documents.progress.newest().cut);
+    let is_unsealed = |ids: Span| ids.start.stream == stream && Some(ids.start) > sealed && !cut.covers(ids);
+    journal::for_each(&mut env.store, doc, is_unsealed, |change| changes.push(change));
+    if documents.stranded.contains(doc) {
+        changes.extend(stranded::changes(&mut env.store, doc).into_iter().filter(|it| is_unsealed(it.span())));
+    }
+    if changes.is_empty() {
+        return Vec::new();
+    }
+    look_at(env, documents, doc, |text| seals_of(text, &changes)).unwrap_or_default()
+}
+
+/// `changes` is not empty.
+fn seals_of(text: Text, changes: &[Change]) -> Vec<Seal> {
+    let seen = changes.iter().map(|change| change.basis).min().expect("there are some");
+    let last = changes.iter().map(Change::span).max().map(|ids| ids.start.plus(ids.len - 1)).expect("there are some");
+    let origins = Origins { typed: Version::from_iter(changes.iter().map(Change::span)), ..Origins::default() };
+    let (mut parts, mut is_first_text) =
+        (Vec::new(), text.ids(0..text.len()).iter().all(|&it| origins.typed.covers(it)));
+    for edit in changes.iter().flat_map(|change| &change.edits) {
+        match edit {
+            Edit::Insert { .. } => parts.extend(text.stretches(edit.span()).into_iter().map(|range| Part {
+                range: if text.is_whole_lines(range.clone()) { range } else { text.words_around(range) },
+                only_adds: true,
+            })),
+            // No checkpoint has the delete, so its markers are still there.
+            Edit::Delete { targets, .. } => targets.iter().for_each(|&ids| {
+                let only_adds = origins.typed.covers(ids);
+                is_first_text &= only_adds;
+                parts.extend(
+                    text.document.position_of(ids.start).map(|at| Part { range: text.words_around(at..at), only_adds }),
+                );
+            }),
+        }
+    }
+    let mut seals = sealing::seals_over(text, parts, &origins, is_first_text, last, seen);
+    seals.retain(|seal| seal.demand != Demand::Appended || !seal.passage.ends_its_line());
+    seals
+}

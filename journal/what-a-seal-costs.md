@@ -1,0 +1,40 @@
+# What a seal costs a key
+
+**Problem.** With [seals](seals.md), simulated `week-away` took about 24 times the processor for each edit that d614c6e3 took. Its two authors type 20 keys a second
+all over one document, so each has some sixty pending seals. Every key, their own or the other's, judged all of them, and every save wrote all of them.
+
+## Options
+
+| Option | |
+|---|---|
+| An index from ids to seals | Argued only. A second copy beside a passage breaks its seal and names none of its ids, so the index would have to be by position anyway. |
+| **Each pending seal keeps its place, and the view's history moves it** | Chosen. Moving sixty ranges takes less than finding one id. Without a history, all are judged, as before. |
+| Seal at the end of a burst, not at each key | Argued only. A crash in mid-burst would leave saved keys with no seal, unless a start made them from the journal, and by then a rival may have come. |
+
+## What each step gained
+
+Processor time of `driftline-lab run scenarios/week-away.toml --duration 10m --settle 1m --threads 1`, one run each, in the development profile, on a machine that was overloaded.
+
+| | Seconds |
+|---|--:|
+| Before | 35.3 |
+| Only the seals near a change are judged; their slot is a log; a companion's lines are parsed once; context is cut to eight runs; no index of the whole document | 9.7 |
+| And ids are looked up in a window around the change | 6.3 |
+| d614c6e3, a release build | 2.9 |
+
+The five changes of the second row were not timed apart. After the third, seals are still 46% of the samples: 32 in making them, 7 in following others' keys, and 7 in reviews.
+So a key costs about twice what it did without seals, and no longer more with each that is pending.
+
+## Wrong guesses
+
+- **The index of the whole document was the cure for slow lookups.** It was built after fifty lookups, which one seal can take, and thrown away at the next key. Without it, lookups were 45% of the time.
+  Nearly all are within a few words of the change, so the runs of that stretch are listed once, and anything else still goes to the document. That cannot give another answer.
+- **A passage is divided once it has 32 runs.** Only at white space. In a text with none, each key widened its passage by 64 characters on both sides, until one seal had the whole document.
+  `half-returns` showed it, with 76% of the samples in lookups. A passage is now widened once, by 16 where no word ends within reach, and divided anywhere if it must be.
+- **Only keys are frequent.** A paste or a longer delete near a conflict judged every published seal, which is quadratic while no checkpoint comes. It now takes in seals outwards from the edit, until the conflict stops growing.
+- **A slot that is read with its holes needs no mending.** The log's reader skipped them and left them there. The fuzzer's check that a start mends every slot caught that.
+
+## What still grows
+
+A key still passes over all of a document's published seals once, comparing ids, and a review judges them all, at most once a minute. Their number follows the text, since passages that touch are one.
+A ship's companion has a journal that no checkpoint lets it compact, as its document has. It gains one line for each burst of typing.

@@ -1,7 +1,7 @@
 //! What a peer can no longer know for sure, it says: no loss goes unsaid, and no edit is `exact` by default.
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home, restart};
-use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun};
+use crate::reports::{call_ashore, fleet_with_a_vessel, outcomes, remove_and_outrun, run_until_claimed};
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome};
@@ -168,6 +168,9 @@ fn an_edit_that_damage_took_and_a_shipmate_brought_back_is_judged_again() {
     fleet.isolate(&[mate]);
     remove_and_outrun(&mut fleet, &[ship, mate]);
     call_ashore(&mut fleet, ship);
+    run_until_claimed(&mut fleet);
+    // The ship hears that it may issue its edit again, and cannot send it.
+    (0..3).for_each(|voter| fleet.cut(ship, voter));
     fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
     fleet.isolate(&[ship]);
     for number in 0..8 {

@@ -12,6 +12,8 @@ and a failure had to be read from a trace of hundreds of moves, and scripted by 
 Shrinking leaves out halves, then quarters, down to single steps, from the end. The step before takes over their waits, so that the rest keep their times.
 Playing adds the calms that an ending and the verdict need, so no list of steps fails for lack of one. A shorter history counts only if its first failure has the same words, numbers aside.
 
+With the rule `VisibleAnchor` dropped, the first seed that fails went from 581 steps to 4. One of those is the removal races, which hide many edits. `cargo test --test simulated a_planted_bug -- --ignored --nocapture` repeats that.
+
 **A wrong guess.** The last calm was taken for one step. It has a whole storm inside it, which was then played twice. The test that a recorded seed plays to the same counts caught that.
 
 **Limits.** Only the usual seeds have steps: voyages, backups and corrections do not, so `voyages.rs` still pins some seeds. The removal races are one step. The fleet and the network's losses still come from the seed,

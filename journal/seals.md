@@ -55,7 +55,8 @@ seeing these misses, so none of the three is held out. Git counts a change that 
 The misses that were read are neighbouring words that each side changed, and like additions at the end of a text.
 
 A second, larger sample had 167 files of this project, and 63 and 104 pages of the manual, chosen in the same ways. It gave 425 of 456 found, and 17 of 607 flagged. The first and last sets were also run before the cut in bytes, with the same figures.
-Its worst set was an import after an edit on the backports, 14 of 22. There both sides had added one paragraph, on different sides of a blank line or at the end, and `import` kept both unflagged. It now flags those.
+Its worst set was an import after an edit on the backports, 14 of 22. There both sides had added one paragraph, on different sides of a blank line or at the end, and `import` kept both unflagged. It now flags those: 21 of 22, and 433 of 456 in all, with no more good merges flagged.
+That set is no longer held out. The worst is now an import after an edit on this project's files, 32 of 38.
 
 Flagging neighbouring words that each side changed would find about one merge in thirty more. It was not built: each seal would name a word more on both sides, and more would break.
 
@@ -91,7 +92,7 @@ in a document. That puts most of their bytes off until after the rush, and beyon
 
 The last row came of counting what the lines hold. Of 385,000 characters, 84,000 were copies of others' live typing: a passage at the end of a text took in all of the line that was
 appended after it, again and again. Another 65,000 were answers' context, copied by whole runs of which little was deleted. Now there are 223,000, in 1,400 seals and 1,050 answers:
-74,000 name streams, 108,000 are other numbers, and 41,000 are text. So seals still add 14%. These would take off more, and were only argued:
+74,000 name streams, 108,000 are other numbers, and 41,000 are text. So seals still add 14%, and a later build with other changes gave 4.05 bytes. These would take off more, and were only argued:
 
 | | Would save | Why not yet |
 |---|---|---|

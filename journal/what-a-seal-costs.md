@@ -38,3 +38,10 @@ So a key costs about twice what it did without seals, and no longer more with ea
 
 A key still passes over all of a document's published seals once, comparing ids, and a review judges them all, at most once a minute. Their number follows the text, since passages that touch are one.
 A ship's companion has a journal that no checkpoint lets it compact, as its document has. It gains one line for each burst of typing.
+
+| `week-away`, cut short | Processor, s | Largest memory, MiB | Largest disk, MiB |
+|---|--:|--:|--:|
+| One hour: d614c6e3, and now | 17, 37 | 10.2, 17.1 | 7.4, 14.6 |
+| Six hours | 105, 236 | 23.4, 31.9 | 38.5, 52.2 |
+
+The first of each pair is a release build, and the second is not. Time grows with the edits alone. The gap on disk grows by over a megabyte an hour, and was not traced. The whole week was not run, and with one minute to settle, both builds ended the six hours with markers.

@@ -13,3 +13,5 @@ Four runs from before reports came from receipts had all passed.
 a real one is live. Once its marker was purged, the answer seemed to hang on a character that the author had deleted.
 
 **Fix.** Such an insert gets its anchor for a footing, which is all that the first release went by. A change of sides is still seen.
+
+Before it, one of those two seeds broke R5 again, and after it neither did. That is few runs. A third kept R5, and failed otherwise: two of its peers ended by SIGHUP, probably from the shell that had started the run.

@@ -15,6 +15,7 @@ Only the first three failures were kept, and all were of this kind. [The record]
 2. Once nothing is left to cut, the checkpoint that makes the last one stable follows in two seconds. One late answer made that thirty, and a member's row does not count until a cut has its answers.
 
 **Fix.** Hidden documents no longer count against a quiet fleet. By itself that gave 5.2 minutes, so it was not the main cause. And if only seals have changed since the last checkpoint, the next follows in two seconds.
+With both, one simulated run gave 4.6 minutes. That build had other changes too.
 
 **Not seen.** The real run has not been repeated.
 

@@ -106,8 +106,9 @@ fn check_removal(ledger: &Ledger, peers: &[PeerId], reason: &str) -> Result<(), 
     require(peers.iter().all(|&peer| roster.get(peer).is_some()), Denial::NoSuchPeer)?;
     let staying = || roster.members().filter(|member| !peers.contains(&member.id));
     require(staying().next().is_some(), Denial::LastMember)?;
-    require(staying().any(|it| it.holds_all() || ledger.voters().contains(&it.id)), Denial::LastWithAllFolders)?;
-    require(roster.iter().any(|member| member.may_sit() && !peers.contains(&member.id)), Denial::ReaderCannotVote)
+    let writers = || staying().filter(|it| it.may_sit());
+    require(writers().next().is_some(), Denial::ReaderCannotVote)?;
+    require(writers().any(|it| it.holds_all() || ledger.voters().contains(&it.id)), Denial::LastWithAllFolders)
 }
 
 fn require(condition: bool, otherwise: Denial) -> Result<(), Denial> {

@@ -24,6 +24,9 @@ Smaller headers were not built.
 
 In the first row, `all_p99` rose from 1.4 to 3.0 s: that is the wait of documents that nobody has open.
 
+**A steady load gained nothing.** `peak-short` takes 4.28 bytes an edit, where it took about 4.2 and the aim is 3.6. Payload is 62% of that, headers 22% and redundancy 12%.
+So the next things to try are fewer parities, and fuller packets or smaller headers.
+
 **Real processes agree.** One base and five metered stations, at one edit a second for six minutes, counted at the emulated link with QUIC's own packets:
 2.02 MB a day and a `delay_p99` of 7.3 s, against 1.90 MB and 7.3 s simulated.
 

@@ -9,6 +9,9 @@ Each of these was fine at the size that we had tested, and far worse at ten time
 | One line added to a log of 100 MB had every peer write it again. A removed ship then fetched all of it. | Once the fleet was quiet, every journal was compacted. | A base over 1 MB waits up to a day, if there is no marker to drop and the journal is under a 64th of it. | Waiting for good. Only a base with no journal is compared with the neighbours'. |
 | Millions of separate appends slowed down. | Receipts had hints of four bytes. With five million, one new id in 860 read a bundle of 100,000. This is reckoned, not timed. | Five bytes. | Eight, at half as much memory again. |
 
+Its one run was of a development build on an overloaded machine, so its times are rough. An unchanged export of 20,000 documents cost 9.6 times that of 2,000. Seven of 100 rows were over 15, and none of those has been traced:
+a first export (37), an unchanged import (24), `search` (17) and a listing (16) with more documents, and a first import (17), a read (64) and a search (28) with more text. The case of a million saves was not run to its end.
+
 One deleted character still has a large base written again, on the peer's own thread.
 
 ## A start
@@ -16,6 +19,17 @@ One deleted character still has a large base written again, on the peer's own th
 A start read 311 MB of a folder of 54 MB: once to compare the table with its parity, several times in redb's own check, and once more through the small values, for their keys.
 
 - redb's check is left out if every page matches its checksum, and no round was under way. It can then find nothing that redb did not write.
+- A small blob is read without a look for its pieces. That look read a neighbour's piece, of up to 64 kB, which the cache is too small to keep. We had blamed only the checks, and without them a start still read 271 MB.
 - The keys come from the table of hashes, which has no values.
 - The comparison is left out if the table was closed cleanly, and its time of change is the one that the parity recorded then. So a copy, a restore or an edit by another program is still read through.
   Rot is found when its page is read, or by the scrub, at 750 MB a day. Tables under 8 MiB are always read through.
+
+A lone real peer had 2,000 documents of 22 kB, each from one append, in a folder of 61 MB. These are the megabytes that its process had read half a second after it answered, in one run each.
+
+| | After a clean stop | After a kill |
+|---|--:|--:|
+| d614c6e3 | 579 | 579 |
+| Without the checks, and keys from the hashes | 271 | 332 |
+| And no look for pieces | 60 | 122 |
+
+The last 60 MB were not traced. We suspect the stubs, each of whose slots reads a sheet of 16 kB.

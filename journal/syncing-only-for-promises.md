@@ -48,7 +48,30 @@ The new build also has seals and history, which the old lacks, so the processor 
 | Largest peer, MiB | 64, 62, 64 | 68, 68, 67 |
 
 We had expected the disk to have room to spare. A median save of 118 ms says that it was still full. By our reckoning ten syncs a second of two files on 600 peers is about all that it can do.
-So a sync that only shows others' edits now also waits for eight times as long as syncs have lately taken, within the 200 ms. That has not been timed on 600 peers.
+So a sync that only shows others' edits now also waits for eight times as long as syncs have lately taken, within the 200 ms.
+
+The same scenario, on a later build with and without that rest, three runs each in turns. The machine's host was busy this time, and the last row says how long its processors waited for that.
+
+| | Without | With |
+|---|--:|--:|
+| `delay_p99`, s | 5.0, 7.0, 4.3 | 2.0, 4.0, 5.4 |
+| Save, p50, ms | 205, 179, 128 | 11, 95, 139 |
+| `save_p99`, ms | 755, 1,095, 512 | 244, 478, 725 |
+| Cores under load | 17.5, 15.5, 15.7 | 12.7, 15.1, 15.6 |
+| Largest peer, MiB | 75, 78, 68 | 52, 66, 75 |
+| Seconds waited for the host | 219, 154, 12 | 1, 58, 124 |
+
+The figures follow the last row, so they do not prove a gain. The two quietest runs suggest one: 4.3 s without and 2.0 s with. The run of 7.0 s ended, 8 s after its load, before two peers had all of a change that no client had saved.
 
 In the surge every peer has a typist, and so a promise under way for much of the time. It then holds all its packets, and not only those with its own edit.
 That is our guess for the surge's delay, and the next thing to try: hold an own edit back from the links until it is durable, and let the rest pass.
+
+## Other figures
+
+All are real, with the rest.
+
+| | Result | How |
+|---|--:|---|
+| `save_p99` with syncs of 10 to 30 ms | 53, 54, 54 ms | `slow-disks.toml` for 20 s, on idle cores. `delay_p99` was 1.42 to 1.47 s. |
+| A median save, in bare syncs | 3.7, 3.5, 4.0 | 700 of each by turns, by HTTP from Python. A bare sync took only 0.16 ms, and a save 0.6. It now wakes two more threads. |
+| A hub of 35 sites at 250 edits a second | 19 GB a day | One run of 60 s, 36 peers and 200 documents, on a busy machine. It was the most that any peer wrote. |

@@ -137,9 +137,20 @@ impl Blobs {
             let reading = database.begin_read()?;
             let tails = reading.open_table(TAILS)?;
             let tail = tails.get(key)?.ok_or_else(|| redb::Error::Corrupted("a blob is missing".into()))?;
-            let mut blob = Vec::new();
-            for piece in reading.open_table(PIECES)?.range((key, 0)..=(key, u32::MAX))? {
-                blob.extend_from_slice(piece?.1.value());
+            // To look for a piece that is not there would read a neighbour's, which is too large for the cache.
+            let in_pieces = tail
+                .value()
+                .split_last_chunk()
+                .map_or(0, |(rest, &length)| (u32::from_le_bytes(length) as usize).saturating_sub(rest.len()));
+            let (mut blob, mut number) = (Vec::new(), 0);
+            if in_pieces > 0 {
+                let pieces = reading.open_table(PIECES)?;
+                while blob.len() < in_pieces
+                    && let Some(piece) = pieces.get((key, number))?
+                {
+                    blob.extend_from_slice(piece.value());
+                    number += 1;
+                }
             }
             blob.extend_from_slice(tail.value());
             take_length(&mut blob).ok_or_else(|| redb::Error::Corrupted("a blob has another length".into()))?;

@@ -37,7 +37,7 @@ fn lone_peer(documents: &[&str], lines: usize) -> Fleet {
 #[test]
 fn large_documents_stay_in_memory_only_while_they_are_edited_in_turns() {
     let logs = ["wind", "ice", "swell"];
-    let mut fleet = lone_peer(&logs, 60_000);
+    let mut fleet = lone_peer(&[&logs[..], &["crew"]].concat(), 60_000);
     let mut views_after_a_round = |round: u32| {
         for doc in logs {
             let append = Request::Append { doc: doc.into(), id: round.to_string(), text: "Calm.\n".into() };
@@ -47,7 +47,9 @@ fn large_documents_stay_in_memory_only_while_they_are_edited_in_turns() {
     };
     let [first, .., last] = [0, 1, 2, 3].map(&mut views_after_a_round);
     assert_eq!((first, last), (1, 3));
-    assert!(fleet.run_until(|fleet| fleet.inspect(0, |inspector| inspector.views().is_empty()) == Some(true)));
+    fleet.run_for(Duration::from_secs(61));
+    fleet.read(0, "crew").unwrap();
+    assert_eq!(fleet.inspect(0, |inspector| inspector.views().len()), Some(1));
 }
 
 #[test]

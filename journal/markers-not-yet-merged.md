@@ -1,5 +1,7 @@
 # The work on markers is built, and not merged
 
+Segments have since been [ported](markers-in-segments.md), without leads. The rest of this entry is as it was written.
+
 ## The problem
 
 While a member is away, [a peer's heap grows with the absence](long-absences.md). And a part of the fleet that has no council comes back with every keystroke.

@@ -47,6 +47,8 @@ pub struct Thresholds {
     pub flush_bytes: u64,
     /// A journal is compacted once it outgrows both this and a share of its base.
     pub journal_bytes: u64,
+    /// A longer one is not written again when its base takes some of it, and no preview is put beneath it.
+    pub long_journal_bytes: u64,
     /// A neighbour that waits on a thin link for more of a document's settled changes than this gets a base instead.
     pub replay_changes: usize,
     /// A replay takes about this much out of a journal at a time.
@@ -55,6 +57,10 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a job.
     pub many_markers: u64,
+    /// A base with more markers than this, and many for its text, keeps the rest in segments.
+    pub segment_markers: u64,
+    /// Its journal is compacted once it has this many bytes. An eighth as many bytes of segments go to a neighbour at a time.
+    pub segment_bytes: u64,
     /// What a view may take between polls, besides three times its text. Beyond that it sheds its markers, however few.
     pub view_bytes: usize,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
@@ -112,10 +118,13 @@ impl Thresholds {
     pub const USUAL: Thresholds = Thresholds {
         flush_bytes: 2 << 20,
         journal_bytes: 64 << 10,
+        long_journal_bytes: 8 << 20,
         replay_changes: 150,
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 250_000,
+        segment_markers: 64_000,
+        segment_bytes: 2 << 20,
         view_bytes: 224 << 10,
         piece_bytes: 2_500,
         resumable_after: Duration::from_secs(2),
@@ -131,10 +140,13 @@ impl Thresholds {
     pub const TINY: Thresholds = Thresholds {
         flush_bytes: 400,
         journal_bytes: 0,
+        long_journal_bytes: 8 << 20,
         replay_changes: 3,
         replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
+        segment_markers: 100,
+        segment_bytes: 32,
         view_bytes: 1_500,
         piece_bytes: 40,
         resumable_after: Duration::ZERO,
@@ -145,6 +157,11 @@ impl Thresholds {
         prioritised_docs: 1,
         limits: Limits::TINY,
     };
+
+    /// The most changes that go into one segment: somewhat more keystrokes than `segment_bytes` hold.
+    pub fn segment_changes(&self) -> usize {
+        (self.segment_bytes / 20).max(1) as usize
+    }
 }
 
 impl Config {

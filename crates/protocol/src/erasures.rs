@@ -7,7 +7,6 @@
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::chronicle::Note;
-use crate::cleanup;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden::{self, Line};
@@ -102,8 +101,7 @@ impl Eraser {
             let has_all = lines.iter().chain(&awaited).all(|&id| documents.level(doc).cut.contains(id))
                 || lines.iter().all(|&id| documents.purge_level(doc).cut.contains(id));
             let is_done = has_all
-                && (documents.catalog[doc].journal.is_empty()
-                    || is_member && cleanup::compact(env, documents, doc).is_some());
+                && (documents.catalog[doc].journal.is_empty() || is_member && documents.compact(env, doc).is_some());
             self.pending.extend((!is_done).then_some(doc));
             let order = if is_done { last } else { first };
             if self.told.insert(doc, order) != Some(order) {

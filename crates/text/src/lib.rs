@@ -40,6 +40,7 @@
 //! | forget deleted text | [`Document::purge`] |
 //! | save and load | [`Document::snapshot`], [`Document::from_snapshot`] |
 //! | catch a replica up without the history | [`Document::delta`], [`Document::with_delta`] |
+//! | keep a long history in parts, and read its text without its markers | [`Segment`], [`Document::with_segment`] |
 //! | take edits back, and make them again on a newer text | [`Document::withdraw`], [`Document::reanchor`] |
 //!
 //! `docs/text.md` explains how it works. The order of characters is that of RGA (Roh, Jeon, Kim and Lee, "Replicated
@@ -56,12 +57,14 @@ mod compare;
 mod deleters;
 mod delta;
 mod document;
+mod dropped;
 mod edit;
 mod error;
 mod fingerprint;
 mod id;
 mod intent;
 mod local;
+mod merge;
 mod outline;
 mod pieces;
 mod purge;
@@ -71,6 +74,7 @@ mod renumber;
 mod reorder;
 mod rivals;
 mod runs;
+mod segment;
 mod sequence;
 mod snapshot;
 mod span_map;
@@ -96,6 +100,7 @@ pub use renumber::Renumbering;
 pub use reorder::{Swapped, swapped};
 pub use rivals::Rivals;
 pub use runs::last_ids;
+pub use segment::Segment;
 pub use thin::with_markers_of;
 pub use version::{Counters, Version};
 pub use withdraw::Undo;

@@ -15,7 +15,7 @@ use std::ops::Range;
 /// The targets of extra deletes, sorted and cut so that none overlap, each with all of its extra deletes.
 type ExtraTargets = Vec<(Span, SmallVec<[Id; 1]>)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Outline {
     pub pieces: Pieces,
     pub text: String,

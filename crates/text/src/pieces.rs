@@ -29,6 +29,16 @@ impl Piece {
         self.deletes.contains(&GAP)
     }
 
+    /// The id of its last character.
+    pub fn last(&self) -> Id {
+        self.span.start.plus(self.span.len - 1)
+    }
+
+    /// What a scan compares its first character by.
+    pub fn rank(&self) -> (u64, StreamId) {
+        (self.key, self.span.start.stream)
+    }
+
     /// How much of the visible text it is.
     pub fn live(&self) -> u64 {
         if self.is_live() { self.span.len } else { 0 }
@@ -52,7 +62,7 @@ impl Piece {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pieces {
     /// The earlier pieces, each as its differences from the one before.
     blocks: Vec<Box<[u8]>>,

@@ -6,7 +6,7 @@ use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
 use crate::wire::{put_id, read_id};
-use crate::{Document, Error, Span, Version};
+use crate::{Document, Error, Id, Span, Version};
 use std::borrow::Cow;
 
 /// The layout in memory, copied out.
@@ -17,11 +17,16 @@ const COMPACT: u8 = 2;
 impl Document {
     /// The document in as few bytes as it can manage.
     pub fn snapshot(&self) -> Vec<u8> {
+        self.snapshot_beyond(&Version::default())
+    }
+
+    /// In fewer still, if nearly all its ids lie beyond those that are `rare`. Its reader must be given the same.
+    pub(crate) fn snapshot_beyond(&self, rare: &Version) -> Vec<u8> {
         let (streams, mut bytes) = (&self.sequence.streams, vec![COMPACT]);
         let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
         put_varint(&mut bytes, written.stream_count() as u64);
         written.spans().for_each(|span| put_id(&mut bytes, span.end()));
-        bytes.extend(self.delta(&Version::default(), &written, &Version::default()));
+        bytes.extend(self.outline().whole_delta(rare, &written));
         seal(bytes)
     }
 
@@ -44,11 +49,24 @@ impl Document {
         bytes.first() == Some(&IMAGE)
     }
 
+    /// About how much more memory than its own bytes it takes to read a snapshot. It is held to what it says here.
+    pub fn unpacked_snapshot_bytes(bytes: &[u8]) -> Result<u64, Error> {
+        let mut reader = Reader(bytes.split_last_chunk::<4>().ok_or(TRUNCATED)?.0);
+        if reader.byte()? != COMPACT {
+            return Ok(0);
+        }
+        read_frontier(&mut reader)?;
+        Ok(Document::unpacked_bytes(reader.0))
+    }
+
     /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
     pub fn from_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
-        let bytes = bytes.into();
+        Document::from_snapshot_beyond(bytes.into(), &Version::default())
+    }
+
+    pub(crate) fn from_snapshot_beyond(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
         let is_image = Document::is_fast_snapshot(&bytes);
-        let mut document = Document::from_own_snapshot(bytes)?;
+        let mut document = read_unchecked(bytes, rare)?;
         if is_image {
             document.sequence = document.sequence.rebuild(document.clock)?;
         }
@@ -60,17 +78,20 @@ impl Document {
     /// The checksum catches damage, but beyond it the runs and the index are believed. With bytes forged to pass it,
     /// the document may be nonsense or panic later.
     pub fn from_own_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
-        let bytes = bytes.into();
-        let (sealed, checksum) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
-        if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
-            return Err(Error::Corrupt("the checksum is wrong"));
-        }
-        let (mut reader, body) = (Reader(sealed), 1..sealed.len());
-        match reader.byte()? {
-            IMAGE => read_image(Spool::new(bytes, body)),
-            COMPACT => read_compact(reader),
-            format => Err(Error::UnknownFormat(format)),
-        }
+        read_unchecked(bytes.into(), &Version::default())
+    }
+}
+
+fn read_unchecked(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
+    let (sealed, checksum) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
+    if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
+        return Err(Error::Corrupt("the checksum is wrong"));
+    }
+    let (mut reader, body) = (Reader(sealed), 1..sealed.len());
+    match reader.byte()? {
+        IMAGE => read_image(Spool::new(bytes, body)),
+        COMPACT => read_compact(reader, rare),
+        format => Err(Error::UnknownFormat(format)),
     }
 }
 
@@ -116,10 +137,15 @@ fn read_head(reader: &mut Reader) -> Result<Document, Error> {
     Ok(Document { extra_deletes, clock, floor, purged, thinned_at: thin.then_some(clock), ..Document::new() })
 }
 
-fn read_compact(mut reader: Reader) -> Result<Document, Error> {
-    let frontier = (0..reader.varint()?).map(|_| read_id(&mut reader)).collect::<Result<Vec<_>, Error>>()?;
+/// Each stream's next id.
+fn read_frontier(reader: &mut Reader) -> Result<Vec<Id>, Error> {
+    (0..reader.varint()?).map(|_| read_id(reader)).collect()
+}
+
+fn read_compact(mut reader: Reader, rare: &Version) -> Result<Document, Error> {
+    let frontier = read_frontier(&mut reader)?;
     let written =
         Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
     let empty = Outline { frontier, ..Default::default() };
-    empty.with_delta(&Version::default(), &written, &Version::default(), reader.0)?.into_document()
+    empty.with_delta(&Version::default(), (rare, &written), &Version::default(), reader.0)?.into_document()
 }

@@ -20,14 +20,13 @@ impl Document {
     /// it never purges those, and cannot stand in for a base.
     pub fn thinned(&self, since: &Version, recent: &Version) -> Document {
         let (streams, extra_targets) = (&self.sequence.streams, self.extra_targets());
-        let rank = |piece: &Piece| (piece.key, piece.span.start.stream);
         let is_past = |delete: Id| delete.stream == FORGOTTEN.stream || recent.contains(delete);
         let (mut pieces, mut lowest) = (Pieces::default(), None::<Piece>);
         let mut place = |mut piece: Piece, dropped: bool| {
             if !dropped {
-                let below = lowest.take().filter(|lowest| rank(lowest) < rank(&piece));
+                let below = lowest.take().filter(|lowest| lowest.rank() < piece.rank());
                 below.into_iter().chain([piece]).for_each(|piece| pieces.push(piece));
-            } else if lowest.as_ref().is_none_or(|lowest| rank(lowest) >= rank(&piece)) {
+            } else if lowest.as_ref().is_none_or(|lowest| lowest.rank() >= piece.rank()) {
                 lowest = Some(Piece { deletes: smallvec![GAP], ..piece.take(1) });
             }
         };

@@ -151,8 +151,11 @@ fn lost(examination: &Examination) -> impl Iterator<Item = String> {
     loss.into_iter().chain(incomplete).chain(examination.damaged.iter().map(|(slot, name)| {
         let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));
         match slot.kind {
-            Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),
-            Kind::Journal | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
+            Kind::Segment => "The older text of a document may be damaged.".into(),
+            Kind::Base | Kind::Segments | Kind::Preview | Kind::OldCopy => {
+                format!("The older text of {doc} is damaged.")
+            }
+            Kind::Journal | Kind::Spent | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
             Kind::Metadata => format!("The name of {doc} is damaged."),
             kind => format!("Part of this peer's own records is damaged ({}).", format!("{kind:?}").to_lowercase()),
         }

@@ -36,6 +36,11 @@ pub fn turnover(documents: &Documents, doc: DocId) -> u64 {
 /// How many settled changes a neighbour may lack and still get them one by one. A net change takes both ends through
 /// every marker, however little it says.
 pub fn most_replayed(documents: &Documents, doc: DocId, thresholds: &Thresholds) -> usize {
-    let markers = if documents.is_large(doc, thresholds) { documents.catalog[doc].base.markers } else { 0 };
+    let meta = &documents.catalog[doc];
+    if meta.has_segments {
+        // A net change would cut a short segment, and short ones cost more for each edit.
+        return thresholds.replay_changes.max(thresholds.segment_changes() / 4);
+    }
+    let markers = if documents.is_large(doc, thresholds) { meta.base.markers } else { 0 };
     thresholds.replay_changes.max((markers / MARKERS_PER_REPLAYED) as usize)
 }

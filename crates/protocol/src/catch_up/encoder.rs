@@ -4,10 +4,10 @@
 //! has been made from it, and only one large delta is coded at a time, as a job.
 
 use super::net_change::{Form, NetChange, Priority, Recipient};
-use super::thin::thin_out;
+use super::segments::Step;
+use super::thin::{thin_out, thin_out_segments};
 use crate::change::{DocId, Index};
-use crate::cleanup::compact;
-use crate::documents::{Condition, Documents, preview};
+use crate::documents::{Condition, Documents, needs_segments, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -64,7 +64,7 @@ impl Encoder {
         env: &mut Env,
         documents: &mut Documents,
         doc: DocId,
-        Recipient { level, have, had, priority }: Recipient,
+        Recipient { level, have, had, priority, .. }: Recipient,
     ) -> Option<NetChange> {
         if let Some(at) = documents.previews.at(doc).cloned() {
             // A preview can only be passed on whole, since it lacks markers that a net change might count on.
@@ -129,6 +129,30 @@ impl Encoder {
     }
 }
 
+/// The next step or a preview, on any link, if the document has segments once it is compacted. None if it has not, or shows
+/// a preview itself, or is damaged.
+pub fn of_segments(env: &mut Env, documents: &mut Documents, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+    if documents.previews.get(doc).is_some() || !needs_segments(env, documents, doc) {
+        return None;
+    }
+    let plan = |env: &mut Env, documents: &mut Documents| {
+        let meta = &documents.catalog[doc];
+        (meta.has_segments && !meta.is_damaged()).then(|| Step::plan(env, documents, doc, recipient))?
+    };
+    let step = match plan(env, documents).filter(Step::needs_no_compaction) {
+        Some(step) => step,
+        None => documents.compact(env, doc).and_then(|()| plan(env, documents))?,
+    };
+    let (is_last, has_root, of_segments) = (step.is_last(), step.has_root(), step.lacked_bytes);
+    let change = step.encode(env, documents, doc, recipient.level)?;
+    let lacked_bytes = match (is_last, has_root) {
+        (true, _) => change.bytes.len() as u64,
+        (false, true) => documents.catalog[doc].base.bytes,
+        (false, false) => of_segments,
+    };
+    thin_out_segments(env, documents, doc, recipient, lacked_bytes).or(Some(change))
+}
+
 /// What a newcomer is sent of a damaged document, which must not hold it up. None if it is not damaged.
 pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
     let (meta, at, (since, purged, bytes)) =
@@ -141,6 +165,7 @@ pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
 fn settled_image(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Vec<u8>> {
     let meta = &documents.catalog[doc];
     if meta.base.at > Index(0)
+        && !meta.has_segments
         && meta.condition() != Condition::Incomplete
         && (meta.base.at, meta.base.purged) == (documents.level(doc).index, documents.purge_level(doc).index)
     {
@@ -156,7 +181,7 @@ fn settled_copy(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<
         return None;
     }
     if !documents.is_large(doc, &env.thresholds) || meta.base.purged < documents.purge_level(doc).index {
-        return compact(env, documents, doc).and_then(|()| documents.load_base(env, doc));
+        return documents.compact(env, doc).and_then(|()| documents.load_base(env, doc));
     }
     documents.copy_at(env, doc, &documents.level(doc).clone())
 }

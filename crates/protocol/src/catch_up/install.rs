@@ -1,8 +1,11 @@
 //! Taking a base or a preview from a neighbour. A large one is decoded as a job, so it takes two steps.
 
 use super::net_change::{Form, NetChange};
+use super::segments;
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Fetch, do_without_base, preview, put_base, put_preview};
+use crate::documents::{
+    Documents, Fetch, Staged, ThinCopy, do_without_base, preview, put_base, put_preview, put_segments,
+};
 use crate::env::Env;
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -27,11 +30,17 @@ pub enum Installed {
 /// A net change that is being decoded.
 pub struct Installing {
     doc: DocId,
-    since: Index,
+    since: Checkpoint,
     at: Checkpoint,
     purged: Checkpoint,
     form: Form,
-    decoded: Pending<Option<Document>>,
+    contents: Contents,
+}
+
+enum Contents {
+    Snapshot(Pending<Option<Document>>),
+    /// They go to the disk as they are decoded, so that waits until they can be put in place.
+    Segments(Arc<Vec<u8>>),
 }
 
 impl Installing {
@@ -46,10 +55,19 @@ impl Installing {
             return do_without(env, documents, doc, &at).map(|()| None);
         }
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
+        let meta = &documents.catalog[doc];
         let old = match form {
+            Form::Segments => {
+                return Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Segments(bytes) }));
+            }
             Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant => None,
             _ if since.index > Index(0) && purged_here.index > since.index.max(purged.index) => return Err(Unfit),
-            _ if since.index > Index(0) && documents.catalog[doc].base.purged > purged.index => {
+            _ if since.index > Index(0) && meta.has_segments && meta.base.markers > env.thresholds.many_markers => {
+                // A delta goes by position among all the markers. Its sender has few of them left, or it would send segments.
+                env.counts.bump("delta for a base that has segments");
+                return Err(ask_for_whole_base(documents, doc));
+            }
+            _ if since.index > Index(0) && meta.base.purged > purged.index => {
                 // It counts on markers that have gone here, and its sender may stay that far behind.
                 env.counts.bump("delta for a base that was purged further");
                 return Err(ask_for_whole_base(documents, doc));
@@ -69,23 +87,60 @@ impl Installing {
         } else {
             Pending::done(decode())
         };
-        Ok(Some(Installing { doc, since: since.index, at, purged, form, decoded }))
+        Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Snapshot(decoded) }))
     }
 
     /// Whether [`Installing::finish`] would not have to wait.
     pub fn is_decoded(&self) -> bool {
-        self.decoded.is_done()
+        !matches!(&self.contents, Contents::Snapshot(decoded) if !decoded.is_done())
     }
 
     /// None if the document has become as new meanwhile.
-    pub fn finish(self, documents: &mut Documents) -> Result<Option<Decoded>, Unfit> {
-        let Installing { doc, since, at, purged, form, decoded } = self;
+    pub fn finish(self, env: &mut Env, documents: &mut Documents) -> Result<Option<Decoded>, Unfit> {
+        let Installing { doc, since, at, purged, form, contents } = self;
         let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
         let most_clock = highest_clock(documents.progress.read());
-        let Some(base) = decoded.result().filter(|base| base.clock() <= most_clock) else {
+        let decoded = match contents {
+            Contents::Snapshot(decoded) => decoded.result().map(|base| (ThinCopy::whole(base), None)),
+            Contents::Segments(bytes) => decode_segments(env, documents, doc, (&since, &at), &bytes),
+        };
+        let Some((base, staged)) = decoded.filter(|(base, it)| it.is_some() || base.document.clock() <= most_clock)
+        else {
             return Err(ask_for_whole_base(documents, doc));
         };
-        Ok(Some(Decoded { doc, base, at, purged, form, since, purged_here }))
+        Ok(Some(Decoded { doc, base, staged, at, purged, form, since: since.index, purged_here }))
+    }
+}
+
+/// The base that they make, with its segments unless it is to be one snapshot. None if they do not fit.
+fn decode_segments(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    (since, at): (&Checkpoint, &Checkpoint),
+    bytes: &[u8],
+) -> Option<(ThinCopy, Option<Staged>)> {
+    let (meta, level) = (&documents.catalog[doc], documents.level(doc).clone());
+    let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
+    let (extends, is_compared) = (since.index > Index(0), passes_write_off && meta.exists());
+    if extends && (meta.is_damaged() || passes_write_off || at.index <= level.index) {
+        return None;
+    }
+    let since = if extends && level.index > since.index { &level } else { since };
+    let (mut staged, checksum) = segments::stage(env, documents, doc, (since, at.index), bytes)?;
+    // What a write-off has cost is told from the markers of both copies.
+    let base = if is_compared {
+        staged.whole(&mut env.store).map(ThinCopy::whole)
+    } else {
+        staged.thin(&mut env.store, &at.cut)
+    };
+    match base.filter(|base| !extends || base.document.checksum() == checksum) {
+        Some(base) if !is_compared => Some((base, Some(staged))),
+        base => {
+            env.counts.bump(if base.is_some() { "segments joined on arrival" } else { "segments did not fit" });
+            staged.discard(&mut env.store);
+            base.map(|base| (base, None))
+        }
     }
 }
 
@@ -93,8 +148,9 @@ impl Installing {
 pub struct Decoded {
     /// Of this document.
     pub doc: DocId,
-    /// As it was sent.
-    pub base: Document,
+    /// As it was sent. It lacks markers only if it has segments, and passes no write-off.
+    pub base: ThinCopy,
+    staged: Option<Staged>,
     /// The checkpoint that it holds.
     pub at: Checkpoint,
     /// The one whose markers it has lost.
@@ -108,7 +164,15 @@ pub struct Decoded {
 impl Decoded {
     /// Puts it in place.
     pub fn install(self, env: &mut Env, documents: &mut Documents) -> Result<Installed, Unfit> {
-        let Decoded { doc, mut base, at, purged, form, since, purged_here } = self;
+        let Decoded { doc, base, staged, at, purged, form, since, purged_here } = self;
+        if let Some(staged) = staged {
+            documents.ask_for(doc, Fetch::Difference);
+            env.counts.bump(if since > Index(0) { "base extended by segments" } else { "base by root and segments" });
+            let installed = outcome_of_a_base(documents, doc);
+            put_segments(env, documents, doc, (staged, base), &at, (since == Index(0)).then_some(&purged));
+            return Ok(installed);
+        }
+        let mut base = base.document;
         if form.is_preview() {
             return match form {
                 _ if at.index == documents.shown(doc).index => Ok(add_markers(env, documents, doc, &base, &at)),
@@ -120,7 +184,8 @@ impl Decoded {
             };
         }
         documents.ask_for(doc, Fetch::Difference);
-        if purged_here.index > purged.index {
+        // Segments that were joined may have kept stable markers.
+        if purged_here.index > purged.index || form == Form::Segments {
             base.purge(&purged_here.cut);
         }
         env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
@@ -137,9 +202,13 @@ pub fn install_base(
     at: &Checkpoint,
     purged: &Checkpoint,
 ) -> Installed {
-    let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
+    let installed = outcome_of_a_base(documents, doc);
     put_base(env, documents, doc, base, at, purged);
     installed
+}
+
+fn outcome_of_a_base(documents: &Documents, doc: DocId) -> Installed {
+    if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer }
 }
 
 /// A shipmate's preview was made for that laptop, and may lack markers that the changes here are anchored at.
@@ -170,6 +239,12 @@ fn install_preview(
     since: Index,
     at: &Checkpoint,
 ) -> Result<(), Unfit> {
+    if documents.catalog[doc].journal.bytes > env.thresholds.long_journal_bytes && documents.previews.get(doc).is_none()
+    {
+        // A preview's view has every marker that the journal makes.
+        env.counts.bump("preview refused for a long journal");
+        return Err(ask_for_whole_base(documents, doc));
+    }
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
     if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
         let hidden = preview::apply_journal(&mut env.store, doc, &mut text.clone(), at);

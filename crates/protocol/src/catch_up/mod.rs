@@ -18,10 +18,11 @@ mod net_change;
 mod parts;
 mod remnant;
 mod resume;
+mod segments;
 mod thin;
 
 pub use chunks::{ChunkName, Chunks, MOST_CHUNKS, cut_into_chunks, name_chunk};
-pub use encoder::missing;
+pub use encoder::{missing, of_segments};
 pub use install::{Installed, Installing, Unfit, install_base};
 pub use kept::What;
 pub use net_change::{Form, NetChange, Priority, Recipient, Shipment};

@@ -32,7 +32,8 @@ impl NetChange {
             Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
             Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
             Form::Missing => self.bytes.is_empty(),
-            Form::Remnant => true,
+            // Each part of these is checked as it is read.
+            Form::Remnant | Form::Segments => true,
         }
     }
 }
@@ -69,6 +70,8 @@ pub enum Form {
     Missing,
     /// Not the base that was asked for, but all that the sender has: a [`Remnant`](super::Remnant).
     Remnant,
+    /// Some of a base's [segments](super::segments), and perhaps its root.
+    Segments,
 }
 
 impl Form {
@@ -94,6 +97,10 @@ pub enum Priority {
 pub struct Recipient<'a> {
     /// The checkpoint that its copy holds in full.
     pub level: &'a Checkpoint,
+    /// The one that it shows, which is newer if it has a preview.
+    pub shown: &'a Checkpoint,
+    /// Only a whole base will do, in one piece.
+    pub mends: bool,
     /// The changes that it has besides.
     pub have: &'a Version,
     /// The ids that a copy at `level` has, if they were kept. Then a delta can tell it of what has been purged since.

@@ -34,13 +34,6 @@ const STEP_BYTES: u64 = 128 << 10;
 const STEP_RUNS: usize = 20_000;
 const PAUSE: Duration = Duration::from_millis(25);
 
-/// Compacts one document now. None if its base is damaged.
-pub fn compact(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<()> {
-    let base = documents.load_base(env, doc)?;
-    documents.compact(env, doc, base);
-    Some(())
-}
-
 /// Whether memory has room for a large base.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LargeBases {
@@ -154,7 +147,7 @@ impl Compactor {
             return 0;
         }
         let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
-        compact(env, documents, doc);
+        documents.compact(env, doc);
         work
     }
 
@@ -191,8 +184,10 @@ fn can_wait(env: &Env, meta: &Metadata) -> bool {
 /// Whether a compaction is worth its cost even under load.
 fn pays(env: &Env, documents: &Documents, meta: &Metadata) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
-    let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(base.bytes / REPLAY_COST);
-    let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && base.bytes < SMALL_BASE_BYTES;
+    let share = if meta.has_segments { env.thresholds.segment_bytes } else { base.bytes / REPLAY_COST };
+    let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(share);
+    let is_cheap = base.bytes < SMALL_BASE_BYTES || meta.has_segments;
+    let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && is_cheap;
     let has_many = (base.markers + journal.deleted) * 2 > base.live_bytes.max(4096);
     let is_overdue = env.now - meta.dirty_since > if has_many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
     ((has_outgrown || frees_room) && base.at < progress.held().index)

@@ -11,7 +11,7 @@ mod acknowledge;
 mod compaction;
 mod purge;
 
-pub use compaction::{LargeBases, compact};
+pub use compaction::LargeBases;
 
 use crate::documents::Documents;
 use crate::env::Env;

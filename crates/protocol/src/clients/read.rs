@@ -4,7 +4,7 @@ use crate::api::{Comparison, Edition, Listing, Rejection};
 use crate::change::DocId;
 pub use crate::documents::look_at;
 pub use crate::documents::shows;
-use crate::documents::{Documents, Measurement};
+use crate::documents::{Documents, Measurement, measure};
 use crate::env::Env;
 use crate::first::First;
 use crate::identity::PeerId;
@@ -33,9 +33,7 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId, name: Arc<s
         _ if meta.is_clean() && !documents.visible(doc).covers_the_base() => of_base,
         Some(it) if it.revision == revision && (it.purged == purged || it.markers == 0) => (it.live_bytes, it.markers),
         _ => {
-            let shed = documents.views.get(doc).map(|view| view.shed.markers);
-            let measure = |text: &Document| (text.live_bytes() as u64, text.markers() + shed.unwrap_or(0));
-            let (live_bytes, markers) = look_at(env, documents, doc, measure).unwrap_or(of_base);
+            let (live_bytes, markers) = measure(env, documents, doc).unwrap_or(of_base);
             let measured = Measurement { revision, purged, live_bytes, markers };
             documents.note_measured(doc, measured);
             (live_bytes, markers)

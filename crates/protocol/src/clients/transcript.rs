@@ -7,9 +7,9 @@ use super::read::look_at;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
 use crate::codec::JournalReader;
-use crate::documents::{Documents, Renumberings};
+use crate::documents::{Documents, Renumberings, has_many_deletes, journal};
 use crate::env::Env;
-use crate::store::{Kind, Store};
+use crate::store::Kind;
 use driftline_text::{Document, Id, Span};
 
 /// What a read would have given when this was taken. It can go to any thread.
@@ -22,7 +22,7 @@ enum Source {
 
 impl Transcript {
     pub(crate) fn of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Transcript, Rejection> {
-        let source = match as_stored(&mut env.store, documents, doc) {
+        let source = match as_stored(env, documents, doc) {
             Some(stored) => stored,
             None => look_at(env, documents, doc, |it| Source::Text(it.text(), it.runs(0..it.len())))?,
         };
@@ -88,12 +88,17 @@ impl Reading {
 }
 
 /// None if there is a view, if the user sees something other than base and journal, or if the base is damaged.
-fn as_stored(store: &mut Store, documents: &Documents, doc: DocId) -> Option<Source> {
+fn as_stored(env: &mut Env, documents: &Documents, doc: DocId) -> Option<Source> {
     let meta = &documents.catalog[doc];
     if documents.views.get(doc).is_some() || meta.is_damaged() || documents.visible(doc).covers_the_base() {
         return None;
     }
-    let has_base = meta.base.at > Index(0);
+    let has_spent = !journal::spent(&mut env.store, doc).is_ok_and(|spent| spent.is_empty());
+    if meta.has_segments || has_spent || has_many_deletes(env, documents, doc) {
+        // Their bytes may be many times the text.
+        return None;
+    }
+    let (store, has_base) = (&mut env.store, meta.base.at > Index(0));
     let base = if has_base { Some(store.try_read(Kind::Base.slot(doc.0)).ok()??.into_owned()) } else { None };
     Some(Source::Stored { base, journal: store.read(Kind::Journal.slot(doc.0)).unwrap_or_default() })
 }

@@ -8,6 +8,7 @@ use crate::identity::PeerId;
 use crate::naming::{Identity, is_hidden};
 use crate::store::{self, Kind, Room, Store};
 use crate::time::{Time, Wall};
+use driftline_text::Version;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,17 @@ use std::ops;
 use std::sync::Arc;
 
 /// The kinds of slot that are numbered by document.
-pub const DOCUMENT_SLOTS: [Kind; 7] =
-    [Kind::Metadata, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
+pub const DOCUMENT_SLOTS: [Kind; 9] = [
+    Kind::Metadata,
+    Kind::Base,
+    Kind::Segments,
+    Kind::Journal,
+    Kind::Spent,
+    Kind::Preview,
+    Kind::Stranded,
+    Kind::OldCopy,
+    Kind::Unreported,
+];
 
 /// Whether a document is there, and can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,10 +94,14 @@ pub struct Metadata {
     pub fetch: Fetch,
     /// Saved with the name.
     pub base: BaseInfo,
+    /// Whether its base is a root and [segments](super::segments). A start goes by whether their list is there.
+    pub has_segments: bool,
     /// A checkpoint that base and journal together hold, by a neighbour's word. A start forgets it.
     pub told_level: Index,
     /// Worked out from the journal at each start.
     pub journal: Journal,
+    /// Markers that a journal with many deletes is known to name long after it made them. Knowing spares a pass through it.
+    pub(super) late_anchors: Version,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
     pub revision: Revision,
     /// When it was last edited, by this peer's wall clock.
@@ -123,7 +137,14 @@ impl Metadata {
 
     /// Whether there is nothing to compact, and nothing that a later purge could take.
     pub fn is_clean(&self) -> bool {
-        self.journal.bytes == 0 && self.base.purged >= self.base.changed
+        self.journal.bytes == 0 && self.base.purged >= self.base.changed && !self.has_segments
+    }
+
+    pub(super) fn set_base(&mut self, now: Time, base: BaseInfo) {
+        if base.purged > self.base.purged {
+            self.dirty_since = now;
+        }
+        self.base = base;
     }
 
     /// The newest checkpoint that it holds on its own account, whatever the other documents do.
@@ -178,6 +199,11 @@ impl Catalog {
                 self.list(env, doc, stored);
             }
         }
+        for doc in env.store.numbers(Kind::Segments).into_iter().map(DocId) {
+            if self.is_listed(doc) {
+                self[doc].has_segments = true;
+            }
+        }
     }
 
     /// Lists a document that was created after a commit which damage has taken. Only its name still counts.
@@ -219,8 +245,10 @@ impl Catalog {
             condition: Condition::Absent,
             fetch: Fetch::Difference,
             base: BaseInfo::default(),
+            has_segments: false,
             told_level: Index(0),
             journal: Journal::default(),
+            late_anchors: Version::default(),
             revision: Revision(env.rng.random::<u64>() >> 1),
             edited: Wall::default(),
             edited_on_disk: Wall::default(),

@@ -2,9 +2,12 @@
 //!
 //! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
 
+use super::display::rebuild_view;
 use super::journal::{self, Block};
+use super::segments::ThinCopy;
 use super::state::Documents;
 use super::streams::Fate;
+use super::thin::thin_copy;
 use super::visible::Visible;
 use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, Index, highest_clock};
@@ -110,9 +113,12 @@ impl Documents {
         let stranded = self.shown(doc).index < self.parts.stability.stable()
             || self.shows_old_copy(doc) && !is_clear_of_stranded(self, env, doc, &splices, &gone)?;
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
-        if (stranded || !gone.is_empty()) && self.parts.views.has_shed(doc) {
-            // It is about to become the old copy, or the change names markers.
+        if stranded && self.parts.views.has_shed(doc) {
+            // It is about to become the old copy.
             self.make_view_whole(env, doc)?;
+        } else if !gone.is_empty() && self.parts.views.has_shed(doc) {
+            // The change names markers.
+            rebuild_view(env, self, doc, &gone)?;
         }
         let first = self.parts.streams.next_id(fate, me, self.parts.inventory.have(), env);
 
@@ -166,8 +172,9 @@ impl Documents {
             return Ok(change);
         }
         env.counts.bump("edit too large");
-        let document = self.visible_copy(env, doc).unwrap_or_else(|| env.store.fail(damaged(Kind::Base.slot(doc.0))));
-        self.view_mut(env, doc)?.replace(document);
+        let copy = thin_copy(env, self, doc, &Version::default());
+        let copy = copy.unwrap_or_else(|| ThinCopy::whole(env.store.fail(damaged(Kind::Base.slot(doc.0)))));
+        self.view_mut(env, doc)?.replace(copy);
         Err(Rejection::TooLarge)
     }
 
@@ -226,9 +233,7 @@ impl Documents {
 
     /// Takes these changes out of the journal. A flush must follow: it may rest on a compaction that is not in the log.
     pub(super) fn strike(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
-        let (entries, journal) = journal::split(store, doc, self.parts.me, ids, drop);
-        store.put_entries(Kind::Journal.slot(doc.0), entries);
-        self.parts.catalog[doc].journal = journal;
+        self.parts.catalog[doc].journal = journal::strike(store, doc, self.parts.me, ids);
     }
 }
 

@@ -2,18 +2,33 @@
 
 use super::journal;
 use super::state::Documents;
+use super::thin::thin_base;
 use super::transition::Transition;
 use crate::change::{DocId, Index};
 use crate::chronicle::{Chapter, Note};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
-use driftline_text::Document;
+use driftline_text::{Document, Version};
 
 /// For a compaction of this `base`. None if nobody would read it.
 pub(super) fn begin(env: &Env, documents: &Documents, doc: DocId, base: &Document) -> Option<Chapter> {
     let identity = documents.identity(doc);
     (env.chronicler.follows(identity) && !documents.catalog[doc].journal.is_empty())
         .then(|| Chapter::begin(identity, base))
+}
+
+/// For a compaction into segments, which applies no change to any copy. Must come before it.
+pub(super) fn tell_of_segments(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) {
+    if !env.chronicler.follows(documents.identity(doc)) {
+        return;
+    }
+    let Some(mut copy) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
+    let mut chapter = Chapter::begin(documents.identity(doc), &copy);
+    journal::for_each(&mut env.store, doc, |ids| at.cut.covers(ids), |change| chapter.apply(&change, &mut copy));
+    if !chapter.steps.is_empty() {
+        let is_last = !documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip));
+        env.chronicler.tell(Note::Chapter(chapter.end(&copy, at.index, is_last)));
+    }
 }
 
 /// Must come before `new`, which holds checkpoint `at`, takes the place of the base.
@@ -23,7 +38,7 @@ pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: Do
     if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() || is_newcomer {
         return;
     }
-    let Some(mut old) = documents.load_base(env, doc) else { return };
+    let Some(mut old) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
     let mut chapter = Chapter::begin(documents.identity(doc), &old);
     journal::for_each(&mut env.store, doc, |ids| at.cut.covers(ids), |change| chapter.apply(&change, &mut old));
     chapter.replace(&old, new);
@@ -38,7 +53,7 @@ pub(super) fn tell_of_detour(env: &mut Env, documents: &mut Documents, doc: DocI
     if !is_detour || !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() {
         return;
     }
-    let Some(base) = documents.load_base(env, doc) else { return };
+    let Some(base) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
     let (mut chapter, mut copy) = (Chapter::begin(documents.identity(doc), &base), base.clone());
     journal::for_each(&mut env.store, doc, |_| true, |change| chapter.apply(&change, &mut copy));
     let (left, at) = match transition {
@@ -52,7 +67,7 @@ pub(super) fn tell_of_detour(env: &mut Env, documents: &mut Documents, doc: DocI
 /// From the base to the text that the user sees. None if that cannot be read.
 pub fn open_chapter(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Chapter> {
     let (identity, at) = (documents.identity(doc).clone(), documents.catalog[doc].base.at);
-    let Some(mut copy) = documents.load_base(env, doc) else {
+    let Some(mut copy) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else {
         let visible = &documents.view_to_read(env, doc).ok()?.document;
         return Some(Chapter::begin(&identity, visible).end(visible, at, true));
     };

@@ -1,6 +1,7 @@
 //! Loading a document from the store. This is where a damaged base is noticed, and each `None` here means that.
 
 use super::catalog::Condition;
+use super::segments::Segments;
 use super::state::Documents;
 use super::stranded::Fidelity;
 use super::view::View;
@@ -9,7 +10,7 @@ use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
-use crate::store::Kind;
+use crate::store::{Damaged, Kind, Slot, Store};
 use driftline_text::{Document, Version};
 use std::borrow::Cow;
 use std::time::Duration;
@@ -85,14 +86,11 @@ impl Documents {
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));
-        let (meta, purge) = (&self.parts.catalog[doc], self.purge_level(doc));
-        if meta.base.purged < purge.index && !meta.is_clean() {
-            document.purge(&purge.cut);
-        }
+        purge_if_due(self, doc, &mut document);
         document
     }
 
-    /// Without the journal.
+    /// Without the journal, and with every marker. [`thin_base`](super::thin::thin_base) has its text in far less memory.
     pub fn load_base(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
         if self.parts.catalog[doc].condition() == Condition::Incomplete {
             None
@@ -103,13 +101,16 @@ impl Documents {
 
     /// Even if the document is incomplete.
     pub fn load_base_as_it_is(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        if self.parts.catalog[doc].base.at == Index(0) {
-            return Some(Document::new());
+        let root = load_root_as_it_is(env, self, doc)?;
+        if !self.catalog[doc].has_segments {
+            return Some(root);
         }
-        self.read_base(env, doc, |bytes| Document::from_own_snapshot(bytes).ok())
+        env.counts.bump("segments joined");
+        self.shed_views(env);
+        with_segments(env, self, doc, |store, segments| segments.whole(store, root))
     }
 
-    /// Hands `read` the base's snapshot. The base counts as damaged if that returns None.
+    /// Hands `read` the base's snapshot, which is only its root if it has segments. The base counts as damaged if that returns None.
     pub fn read_base<T>(&mut self, env: &mut Env, doc: DocId, read: impl FnOnce(Cow<[u8]>) -> Option<T>) -> Option<T> {
         if self.is_large(doc, &env.thresholds) {
             self.shed_views(env);
@@ -177,4 +178,64 @@ impl Documents {
         self.parts.views.trims_paid = self.parts.views.trims_paid.max(env.now) + TRIM_COST * (heap >> 10) as u32;
         env.counts.bump("view trimmed");
     }
+}
+
+/// For a copy that has all of base and journal.
+pub(super) fn purge_if_due(documents: &Documents, doc: DocId, copy: &mut Document) {
+    let (meta, purge) = (&documents.parts.catalog[doc], documents.purge_level(doc));
+    // A segment keeps its stable markers until all of it is stable.
+    if meta.base.purged < purge.index && !meta.is_clean() || meta.has_segments {
+        copy.purge(&purge.cut);
+    }
+}
+
+/// All of the base, unless it has segments.
+pub fn load_root(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Document> {
+    match documents.catalog[doc].condition() {
+        Condition::Incomplete => None,
+        // Its summaries may be sound though a segment is not.
+        Condition::Damaged if documents.catalog[doc].has_segments => None,
+        Condition::Absent | Condition::Sound | Condition::Damaged => load_root_as_it_is(env, documents, doc),
+    }
+}
+
+fn load_root_as_it_is(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Document> {
+    if documents.parts.catalog[doc].base.at == Index(0) {
+        return Some(Document::new());
+    }
+    documents.read_base(env, doc, |bytes| Document::from_own_snapshot(bytes).ok())
+}
+
+/// Reads all of the base, a part at a time, to see whether it is damaged.
+pub fn check_base(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<()> {
+    load_root(env, documents, doc)?;
+    let has_segments = documents.catalog[doc].has_segments;
+    if has_segments { with_segments(env, documents, doc, |store, it| it.manifest.check(store)) } else { Some(()) }
+}
+
+/// The store has found this segment or summary damaged.
+pub fn check_segment(env: &mut Env, documents: &mut Documents, slot: Slot) {
+    for doc in Vec::from_iter(documents.catalog.docs_where(|meta| meta.has_segments)) {
+        with_segments(env, documents, doc, |store, Segments { manifest, .. }| {
+            let is_listed = manifest.slots().any(|it| it == slot);
+            if is_listed { manifest.check(store) } else { Ok(()) }
+        });
+    }
+}
+
+/// For a base that has segments. It counts as damaged if `read` fails.
+pub fn with_segments<T>(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    read: impl FnOnce(&mut Store, &mut Segments) -> Result<T, Damaged>,
+) -> Option<T> {
+    let result = Segments::load(&mut env.store, doc).and_then(|mut segments| {
+        let result = read(&mut env.store, &mut segments);
+        if segments.manifest.has_changed {
+            segments.save(&mut env.store, doc);
+        }
+        result
+    });
+    result.inspect_err(|_| documents.parts.catalog.mark_damaged(env, doc)).ok()
 }

@@ -4,6 +4,7 @@
 //! machine was reverted with its memory and gave two edits the same ids.
 
 use super::state::Documents;
+use super::thin::thin_base;
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::store::encode;
@@ -35,7 +36,7 @@ pub fn checkpoints_at_rest(documents: &Documents, doc: DocId) -> Option<RangeInc
 
 /// Of its live text and their ids. Markers are left out, since peers purge at different times. None if it is damaged.
 pub fn hash_of_base(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<[u8; 8]> {
-    let base = documents.load_base(env, doc)?;
+    let base = thin_base(env, documents, doc, &Default::default())?.document;
     let mut hasher = blake3::Hasher::new();
     hasher.update(&encode(&base.runs(0..base.len()))).update(base.text().as_bytes());
     hasher.finalize().as_bytes().first_chunk().copied()

@@ -3,16 +3,18 @@
 use super::catalog::Measurement;
 use super::history::History;
 use super::preview;
+use super::segments::ThinCopy;
 use super::state::Documents;
+use super::thin::{seen_at, thin_copy, thin_fleet_copy, thin_with_journal};
 use super::view::{TIME_TO_PATCH, View, ViewState};
 use super::visible::Visible;
 use crate::api::{Output, Rejection, Revision};
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::first::First;
 use crate::naming::is_hidden;
 use crate::time::Time;
-use driftline_text::{Document, Span, Splice, for_each_removed_by};
+use driftline_text::{Document, Error, Id, Span, Splice, Version, for_each_removed_by};
 use rand::Rng;
 use smallvec::SmallVec;
 
@@ -52,7 +54,16 @@ pub fn with_visible<T>(
 ) -> Option<T> {
     match documents.views.get(doc) {
         Some(view) => (view.state == ViewState::Live).then(|| look(documents, &view.document)),
-        None => documents.visible_copy(env, doc).map(|copy| look(documents, &copy)),
+        None => thin_copy(env, documents, doc, &Version::default()).map(|copy| look(documents, &copy.document)),
+    }
+}
+
+/// The bytes of the visible text, and its markers, whether or not they are in memory.
+pub fn measure(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<(u64, u64)> {
+    match documents.views.get(doc) {
+        Some(view) => (view.state == ViewState::Live).then(|| (view.document.live_bytes() as u64, view.markers())),
+        None => thin_copy(env, documents, doc, &Version::default())
+            .map(|it| (it.document.live_bytes() as u64, it.markers())),
     }
 }
 
@@ -77,16 +88,17 @@ impl Documents {
 
     pub(super) fn view_mut(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
         if self.parts.views.get(doc).is_none() {
-            let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
-            let mut view = View::new(document, self.parts.catalog[doc].revision, self.purge_level(doc).index, env.now);
+            let copy = thin_copy(env, self, doc, &Version::default()).ok_or(Rejection::Damaged)?;
+            let mut view = View::new(copy, self.parts.catalog[doc].revision, self.purge_level(doc).index, env.now);
             view.is_hidden = is_hidden(self.identity(doc));
             if view.is_hidden {
                 self.parts.views.make_room_for_hidden(view.weight);
             } else {
                 // One that is about to shed most of its weight need not crowd out the rest.
-                self.parts
-                    .views
-                    .make_room_for(env.now, if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+                self.parts.views.make_room_for(
+                    env.now,
+                    if view.document.markers() > env.thresholds.many_markers { 0 } else { view.weight },
+                );
             }
             self.parts.views.insert(doc, Box::new(view));
             self.parts.views.review_later(env.now);
@@ -145,7 +157,7 @@ impl Documents {
                 // Its anchor may be a marker that the preview has, and only the view lacks.
                 if view.has_shed() && !had_to_hide && preview.hidden.has_stream(stream) {
                     env.counts.bump("view of a preview made whole");
-                    splices = self.make_view_whole(env, doc).expect("a preview needs no base");
+                    splices = rebuild_view(env, self, doc, &Version::default()).expect("a preview needs no base");
                 }
             }
             // Only a view can tell whether this one is hidden.
@@ -172,13 +184,11 @@ impl Documents {
     fn show_on_shed_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
         let (mut splices, view) = (Vec::new(), self.parts.views.get_mut(doc).expect("it has shed"));
         for edit in &change.edits {
-            if view.document.has_names_of(edit) {
-                let _garbage = view.document.apply_reporting(edit, &mut splices);
-                continue;
-            }
+            // What a delete finds missing is a marker already.
+            let Err(Error::UnknownAnchor(anchor)) = view.document.apply_reporting(edit, &mut splices) else { continue };
             if view.is_idle(env.now) {
                 self.parts.views.evict(doc);
-            } else if let Ok(rest) = self.make_view_whole(env, doc) {
+            } else if let Ok(rest) = widen_view(env, self, doc, anchor, change.basis) {
                 splices.extend(rest);
             } else if let Some(view) = self.parts.views.get_mut(doc) {
                 view.state = ViewState::Frozen;
@@ -188,15 +198,16 @@ impl Documents {
         splices
     }
 
-    /// Builds a view that has shed its markers again, from base and journal. Returns what that does to its text.
-    pub(super) fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<Vec<Splice>, Rejection> {
-        let whole = self.fleet_copy(env, doc).ok_or(Rejection::Damaged)?;
+    /// The same with every marker.
+    pub(super) fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<(), Rejection> {
+        let whole = self.fleet_copy(env, doc).map(ThinCopy::whole).ok_or(Rejection::Damaged)?;
         env.counts.bump("view made whole");
-        Ok(self.parts.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
+        let _same_text = self.parts.views.get_mut(doc).map(|view| view.replace(whole));
+        Ok(())
     }
 
     /// The last step of [`replace_visible`](super::replace_visible). Without a `newer_base` it loads the visible copy.
-    pub(super) fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
+    pub(super) fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<ThinCopy>) {
         // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.
         // Any other replacement may have withdrawn, moved or hidden some.
         let was_frozen = self.parts.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);
@@ -211,19 +222,23 @@ impl Documents {
         // The markers may differ though the text, and so the revision, does not.
         self.parts.catalog[doc].measured = None;
         if let Some(mut view) = self.parts.views.take(doc) {
-            let document = match newer_base {
-                Some(base) => Some(self.with_journal(env, doc, base)),
-                None => self.visible_copy(env, doc),
+            let copy = match newer_base {
+                Some(base) => Some(thin_with_journal(env, self, doc, base, &Version::default())),
+                None => thin_copy(env, self, doc, &Version::default()),
             };
-            let Some(document) = document else {
+            let Some(copy) = copy else {
                 view.state = ViewState::Frozen;
                 return self.parts.views.insert(doc, view);
             };
-            if may_reorder && !document.reordered(&view.document).is_empty() {
+            if may_reorder && !copy.document.reordered(&view.document).is_empty() {
                 // Splices cannot say which of two passages has moved.
                 view.history.forget_through(from);
             }
-            splices = view.replace(document);
+            splices = view.replace(copy);
+            if self.catalog[doc].has_segments && !self.visible(doc).covers_the_base() {
+                // Building it again could only find fewer of the stable markers that came with the segments.
+                view.purged.0 = self.purge_level(doc).index;
+            }
             self.parts.views.insert(doc, view);
             self.shed_view(env, doc);
             if splices.is_empty() {
@@ -231,7 +246,7 @@ impl Documents {
             }
         } else if let Some(preview) = newer_base.filter(|_| is_preview) {
             // Finds out which changes are hidden.
-            self.with_journal(env, doc, preview);
+            self.with_journal(env, doc, preview.document);
         }
         self.announce(env, doc, splices, None, None);
         if let Some(view) = self.parts.views.get_mut(doc).filter(|_| may_reorder || is_preview) {
@@ -263,5 +278,41 @@ impl Documents {
             let ids = ids.map(|ids| self.parts.renumberings.first(ids).0);
             env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
+    }
+}
+
+/// For a change with this `basis`, whose `anchor` the view lacks. More are likely to follow from the same absence.
+fn widen_view(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    anchor: Id,
+    basis: Index,
+) -> Result<Vec<Splice>, Rejection> {
+    documents.parts.catalog[doc].late_anchors.insert(anchor.into());
+    let seen = seen_at(env, documents, doc, basis, None);
+    env.counts.add("view widened for a late edit", u64::from(!seen.is_empty()));
+    rebuild_view(env, documents, doc, &seen)
+}
+
+/// Builds a view that has shed its markers again, with those that its journal names and those among `keep`. Returns what
+/// that does to its text.
+pub(super) fn rebuild_view(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    keep: &Version,
+) -> Result<Vec<Splice>, Rejection> {
+    let copy = thin_fleet_copy(env, documents, doc, keep).ok_or(Rejection::Damaged)?;
+    env.counts.bump(if copy.missing.is_some() { "view built again, thin" } else { "view made whole" });
+    Ok(documents.parts.views.get_mut(doc).map(|view| view.replace(copy)).unwrap_or_default())
+}
+
+/// Follows a compaction that has taken markers out of segments. A view cannot tell which of those that it lacks have gone.
+pub(super) fn refresh_view(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    documents.parts.catalog[doc].measured = None;
+    let is_live = documents.views.get(doc).is_some_and(|view| view.state == ViewState::Live);
+    if is_live && !documents.visible(doc).covers_the_base() {
+        let _same_text = rebuild_view(env, documents, doc, &Version::default());
     }
 }

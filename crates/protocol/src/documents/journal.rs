@@ -4,11 +4,13 @@
 //! Damage that a running peer meets here fails its next commit, and the start that follows mends it.
 
 use crate::change::{Change, DocId};
-use crate::codec::{EncodedChange, JournalReader, JournalWriter, read_change};
+use crate::codec::{EncodedChange, JournalReader, JournalWriter, decode_version, encode_version, read_change};
+use crate::env::Env;
 use crate::identity::PeerId;
-use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Store};
+use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Slot, Store};
 use driftline_text::{Edit, Id, Span, Version};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::borrow::Cow;
 
 /// A change may name far more characters than any document has. The count stops here, so that sums of it cannot overflow.
 const MOST_DELETED: u64 = 1 << 40;
@@ -20,6 +22,8 @@ pub struct Journal {
     pub bytes: u64,
     /// Characters that its changes delete.
     pub deleted: u64,
+    /// In how many stretches.
+    pub deleted_pieces: u64,
     /// The last id of each stream in it, the most recent last. Whoever holds these holds all of it.
     pub tips: Vec<Id>,
     /// It starts afresh whenever the journal is written anew, since a crash may undo that and keep what follows.
@@ -53,6 +57,7 @@ impl Journal {
         self.bytes += record.weight();
         for edit in &change.edits {
             if let Edit::Delete { targets, .. } = edit {
+                self.deleted_pieces += targets.len() as u64;
                 self.deleted =
                     targets.iter().fold(self.deleted, |sum, target| sum.saturating_add(target.len).min(MOST_DELETED));
             }
@@ -148,31 +153,124 @@ pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, mu
     });
 }
 
-/// Hands `take` the changes inside `ids`. Returns the others, encoded and summed up, and writes nothing.
-pub(super) fn split(
+/// The characters that its changes beyond `cut` are anchored at, and that those did not insert themselves.
+pub(super) fn outside_anchors(store: &mut Store, doc: DocId, cut: &Version) -> Version {
+    let (mut first_counters, mut anchors) = (FxHashMap::default(), Vec::new());
+    let note = |change: Change| {
+        let first = change.span().start;
+        first_counters.entry(first.stream).or_insert(first.counter);
+        for edit in &change.edits {
+            if let &Edit::Insert { anchor: Some(anchor), .. } = edit
+                && first_counters.get(&anchor.stream).is_none_or(|&first| anchor.counter < first)
+            {
+                anchors.push(Span::from(anchor));
+            }
+        }
+    };
+    for_each(store, doc, |span| !cut.covers(span), note);
+    anchors.into()
+}
+
+/// What is left of a journal once some of its changes are taken out. None of it is written yet.
+#[derive(Default)]
+pub(super) struct Rest {
+    /// None if they are too many to be written again.
+    entries: Option<Entries>,
+    /// For each stream, all up to its last change that was taken.
+    spent: Version,
+    pub journal: Journal,
+}
+
+impl Rest {
+    /// For a compaction, which is not logged.
+    pub fn rearrange(self, store: &mut Store, doc: DocId) -> Journal {
+        self.write(store, doc, |store, slot, entries| store.rearrange(slot, entries))
+    }
+
+    /// It is on the disk after the next commit.
+    pub fn put(self, store: &mut Store, doc: DocId) -> Journal {
+        let needs_flush = self.entries.is_none();
+        let journal = self.write(store, doc, |store, slot, entries| store.put_large(slot, entries));
+        if needs_flush {
+            store.want_flush();
+        }
+        journal
+    }
+
+    fn write(mut self, store: &mut Store, doc: DocId, put: impl FnOnce(&mut Store, Slot, Entries)) -> Journal {
+        let (earlier, slot) = (spent(store, doc), Kind::Spent.slot(doc.0));
+        match self.entries {
+            Some(entries) => {
+                put(store, Kind::Journal.slot(doc.0), entries);
+                // Should a crash bring it back, it names nothing that is in the journal.
+                if !earlier.is_ok_and(|it| it.is_empty()) {
+                    store.forget(slot);
+                }
+            }
+            None => {
+                self.spent.merge(&earlier.unwrap_or_default());
+                store.rearrange(slot, encode_version(&self.spent, &Version::default()));
+            }
+        }
+        self.journal
+    }
+}
+
+/// Hands `take` the changes inside `cut`, which the base is about to have, and writes nothing.
+///
+/// The others would all have to be in memory to be written again. So if they are many, the journal stays as it is, and those that
+/// were taken are only noted as *spent*.
+pub(super) fn split(env: &mut Env, doc: DocId, me: Option<PeerId>, cut: &Version, take: impl FnMut(Change)) -> Rest {
+    let rest = split_within(&mut env.store, doc, me, cut, env.thresholds.long_journal_bytes, take);
+    env.counts.add("long journal left in place", rest.entries.is_none().into());
+    rest
+}
+
+/// Takes these changes out, wherever they are, and logs that.
+pub(super) fn strike(store: &mut Store, doc: DocId, me: Option<PeerId>, ids: &Version) -> Journal {
+    split_within(store, doc, me, ids, u64::MAX, drop).write(store, doc, Store::put_entries)
+}
+
+fn split_within(
     store: &mut Store,
     doc: DocId,
     me: Option<PeerId>,
     ids: &Version,
+    most_bytes: u64,
     mut take: impl FnMut(Change),
-) -> (Entries, Journal) {
-    let (mut entries, mut journal, mut writer) = (Entries::default(), Journal::default(), JournalWriter::default());
-    let mut entry = Vec::new();
+) -> Rest {
+    let mut rest = Rest { entries: Some(Entries::default()), ..Rest::default() };
+    let (mut writer, mut entry, mut ends) = (JournalWriter::default(), Vec::new(), FxHashMap::default());
     scan_while(store, doc, |record| {
         match record.read() {
-            Ok(change) if ids.covers(record.span) => take(change),
+            Ok(change) if ids.covers(record.span) => {
+                ends.insert(record.span.start.stream, record.span.end().counter);
+                take(change);
+            }
             Ok(change) => {
-                match encode(&mut writer, &mut entry, &record, me) {
-                    Block::Own => entries.push(&entry),
-                    Block::Shared => entries.push_packed(&entry),
+                rest.journal.note(&change, &record);
+                rest.entries.take_if(|_| rest.journal.bytes > most_bytes);
+                if let Some(entries) = &mut rest.entries {
+                    match encode(&mut writer, &mut entry, &record, me) {
+                        Block::Own => entries.push(&entry),
+                        Block::Shared => entries.push_packed(&entry),
+                    }
                 }
-                journal.note(&change, &record);
             }
             Err(_garbage) => {}
         }
         true
     });
-    (entries, journal)
+    if rest.entries.is_none() {
+        rest.spent = Vec::from_iter(ends.into_iter().map(|(stream, end)| Span::new(stream, 0..end))).into();
+    }
+    rest
+}
+
+/// The ids of the changes that are still in the journal's slot, though its base has them. Every reader skips those.
+pub fn spent(store: &mut Store, doc: DocId) -> Result<Version, Damaged> {
+    let decode = |bytes: Cow<[u8]>| decode_version(&bytes, &Version::default()).map_err(|_| Damaged);
+    store.try_read(Kind::Spent.slot(doc.0))?.map_or(Ok(Version::default()), decode)
 }
 
 /// Writes a damaged journal again, as these changes, which its [`Journal`] must sum up already.
@@ -184,6 +282,7 @@ pub fn rewrite(store: &mut Store, doc: DocId, changes: impl Iterator<Item = Chan
         entries.push(&entry);
     }
     store.put_large(Kind::Journal.slot(doc.0), entries);
+    store.delete(Kind::Spent.slot(doc.0));
 }
 
 /// Whether an encoded change needs a checksummed block of the store to itself.
@@ -222,7 +321,8 @@ pub(super) fn scan_to_a_hole(
     mut visit: impl FnMut(EncodedChange) -> bool,
 ) -> Result<(), Damaged> {
     let (slot, mut cursor) = (Kind::Journal.slot(doc.0), Cursor::default());
-    let (mut reader, mut bytes) = (JournalReader::default(), Vec::new());
+    let (mut reader, mut bytes, spent) = (JournalReader::default(), Vec::new(), spent(store, doc)?);
+    let has_spent = !spent.is_empty();
     loop {
         match store.read_part(slot, &mut cursor, &mut bytes) {
             Part::Entries => {}
@@ -231,7 +331,9 @@ pub(super) fn scan_to_a_hole(
         }
         let mut rest = &bytes[..];
         while !rest.is_empty() {
-            if !visit(reader.take(&mut rest).ok().flatten().ok_or(Damaged)?) {
+            let record = reader.take(&mut rest).ok().flatten().ok_or(Damaged)?;
+            let is_spent = has_spent && spent.contains(record.span.start);
+            if !is_spent && !visit(record) {
                 return Ok(());
             }
         }

@@ -14,6 +14,7 @@
 //! |---|---|
 //! | `catalog`, `dates` | Each document's name and condition, what is known of its base, and when it was edited |
 //! | `journal`, `inventory` | The changes since each base, and the set of all ids held |
+//! | `manifest`, `segments` | The parts of a base that has too many markers to be loaded |
 //! | `progress`, `stability` | How far the ledger is read, and the checkpoints that are held, purged and stable |
 //! | `view`, `history` | The cache of open documents, and how each one's text has moved lately |
 //! | `preview`, `stranded` | What is shown in place of base and journal |
@@ -29,9 +30,9 @@
 //! |---|---|
 //! | `state`, `visible` | Questions, such as which copy a user sees |
 //! | `notes` | What others may write down, since it changes no text |
-//! | `copies`, `display`, `upkeep` | Loading a copy, keeping its view in step, and evicting or purging that |
+//! | `copies`, `thin`, `display`, `upkeep` | Loading a copy, whole or thin, keeping its view in step, and evicting or purging that |
 //! | `chapters` | What a compaction or a new base does to the text, for its history |
-//! | `changes`, `base` | Journalling and compacting |
+//! | `changes`, `base`, `segmenting` | Journalling and compacting |
 //! | `transition`, `replace`, `replacements` | The ways in which one copy takes another's place, the one function that does it, and its uses |
 //! | `checkpoints`, `folders`, `loading` | Following the ledger, joining and dropping folders, and the steps of a start |
 
@@ -53,6 +54,7 @@ mod invariants;
 mod inventory;
 pub mod journal;
 mod loading;
+mod manifest;
 mod notes;
 pub mod preview;
 mod progress;
@@ -61,10 +63,13 @@ mod reorderings;
 mod replace;
 mod replacements;
 mod samples;
+mod segmenting;
+mod segments;
 mod stability;
 mod state;
 pub mod stranded;
 mod streams;
+mod thin;
 mod transition;
 mod upkeep;
 mod view;
@@ -75,19 +80,25 @@ pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metada
 pub use changes::forget_readers;
 pub use changes::{Arrival, Patches};
 pub use chapters::open_chapter;
+pub use copies::{check_base, check_segment, load_root, with_segments};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
-pub use display::{look_at, renew_revisions, shows, with_visible};
+pub use display::{look_at, measure, renew_revisions, shows, with_visible};
 pub use history::Shift;
 pub use loading::Loading;
+pub use manifest::SegmentInfo;
 pub use progress::Progress;
 pub use renumberings::Renumberings;
 pub use reorderings::Reorderings;
 pub use replace::{Replacing, replace_visible};
 pub use replacements::{
-    do_without_base, drop_closed, drop_written_off, erase_if_unwritten, put_base, put_preview, release_old_copy,
+    do_without_base, drop_closed, drop_written_off, erase_if_unwritten, put_base, put_preview, put_segments,
+    release_old_copy,
 };
 pub use samples::Sample;
+pub use segmenting::{Staged, needs_segments, stage_after};
+pub use segments::{Segments, ThinCopy, readable_base};
 pub use state::Documents;
+pub use thin::{has_many_deletes, seen_at, thin_copy_at};
 pub use transition::Transition;
 pub use upkeep::{purge_view, review_views};
 pub use view::VIEW_IDLE_AFTER;

@@ -6,6 +6,7 @@
 use super::chapters::tell_of_detour;
 use super::display::with_visible;
 use super::reorderings::Reorderings;
+use super::segments::ThinCopy;
 use super::state::Documents;
 use super::transition::{Copies, Effect, Transition};
 use crate::api::SwappedPassage;
@@ -24,7 +25,7 @@ pub struct Replacing<'a> {
     documents: &'a mut Documents,
     doc: DocId,
     /// A base or preview that was just stored and is the visible copy, so that it need not be loaded again.
-    pub(super) at_hand: Option<Document>,
+    pub(super) at_hand: Option<ThinCopy>,
 }
 
 impl Replacing<'_> {

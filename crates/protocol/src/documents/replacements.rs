@@ -3,9 +3,14 @@
 //! Most are whole here. Those that make an old copy need [`recovery`](crate::recovery) to work that out, so it calls
 //! [`replace_visible`] itself, and takes the steps of [`Replacing`].
 
+use super::base::delete_segments;
 use super::catalog::{BaseInfo, DOCUMENT_SLOTS, Fetch};
+use super::chapters;
 use super::journal::{self, Journal};
 use super::replace::{Replacing, replace_visible};
+use super::segmenting::Staged;
+use super::segmenting::replace_with_segments;
+use super::segments::ThinCopy;
 use super::state::Documents;
 use super::stranded::Provenance;
 use super::transition::Transition;
@@ -66,7 +71,28 @@ pub fn put_base(
     replace_visible(env, documents, doc, Transition::NewBase(at.index), |env, it| {
         it.replace_base(env, doc, &base, at, purged.index);
         it.parts.previews.remove_up_to(&mut env.store, doc, at.index);
-        it.at_hand = (!it.visible(doc).covers_the_base()).then_some(base);
+        it.at_hand = (!it.visible(doc).covers_the_base()).then(|| ThinCopy::whole(base));
+    });
+    documents.parts.stranded.disturb(doc);
+}
+
+/// The same for a base that has segments, of which `thin` is a copy. Without `purged`, it has lost no more markers.
+pub fn put_segments(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    (staged, thin): (Staged, ThinCopy),
+    at: &Checkpoint,
+    purged: Option<&Checkpoint>,
+) {
+    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+    [at].into_iter().chain(purged).for_each(|it| documents.parts.progress.keep_cut(&mut env.store, it));
+    let purged = purged.map_or(documents.catalog[doc].base.purged, |purged| purged.index);
+    replace_visible(env, documents, doc, Transition::NewBase(at.index), |env, it| {
+        chapters::tell_of_new_base(env, it, doc, &thin.document, at);
+        replace_with_segments(env, it, staged, &thin, at, purged);
+        it.parts.previews.remove_up_to(&mut env.store, doc, at.index);
+        it.at_hand = (!it.visible(doc).covers_the_base()).then_some(thin);
     });
     documents.parts.stranded.disturb(doc);
 }
@@ -84,7 +110,7 @@ pub fn put_preview(
     documents.parts.catalog.create(&mut env.store, doc);
     replace_visible(env, documents, doc, Transition::NewPreview(at.index), |env, it| {
         it.parts.previews.save(&mut env.store, doc, &text, at, since);
-        it.at_hand = (!it.shows_old_copy(doc)).then_some(text);
+        it.at_hand = (!it.shows_old_copy(doc)).then(|| ThinCopy::whole(text));
     });
     documents.parts.stranded.disturb(doc);
     documents.parts.previews.tell_if_hiding(&mut env.effects, doc);
@@ -156,6 +182,7 @@ pub(super) fn delete_slots(env: &mut Env, doc: DocId) {
 }
 
 fn save_without_base(store: &mut Store, documents: &mut Documents, doc: DocId) {
+    delete_segments(store, documents, doc);
     let catalog = &mut documents.parts.catalog;
     (catalog[doc].base, catalog[doc].fetch) = (BaseInfo::default(), Fetch::Difference);
     catalog.save_as_sound(store, doc);

@@ -136,9 +136,9 @@ impl Parts {
         self.is_whole(doc) && self.level(doc).index >= self.stability.stable()
     }
 
-    /// Whether its base takes megabytes to load.
+    /// Whether its base is one snapshot, which takes megabytes to load.
     pub fn is_large(&self, doc: DocId, thresholds: &Thresholds) -> bool {
-        self.catalog[doc].base.markers > thresholds.many_markers
+        self.catalog[doc].base.markers > thresholds.many_markers && !self.catalog[doc].has_segments
     }
 
     /// Whether the fleet's copy has this change, even if a preview hides it.

@@ -1,10 +1,11 @@
 //! Evicting and purging views. [`cleanup`](crate::cleanup) says when, and none of it changes a text.
 
+use super::display::rebuild_view;
 use super::state::Documents;
 use crate::api::Observation;
 use crate::change::DocId;
 use crate::env::Env;
-use driftline_text::PurgeCursor;
+use driftline_text::{PurgeCursor, Version};
 use std::time::Duration;
 
 /// What [`review_views`] has found.
@@ -56,7 +57,7 @@ pub fn purge_view(env: &mut Env, documents: &mut Documents, doc: DocId, runs: us
     let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
     if view.has_shed() {
         // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
-        let _same_text = documents.make_view_whole(env, doc);
+        let _same_text = rebuild_view(env, documents, doc, &Version::default());
     } else if !view.document.purge_some(&stable.cut, &mut cursor, runs) {
         view.purging = Some(cursor);
     }

@@ -1,11 +1,12 @@
 //! The cache of documents that someone is reading or editing. A watched view is never evicted.
 //!
 //! While a member is away nothing can be purged, and in three days a busy document gathers tens of megabytes of markers.
-//! The base keeps them all. Its view *sheds* them, and is built again whole if a change names one. Such a view is small,
+//! The base keeps them all. Its view *sheds* them, and is built again if an insert is anchored at one. Such a view is small,
 //! and takes a pass through every marker to make, so it is kept even when nobody is using it.
 
 use super::eviction::{Candidate, Candidates, Pool};
 use super::history::History;
+use super::segments::ThinCopy;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::time::Time;
@@ -42,8 +43,16 @@ pub struct Shed {
     pub markers: u64,
     /// How many were left the last time.
     pub(super) left: u64,
+    /// It was loaded without some, and may have kept no others.
+    was_loaded_thin: bool,
     /// It has been held against its room since it last changed.
     pub(super) is_weighed: bool,
+}
+
+impl Shed {
+    fn of(copy: &ThinCopy) -> Shed {
+        Shed { markers: copy.missing.unwrap_or(0), was_loaded_thin: copy.missing.is_some(), ..Shed::default() }
+    }
 }
 
 /// One document as its user sees it, ready in memory.
@@ -82,10 +91,11 @@ pub struct View {
 }
 
 impl View {
-    pub(super) fn new(document: Document, revision: Revision, purged: Index, now: Time) -> View {
+    pub(super) fn new(copy: ThinCopy, revision: Revision, purged: Index, now: Time) -> View {
         View {
-            weight: document.heap_bytes(),
-            document,
+            weight: copy.document.heap_bytes(),
+            shed: Shed::of(&copy),
+            document: copy.document,
             state: ViewState::Live,
             history: History::starting_at(revision),
             footings: Default::default(),
@@ -95,7 +105,6 @@ impl View {
             awaits_patches_until: now,
             purged: (purged, now),
             purging: None,
-            shed: Shed::default(),
             is_hidden: false,
             awaits_edits_until: now,
             was_missed: false,
@@ -118,7 +127,7 @@ impl View {
 
     /// Whether it may lack a marker that a change names.
     pub fn has_shed(&self) -> bool {
-        self.shed.left + self.shed.markers > 0
+        self.shed.left + self.shed.markers > 0 || self.shed.was_loaded_thin
     }
 
     /// Whether nobody watches it, or has used it lately.
@@ -146,15 +155,15 @@ impl View {
     /// Puts a thinned copy of its document in that one's place.
     pub(super) fn shed_to(&mut self, thin: Document) {
         let left = thin.markers();
-        self.shed = Shed { markers: self.markers() - left, left, is_weighed: false };
+        self.shed = Shed { markers: self.markers() - left, left, is_weighed: false, ..self.shed };
         (self.weight, self.document) = (thin.heap_bytes(), thin);
     }
 
     /// Returns what that does to its text.
-    pub(super) fn replace(&mut self, document: Document) -> Vec<Splice> {
-        let splices = self.document.splices_to(&document);
-        (self.weight, self.document) = (document.heap_bytes(), document);
-        (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::default());
+    pub(super) fn replace(&mut self, copy: ThinCopy) -> Vec<Splice> {
+        let splices = self.document.splices_to(&copy.document);
+        (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::of(&copy));
+        (self.weight, self.document) = (copy.document.heap_bytes(), copy.document);
         self.footings = Default::default();
         splices
     }

@@ -8,7 +8,7 @@ use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
 use crate::config::Config;
-use crate::documents::{Documents, Fetch, Loading, folders};
+use crate::documents::{Documents, Fetch, Loading, check_base, check_segment, folders};
 use crate::env::Env;
 use crate::erasures::Eraser;
 use crate::identity::PeerId;
@@ -51,7 +51,7 @@ impl Replica {
         // A damaged base is noticed only when it is read, and its repair should go on at once.
         for doc in Vec::from_iter(net_changes.parts.mending().filter_map(|name| documents.catalog.find(name))) {
             if documents.catalog[doc].base.at > Index(0) {
-                documents.read_base(env, doc, |_| Some(()));
+                check_base(env, &mut documents, doc);
             }
         }
         let (seals, names, sweeper, eraser) = Default::default();
@@ -217,11 +217,11 @@ impl Replica {
     /// Puts a neighbour's base or preview in place.
     pub(super) fn install(&mut self, env: &mut Env, installing: Installing) -> Result<(), Unfit> {
         let Replica { documents, reports, .. } = self;
-        let Some(new) = installing.finish(documents)? else { return Ok(()) };
+        let Some(new) = installing.finish(env, documents)? else { return Ok(()) };
         // Only now are both copies there, to show what the new one lacks.
-        reports.losses.compare_across_write_offs(env, documents, new.doc, &new.base, new.at.index);
+        reports.losses.compare_across_write_offs(env, documents, new.doc, &new.base.document, new.at.index);
         if !new.form.is_preview() {
-            reports.report_own_written_off(env, documents, new.doc, &new.base, new.at.index, &new.purged.cut);
+            reports.report_own_written_off(env, documents, new.doc, &new.base.document, new.at.index, &new.purged.cut);
             if let Fetch::Replacement(_) = documents.catalog[new.doc].fetch {
                 reports.losses.report_difference(env, documents, new.doc);
             }
@@ -264,7 +264,8 @@ impl Replica {
         for slot in env.store.take_damaged() {
             let (doc, catalog) = (DocId(slot.number), &self.documents.catalog);
             match slot.kind {
-                Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
+                Kind::Base | Kind::Segments if catalog.is_listed(doc) => _ = check_base(env, &mut self.documents, doc),
+                Kind::Segment => check_segment(env, &mut self.documents, slot),
                 Kind::Dates => self.documents.mend_dates(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.parts.delete(&mut env.store, PartId(slot.number)),
                 Kind::LedgerChunks | Kind::SubscriptionChunks => env.store.delete(slot),

@@ -5,7 +5,7 @@
 
 use super::reconstruct::after_gaps;
 use crate::change::DocId;
-use crate::documents::Documents;
+use crate::documents::{Documents, check_base};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Claim;
@@ -72,7 +72,7 @@ impl Claims {
         self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, outstanding) in unclaimed {
             // A damaged base shows only when it is read, and its claim would shut out those who could issue the changes.
-            if documents.load_base(env, doc).is_none() {
+            if check_base(env, documents, doc).is_none() {
                 continue;
             }
             let ids = outstanding.without(&self.may_issue);

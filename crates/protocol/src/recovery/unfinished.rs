@@ -10,7 +10,7 @@ use super::redo::Redo;
 use super::strand::issue;
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId, Index};
-use crate::documents::Documents;
+use crate::documents::{Documents, thin_copy_at};
 use crate::env::Env;
 use crate::first::First;
 use crate::store::{Kind, Slot, Store};
@@ -112,7 +112,7 @@ impl UnfinishedDeletes {
     /// Forgets those of the document's `targets` that the cut which it holds has deleted.
     fn forget_deleted(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, targets: &Version) {
         let (level, name) = (documents.level(doc).clone(), documents.identity(doc).to_string());
-        let Some(copy) = documents.copy_at(env, doc, &level) else { return };
+        let Some(copy) = thin_copy_at(env, documents, doc, &level, &Version::default()) else { return };
         let is_gone = |&ids: &Span| copy.stretches_of(ids).is_empty();
         let gone = Version::from_iter(targets.intersection(&level.cut).spans().filter(is_gone));
         match documents.renumberings.all_first(targets.without(&gone)) {

@@ -3,6 +3,7 @@
 use crate::api::Report;
 use crate::change::{Change, DocId};
 use crate::codec::JournalReader;
+use crate::documents::{journal, readable_base};
 use crate::recovery::in_causal_order;
 use crate::reports::{REPORTS_SLOT, ReportEntry};
 use crate::store::{Damaged, Kind, Orphan, Store, Write};
@@ -75,6 +76,11 @@ pub fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged
             }
         }
     }
+    match journal::spent(store, doc) {
+        Ok(spent) => changes.retain(|change| !change.as_ref().is_ok_and(|it| spent.contains(it.span().start))),
+        // Nothing says where the changes begin that the base lacks.
+        Err(hole) => changes.insert(0, Err(hole)),
+    }
     changes
 }
 
@@ -84,8 +90,7 @@ pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String
 }
 
 pub(super) fn readable_copy(store: &mut Store, doc: DocId, more: Vec<Change>) -> Document {
-    let base = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
-    let mut copy = base.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
+    let mut copy = readable_base(store, doc);
     let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
     let changes = in_causal_order(kept.flatten().chain(more).collect());
     copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());

@@ -10,7 +10,8 @@ use super::salvage::{Orphans, read_journal, readable_text};
 use crate::api::{Cause, Lost};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{
-    Condition, DOCUMENT_SLOTS, Documents, Loading, StoredMetadata, Transition, journal, replace_visible, stranded,
+    Condition, DOCUMENT_SLOTS, Documents, Loading, StoredMetadata, Transition, check_base, journal, replace_visible,
+    stranded,
 };
 use crate::env::Env;
 use crate::naming::is_hidden;
@@ -78,10 +79,10 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         documents.fleet_copy(env, doc);
     }
     for doc in Vec::from_iter(documents.catalog.once_damaged()) {
-        documents.load_base(env, doc);
+        check_base(env, documents, doc);
     }
     load_records(env, documents, reports, &orphans);
-    loading.finish()
+    loading.finish(&mut env.store)
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded, and

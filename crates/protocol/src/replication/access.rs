@@ -7,7 +7,7 @@
 use crate::archive;
 use crate::catch_up::{
     Brings, Chunks, Fingerprint, Form, Installing, Label, NamedPart, NetChange, NetChanges, PartId, Prefix, Recipient,
-    Remnant, Shipment, Unfit, What,
+    Remnant, Shipment, Unfit, What, of_segments,
 };
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
@@ -183,6 +183,10 @@ impl DocAccess<'_> {
         self.net_changes.encoder.image(self.env, self.documents, doc)
     }
 
+    pub(super) fn segments(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        of_segments(self.env, self.documents, doc, recipient)
+    }
+
     pub(super) fn remnant(&mut self, doc: DocId) -> Option<NetChange> {
         Remnant::encode(self.env, self.documents, doc)
     }
@@ -256,6 +260,7 @@ impl DocAccess<'_> {
         if has_them
             && is_due
             && !documents.is_large(doc, &env.thresholds)
+            && !documents.catalog[doc].has_segments
             && let Some(copy) = documents.copy_at(env, doc, &level)
         {
             kept.keep_ids(&mut env.store, to, documents.identity(doc), at.index, &ids_in(&copy), since.index);

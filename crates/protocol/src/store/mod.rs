@@ -177,6 +177,11 @@ impl Store {
         self.contents.replace(slot.key(), entries.into());
     }
 
+    /// Deletes a slot in the same way as [`Self::rearrange`] replaces one.
+    pub(crate) fn forget(&mut self, slot: Slot) {
+        self.contents.remember(Write::Delete, slot.key(), &[]);
+    }
+
     /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
     pub(crate) fn flush_after(&mut self, bytes: u64, seed: u64) {
         self.flush_at_bytes = bytes + seed % bytes;

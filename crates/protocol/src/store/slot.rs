@@ -59,6 +59,12 @@ pub enum Kind {
     Tickets,
     /// One addition to the old streams that all stored cuts share.
     Archive,
+    /// The list of a base's segments, if it has any.
+    Segments,
+    /// One of those, or a summary of some. Its number says nothing of its document.
+    Segment,
+    /// Which changes of a long journal its base has taken, so that they no longer count.
+    Spent,
 }
 
 /// The name of one thing in the store.
@@ -99,6 +105,8 @@ impl Kind {
                 | Kind::Losses
                 | Kind::Tickets
                 | Kind::EarlierLives
+                | Kind::Segments
+                | Kind::Spent
         )
     }
 }

@@ -5,6 +5,7 @@ mod cases;
 mod fleet;
 mod histories;
 mod naive;
+mod segments;
 
 use driftline_text::{Id, Splice, StreamId};
 

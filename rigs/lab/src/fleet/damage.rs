@@ -86,7 +86,16 @@ impl Survey {
     }
 
     fn may_lack_text(&self) -> bool {
-        let matters = [Kind::Base, Kind::Losses, Kind::Progress, Kind::Ledger, Kind::Archive, Kind::Metadata];
+        let matters = [
+            Kind::Base,
+            Kind::Segments,
+            Kind::Segment,
+            Kind::Losses,
+            Kind::Progress,
+            Kind::Ledger,
+            Kind::Archive,
+            Kind::Metadata,
+        ];
         self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
     }
 }
@@ -219,6 +228,12 @@ impl Fleet {
         self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
+    /// The numbers of the segments and summaries that its next start would find.
+    pub fn segments_on_disk(&self, peer: usize) -> Vec<u32> {
+        let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
+        store.map(|store| store.numbers(Kind::Segment)).unwrap_or_default()
+    }
+
     /// Whether its next start would go back to before a lost commit.
     pub fn has_lost_a_commit(&self, peer: usize) -> bool {
         let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
@@ -248,7 +263,7 @@ impl Fleet {
         self.finish_syncs(peer);
         let host = &mut self.machines[peer].host;
         let left = if host.is_running() { Survey::of(&host.disk).damaged } else { Vec::new() };
-        if let Some(kind) = left.into_iter().find(|&kind| kind != Kind::Base) {
+        if let Some(kind) = left.into_iter().find(|kind| ![Kind::Base, Kind::Segments, Kind::Segment].contains(kind)) {
             host.record.fail(self.now, format!("has started again, and has not mended its {kind:?}"));
         }
     }

@@ -83,7 +83,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, BTreeMap<&'static str, u64>)
         ["log", "ice", "crew"][..*[1, 1, 1, 2, 3].choose(&mut rng).unwrap()].iter().map(|it| it.to_string()),
     );
     let founded = &documents[..if rng.random_bool(0.8) { documents.len() } else { 1 }];
-    let mut thresholds = if rng.random() { Thresholds::TINY } else { Thresholds::USUAL };
+    let mut thresholds = if rng.random() { super::tiny_thresholds(seed) } else { Thresholds::USUAL };
     thresholds.limits = Thresholds::USUAL.limits;
     let plan = Plan {
         past: Default::default(),

@@ -37,6 +37,7 @@ mod retries;
 mod returns;
 mod rules;
 mod scenarios;
+mod segments;
 mod shipmates;
 mod transfers;
 mod unsaid;

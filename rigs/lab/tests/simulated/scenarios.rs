@@ -71,6 +71,18 @@ fn ships_catch_up_on_more_markers_than_a_view_keeps() {
 }
 
 #[test]
+fn nobody_loads_all_the_markers_of_an_absence() {
+    let report = run(include_str!("../../../../scenarios/week-away-quick.toml"), 2);
+    assert!(report.passed, "{report}");
+    let count = |what: &str| report.notes["counts"][what].as_u64().unwrap_or(0);
+    assert!(
+        count("base extended by segments") + count("base by root and segments") > 0
+            && count("preview made from summaries") > 0
+    );
+    assert_eq!(count("segments joined") + count("segments did not fit"), 0);
+}
+
+#[test]
 fn a_small_busy_document_keeps_within_its_multiple_between_cleanups() {
     let report = run(include_str!("../../../../scenarios/small-and-busy.toml"), 1);
     assert!(report.passed, "{report}");

@@ -3,7 +3,6 @@
 use crate::api::{Outcome, Rejection, Reply, Revision};
 use crate::catch_up::{Brings, Form, Installing, Label, NetChange, Unfit};
 use crate::change::{Change, DocId};
-use crate::cleanup::compact;
 use crate::clients::edit::{self, Draft};
 use crate::clients::{Transcript, read};
 use crate::config::Config;
@@ -614,7 +613,7 @@ fn a_date_that_is_saved_after_a_compaction_does_not_hide_that_a_crash_undid_that
     shelf.ledger.record(1, shelf.ledger.all_in(shelf.replica.documents.have()));
     shelf.read_ledger();
     shelf.replica.advance_cleanup(&mut shelf.env, &shelf.ledger);
-    compact(&mut shelf.env, &mut shelf.replica.documents, LOG).unwrap();
+    shelf.replica.documents.compact(&mut shelf.env, LOG).unwrap();
     shelf.env.wall = Wall { unix_seconds: 3600 };
     shelf.append(" berg");
     shelf.env.store.commit().unwrap();

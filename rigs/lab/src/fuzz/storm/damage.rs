@@ -17,7 +17,9 @@ const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
 
 /// Most bytes are in a few slots, so the others are aimed at.
-const TARGETS: [Kind; 13] = [
+const TARGETS: [Kind; 15] = [
+    Kind::Segment,
+    Kind::Segments,
     Kind::Base,
     Kind::Base,
     Kind::Journal,
@@ -34,7 +36,8 @@ const TARGETS: [Kind; 13] = [
 ];
 
 /// Chance would hardly ever hit both copies of these.
-const KEPT_TWICE: [Kind; 9] = [
+const KEPT_TWICE: [Kind; 10] = [
+    Kind::Segments,
     Kind::Metadata,
     Kind::Metadata,
     Kind::Metadata,
@@ -62,7 +65,7 @@ impl Storm {
         }
         let harm = *HARMS.choose(&mut self.rng).expect("not empty");
         let is_done = (0..8).any(|_| {
-            let places = self.draw_places();
+            let places = self.draw_places(peer);
             self.fleet.damage(peer, harm, &places)
         });
         if is_done {
@@ -117,7 +120,7 @@ impl Storm {
         !docs.is_empty()
     }
 
-    fn draw_places(&mut self) -> Vec<Region<'static>> {
+    fn draw_places(&mut self, peer: usize) -> Vec<Region<'static>> {
         match self.rng.random_range(0..11) {
             0..3 => vec![Region::Log],
             3..5 => vec![Region::Anywhere],
@@ -128,7 +131,9 @@ impl Storm {
             }
             _ => {
                 let kind = TARGETS.choose(&mut self.rng).expect("not empty");
-                vec![Region::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]
+                let of_a_document = self.rng.random_range(0..self.documents.len() as u32);
+                let segments = if *kind == Kind::Segment { self.fleet.segments_on_disk(peer) } else { Vec::new() };
+                vec![Region::Slot(kind.slot(segments.choose(&mut self.rng).copied().unwrap_or(of_a_document)))]
             }
         }
     }

@@ -178,7 +178,7 @@ impl Storm {
             founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },
-            thresholds: if rng.random_bool(0.7) { Thresholds::TINY } else { Thresholds::USUAL },
+            thresholds: if rng.random_bool(0.7) { super::tiny_thresholds(seed) } else { Thresholds::USUAL },
             // Without the courtesy of waiting after a removal, the edits of members die too.
             policy: Policy {
                 warn_after: Duration::from_secs(40),

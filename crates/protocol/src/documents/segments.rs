@@ -1,0 +1,183 @@
+//! A base with too many markers to be loaded.
+//!
+//! While a member is away nothing can be purged, and in a week a busy document gathers millions of markers. So once a
+//! base would have many, its snapshot takes no more edits. That is then its *root*, and each compaction adds a [`Segment`]
+//! beside it. Root and segments together are the base, and still hold exactly a cut.
+//!
+//! Segments that have become stable are *settled*: they go into the root without their markers. When few markers are
+//! left, the base is one snapshot again.
+
+use super::manifest::{Keep, Manifest, SegmentInfo, Stop};
+use crate::change::{Change, DocId, Index};
+use crate::codec::encode_version;
+use crate::ledger::Checkpoint;
+use crate::store::{self, Damaged, Kind, Store};
+use driftline_text::{Document, Segment, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A copy that may lack markers which its base or journal has.
+pub struct ThinCopy {
+    /// Any insert whose anchor it has lands where it would among all the markers.
+    pub document: Document,
+    /// How many it lacks. None if it is the whole copy.
+    pub missing: Option<u64>,
+}
+
+impl ThinCopy {
+    /// One that lacks none.
+    pub fn whole(document: Document) -> ThinCopy {
+        ThinCopy { document, missing: None }
+    }
+
+    /// Including those that it lacks.
+    pub fn markers(&self) -> u64 {
+        self.document.markers() + self.missing.unwrap_or(0)
+    }
+}
+
+/// Turns changes into segments as they are read from a journal, which may be days long.
+pub(super) struct SegmentMaker {
+    at: Index,
+    most_changes: usize,
+    changes: Vec<Change>,
+    made: Vec<(SegmentInfo, Vec<u8>)>,
+}
+
+impl SegmentMaker {
+    /// For changes that checkpoint `at` covers.
+    pub fn new(at: Index, most_changes: usize) -> SegmentMaker {
+        SegmentMaker { at, most_changes, changes: Vec::new(), made: Vec::new() }
+    }
+
+    pub fn take(&mut self, change: Change) {
+        if self.changes.len() == self.most_changes {
+            self.end_segment();
+        }
+        self.changes.push(change);
+    }
+
+    fn end_segment(&mut self) -> Segment {
+        let changes = std::mem::take(&mut self.changes);
+        let basis = changes.iter().map(|change| change.basis).fold(self.at, Index::min);
+        let segment = Segment::of(changes.iter().flat_map(|change| &change.edits));
+        drop(changes);
+        let bytes = segment.to_bytes();
+        self.made.push((SegmentInfo { at: self.at, basis, bytes: bytes.len() as u64, stop: None }, bytes));
+        segment
+    }
+
+    /// Returns whether it had any change.
+    pub fn finish(mut self, store: &mut Store, segments: &mut Segments) -> bool {
+        let Some(newest) = (!self.changes.is_empty()).then(|| self.end_segment()) else { return false };
+        let (info, bytes) = self.made.pop().expect("it was just made");
+        self.made.into_iter().for_each(|(info, bytes)| segments.manifest.push(store, info, bytes, None));
+        segments.manifest.push(store, info, bytes, Some(newest));
+        true
+    }
+}
+
+/// All of a base but its root.
+#[derive(Serialize, Deserialize)]
+pub struct Segments {
+    /// The root has taken no edits since this checkpoint.
+    pub root_at: Index,
+    /// The [checksum](Document::checksum) of the whole base.
+    pub checksum: u32,
+    /// Lists the segments.
+    pub manifest: Manifest,
+}
+
+impl Segments {
+    /// For a root that has none yet.
+    pub(super) fn new(doc: DocId, root_at: Index) -> Segments {
+        Segments { root_at, checksum: 0, manifest: Manifest::new(doc) }
+    }
+
+    /// Fails if the base has none, too.
+    pub(super) fn load(store: &mut Store, doc: DocId) -> Result<Segments, Damaged> {
+        store.try_load(Kind::Segments.slot(doc.0))?.ok_or(Damaged)
+    }
+
+    pub(super) fn save(&self, store: &mut Store, doc: DocId) {
+        store.rearrange(Kind::Segments.slot(doc.0), store::encode(self));
+    }
+
+    /// The base with every marker.
+    pub(super) fn whole(&mut self, store: &mut Store, root: Document) -> Result<Document, Damaged> {
+        let all = 0..self.manifest.count();
+        root.with_segment(self.manifest.net_change(store, all, &Version::default(), Keep::All)?).map_err(|_| Damaged)
+    }
+
+    /// The base with the markers of its root, and those that are `named` or in `keep`.
+    pub(super) fn thin(
+        &mut self,
+        store: &mut Store,
+        root: Document,
+        named: &Version,
+        keep: &Version,
+    ) -> Result<ThinCopy, Damaged> {
+        let keep = if keep.is_empty() { Keep::Named } else { Keep::Also(keep) };
+        let net = self.manifest.net_change(store, 0..self.manifest.count(), named, keep)?;
+        let missing = net.is_thin().then_some(net.dropped_markers());
+        Ok(ThinCopy { document: root.with_segment(net).map_err(|_| Damaged)?, missing })
+    }
+
+    /// The characters that a peer has seen while it held checkpoint `at` and the changes in `held`, but for those of the root.
+    /// Without `held`, it is taken to have had the first segment after that checkpoint.
+    pub(super) fn seen_at(&mut self, store: &mut Store, at: Index, held: Option<&Version>) -> Result<Version, Damaged> {
+        let (within, count, nothing) = (self.manifest.count_within(at), self.manifest.count(), Version::default());
+        let mut seen = self.manifest.net_change(store, 0..within, &nothing, Keep::Also(&nothing))?.live();
+        let later = within..if held.is_some() { count } else { count.min(within + 1) };
+        let later = self.manifest.net_change(store, later, &nothing, Keep::Also(&nothing))?;
+        seen.merge(&held.map_or_else(|| later.ids().clone(), |held| later.ids().intersection(held)));
+        Ok(seen)
+    }
+
+    /// Lets a transfer end after the newest segment. The base holds `at` there, and has lost the markers of `purged`.
+    pub(super) fn stop_at(&mut self, store: &mut Store, at: &Checkpoint, purged: &Checkpoint) -> Result<(), Damaged> {
+        let cut = encode_version(&at.cut.without(&purged.cut), &Version::default());
+        self.manifest.set_stop(store, at.index, Stop { beyond: purged.index, checksum: self.checksum }, cut)
+    }
+
+    /// Puts the first `count` into the root, and drops all the markers of that which no later one names. They and the
+    /// root must be stable, and the base must have every change whose basis is older.
+    pub(super) fn settle(&mut self, store: &mut Store, root: Document, count: usize) -> Result<Document, Damaged> {
+        let root_at = self.manifest.infos(0..count).last().map_or(self.root_at, |last| last.at);
+        let mut named = Version::default();
+        for place in (count..self.manifest.count()).filter(|&place| self.manifest.info(place).basis < root_at) {
+            named.merge(&self.manifest.decode(store, place)?.anchors());
+        }
+        let net = self.manifest.net_change(store, 0..count, &named, Keep::Also(&named))?;
+        let root = root.settled(net, &named).map_err(|_| Damaged)?;
+        self.manifest.remove(store, 0..count);
+        (self.root_at, self.manifest.has_changed) = (root_at, true);
+        Ok(root)
+    }
+}
+
+/// As much of a base as can be read, whatever is damaged. The document need not be in the catalog.
+pub fn readable_base(store: &mut Store, doc: DocId) -> Document {
+    let root = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
+    let root = root.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
+    let Ok(Segments { mut manifest, .. }) = Segments::load(store, doc) else { return root };
+    let (count, nothing) = (manifest.count(), Version::default());
+    let sound = (0..count).take_while(|&place| manifest.read(store, place).is_ok()).count();
+    // The summaries may have the text of a segment that is lost.
+    let summary = (sound < count).then(|| manifest.net_change(store, 0..count, &nothing, Keep::Also(&nothing)).ok());
+    let net = summary.flatten().or_else(|| manifest.net_change(store, 0..sound, &nothing, Keep::All).ok());
+    let base = net.and_then(|net| root.clone().with_segment(net).ok()).unwrap_or(root);
+    if base.is_thin() { base.into_whole() } else { base }
+}
+
+/// Deletes the segments and summaries that no base lists: those of one that was replaced, before a crash or just now.
+pub(super) fn delete_unlisted(store: &mut Store) {
+    let mut unlisted = BTreeSet::from_iter(store.numbers(Kind::Segment));
+    for doc in store.numbers(Kind::Segments).into_iter().map(DocId) {
+        Segments::load(store, doc)
+            .iter()
+            .flat_map(|it| it.manifest.slots())
+            .for_each(|it| _ = unlisted.remove(&it.number));
+    }
+    unlisted.into_iter().for_each(|number| store.forget(Kind::Segment.slot(number)));
+}

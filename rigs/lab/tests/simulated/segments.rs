@@ -1,0 +1,112 @@
+//! Bases that keep their markers in segments, while a member is away.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_protocol::config::Thresholds;
+use driftline_protocol::store::{Harm, Kind, Region};
+
+const SHORE: [usize; 3] = [0, 1, 2];
+const SHIP: usize = 3;
+/// No preview is sent: see `journal/bugs/preview-from-summaries-is-refused.md`.
+const THRESHOLDS: Thresholds = Thresholds {
+    segment_markers: 10,
+    preview_markers: u64::MAX,
+    segment_bytes: 60,
+    limits: Thresholds::USUAL.limits,
+    ..Thresholds::TINY
+};
+
+fn count(fleet: &mut Fleet, what: &str) -> u64 {
+    fleet.counts().get(what).copied().unwrap_or(0)
+}
+
+/// Each round leaves markers, and a checkpoint covers it.
+fn churn(fleet: &mut Fleet, rounds: usize) {
+    for round in 0..rounds {
+        let words = format!(" wind {round} kn, drifting snow");
+        fleet.append(SHORE[0], &words);
+        fleet.settle();
+        fleet.delete(SHORE[1], &words);
+    }
+    fleet.settle();
+}
+
+/// The ship leaves after a few rounds with a fifth peer away, so the text that it last saw lies in a segment.
+fn with_a_ship_away() -> Fleet {
+    let mut fleet = Fleet::new(Plan { thresholds: THRESHOLDS, ..Plan::new(&[0, 1, 2, 3, 4], "Log.") });
+    fleet.agree(SHORE[0], driftline_lab::host::Order::SetVoters(SHORE.into()));
+    fleet.settle();
+    fleet.stop(4);
+    churn(&mut fleet, 3);
+    fleet.append(SHORE[0], " Ice ahead.");
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.insert_after(SHIP, "Ice", " floes");
+    fleet.append(SHORE[0], " Calm.");
+    fleet.delete(SHORE[0], " Ice ahead.");
+    churn(&mut fleet, 20);
+    assert!(count(&mut fleet, "compacted into a segment") > 5);
+    fleet
+}
+
+fn assert_all_is_cleaned(mut fleet: Fleet) {
+    fleet.heal();
+    fleet.start(4);
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    for peer in fleet.peers() {
+        assert_eq!((fleet.text(peer), fleet.markers(peer)), ("Log. floes Calm.".into(), 0));
+        fleet.stop(peer);
+        assert_eq!(fleet.segments_on_disk(peer), [0; 0]);
+        fleet.start(peer);
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_late_edit_lands_beside_a_marker_that_is_only_on_disk_and_nobody_loads_them_all() {
+    let mut fleet = with_a_ship_away();
+    fleet.toggle_watch(SHORE[2], Fleet::LOG, true);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!([fleet.text(SHORE[2]), fleet.text(SHIP)], ["Log. floes Calm."; 2]);
+    assert_eq!(fleet.markers(SHIP), fleet.markers(SHORE[0]));
+    assert!(count(&mut fleet, "segments sent as one step of several") > 1);
+    assert_eq!(count(&mut fleet, "segments joined") + count(&mut fleet, "segments did not fit"), 0);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
+fn a_ship_that_crashes_between_two_steps_goes_on_from_there() {
+    let mut fleet = with_a_ship_away();
+    let before = count(&mut fleet, "base extended by segments");
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| count(fleet, "base extended by segments") > before);
+    let roots = count(&mut fleet, "base by root and segments");
+    fleet.crash(SHIP, Crash::Kill);
+    fleet.start(SHIP);
+    fleet.settle();
+    assert_eq!(count(&mut fleet, "base by root and segments"), roots);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
+fn stable_segments_lose_their_markers_while_another_member_is_still_behind() {
+    let mut fleet = with_a_ship_away();
+    let before = fleet.markers(SHORE[0]);
+    fleet.start(4);
+    fleet.settle();
+    assert!(fleet.run_until(|fleet| fleet.markers(SHORE[0]) < before));
+    assert!(count(&mut fleet, "stable segments settled") > 0 && fleet.markers(SHORE[0]) > before / 2);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
+fn damaged_segments_come_again_from_a_neighbour() {
+    let mut fleet = with_a_ship_away();
+    fleet.stop(SHORE[2]);
+    let slots = fleet.segments_on_disk(SHORE[2]).into_iter().map(|number| Region::Slot(Kind::Segment.slot(number)));
+    assert!(fleet.damage(SHORE[2], Harm::FlipBit, &Vec::from_iter(slots)));
+    fleet.start(SHORE[2]);
+    assert!(fleet.run_until(|fleet| fleet.read(SHORE[2], Fleet::LOG).is_some_and(|it| it.text == "Log. Calm.")));
+    assert!(count(&mut fleet, "damaged base") > 0);
+    assert_all_is_cleaned(fleet);
+}

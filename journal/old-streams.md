@@ -42,6 +42,8 @@ as it was then. A cut of any age is under 1,500 bytes in the unit test, where it
 
 **Wrong guess:** that a newcomer could add all that it has fetched in one commit. The log, the memory and both copies then held it together. It now adds 4,096 streams at a time, which took a newcomer's peak from 12.1 to 9.1 MiB at 200,000 starts.
 
+**Wrong guess:** that offering the archive all that had come so far was free, since the two would share their groups. They had each joined their own, so a fetch of 650,000 streams was quadratic, and took over a minute of processor time.
+
 ## On links
 
 The log of cuts for each neighbour is gone. It cost two round trips on every new link of an old fleet, and [began again with each parent](bugs/long-cut-crosses-again-from-a-new-parent.md).

@@ -35,7 +35,8 @@ pub struct Fetch {
     own: [Version; 3],
     /// The ranges that have been found or sent.
     pub found: Version,
-    unkept_streams: usize,
+    /// Those that have been sent, and are not in the archive yet.
+    unkept: Version,
     /// The next is the last.
     unasked: Vec<Wanted>,
     asked: VecDeque<Wanted>,
@@ -46,10 +47,9 @@ impl Fetch {
         let [newest, held] = [docs.progress.newest(), docs.progress.held()].map(|it| Version::clone(&it.cut));
         let mut all = docs.archive().clone();
         all.merge(&newest);
-        let (found, unasked, asked) = Default::default();
+        let (found, unkept, unasked, asked) = Default::default();
         let own = [all, newest, held];
-        let mut fetch =
-            Fetch { channel, began: docs.now(), offer: offer.number, own, found, unkept_streams: 0, unasked, asked };
+        let mut fetch = Fetch { channel, began: docs.now(), offer: offer.number, own, found, unkept, unasked, asked };
         fetch.look_for(&offer.names, docs)?;
         docs.counts().bump(if fetch.is_complete() { "old streams found" } else { "old streams lacked" });
         Ok(fetch)
@@ -86,11 +86,12 @@ impl Fetch {
         }
         docs.counts().bump(what);
         self.found.merge(&part);
-        self.unkept_streams += part.stream_count();
-        if self.unkept_streams >= MOST_UNKEPT || docs.now() - self.began >= docs.thresholds().resumable_after {
-            self.unkept_streams = 0;
+        self.unkept.merge(&part);
+        if self.unkept.stream_count() >= MOST_UNKEPT || docs.now() - self.began >= docs.thresholds().resumable_after {
             docs.counts().bump("old streams kept for the next link");
-            docs.add_to_archive(&self.found);
+            docs.add_to_archive(&std::mem::take(&mut self.unkept));
+            // A group that came in two answers has been put together twice.
+            self.found.share(docs.archive());
         }
         Ok(())
     }

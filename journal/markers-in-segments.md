@@ -50,10 +50,11 @@ over three hours, so the absence is cut short.
 |---|--:|--:|---|
 | `week-away` cut to 6 h, with segments of 21,000 edits | 33.5 | 58 | Every gate passed. About 2.5 MB crossed at the return, or 2.9 bytes for each edit that was missed. |
 | `week-away` cut to 12 h, with segments of 85,000 edits, ids coded within their segment, and seals taken out of the build | 38.5 | 88 | Every gate passed. About 4.1 MB crossed, or 2.4 bytes an edit. |
+| `no-checkpoints` cut to 4 h, with seals taken out of the build | 33.6 | 39 | Every gate passed. The long journal was thinned, and left in place. |
 | `week-away-quick` | 9.8 | | Every gate passed. |
 
 The larger segments and the narrower ids were not measured apart. At 2.4 bytes, the whole week would send the ship about 57 MB before it acknowledges, which misses
-the bound of 50. `no-checkpoints` and `catch-up-busiest` were begun and not finished, so only the fuzzer has tried the work on long journals.
+the bound of 50. `catch-up-busiest` was begun and not finished. No real peer has been run with segments.
 
 ## Wrong guesses
 

@@ -98,6 +98,14 @@ The last row has 600 starts from an old disk, and a checker that replays 200,000
 
 ## Not solved
 
-The first peer of a new site needs the whole past before it reads anything: about 5 MB, or two minutes at 352 kbit/s (reasoned). A newcomer beside a shipmate has it in a fraction of a second.
+With that same past on 40 peers, and links of 352 kbit/s, an open document shows after (one run each):
+
+| | Young | Three years |
+|---|--:|--:|
+| A removed ship returns | 4.6 s | 5.2 s |
+| A newcomer beside a shipmate | 2.7 s | 3.3 s |
+| An empty disk that is alone at its site | 3.7 s | **3.1 min** |
+
+The last needs the whole past before it reads anything. Seven real peers with 650,000 starts took 36 MiB resident at most, against 29 MiB.
 Groups that are known only by their digests could spare that. But every loop over a version would have to say what it means for one, and a loop that skips it acknowledges a checkpoint that it lacks.
 The epochs and claims, about 1 MB, would be left anyway.

@@ -28,7 +28,7 @@ impl Link {
             }
             Talk::Answer(answer) => {
                 self.intake.fetch.as_mut().ok_or(Garbage)?.hear(answer, docs)?;
-                return self.follow_fetch();
+                return follow_fetch(self);
             }
         };
         self.unsent_talk.push(talk);
@@ -37,15 +37,7 @@ impl Link {
 
     pub(super) fn hear_offer(&mut self, channel: Channel, offer: Offer, docs: &mut DocAccess) -> Result<(), Garbage> {
         self.intake.fetch = Some(Box::new(Fetch::begin(channel, offer, docs)?));
-        self.follow_fetch()
-    }
-
-    fn follow_fetch(&mut self) -> Result<(), Garbage> {
-        let fetch = &mut self.intake.fetch;
-        self.unsent_talk.extend(std::iter::from_fn(|| fetch.as_mut()?.next_request()));
-        let Some(fetch) = fetch.take_if(|fetch| fetch.is_complete()) else { return Ok(()) };
-        self.unsent_talk.push(fetch.done());
-        Ok(self.reader(fetch.channel)?.cuts.give(fetch.found)?)
+        follow_fetch(self)
     }
 
     /// Whether to put off subscribing until the neighbour's ledger has come, against whose cut this peer's is short.
@@ -81,4 +73,12 @@ impl Link {
             cx.network.send(self.id(), Channel::Live, [&[OLD_STREAMS][..], &store::encode(&talk)].concat());
         }
     }
+}
+
+fn follow_fetch(link: &mut Link) -> Result<(), Garbage> {
+    let fetch = &mut link.intake.fetch;
+    link.unsent_talk.extend(std::iter::from_fn(|| fetch.as_mut()?.next_request()));
+    let Some(fetch) = fetch.take_if(|fetch| fetch.is_complete()) else { return Ok(()) };
+    link.unsent_talk.push(fetch.done());
+    Ok(link.reader(fetch.channel)?.cuts.give(fetch.found)?)
 }

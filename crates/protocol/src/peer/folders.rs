@@ -16,7 +16,6 @@ use crate::naming::Identity;
 use crate::network::LinkId;
 use crate::replication::{FolderMessage, Garbage, Link, LinkContext, folders as on_link};
 use crate::selection::{Selection, folder_of};
-use crate::store::Kind;
 use crate::time::Wall;
 use driftline_rules::Rule;
 use std::collections::BTreeMap;
@@ -131,10 +130,10 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     let is_known_as_partial = peer.me().is_some_and(|me| me.is_member() && !me.holds_all());
     let Some(ledger) = peer.council.ledger().filter(|_| is_due && is_known_as_partial) else { return false };
     let doomed = Vec::from_iter(documents.catalog.docs_where(|it| it.exists() && !wanted.covers(&it.identity)));
-    let pending = peer.env.store.numbers(Kind::Seals);
+    let author = &peer.replica.seals.author;
     let is_spare = |&doc: &DocId| {
         (!documents.stranded.contains(doc) || !Rule::LeaveUnstranded.holds())
-            && (!owes_changes(peer, ledger, doc) && !peer.replica.reports.has_cases(doc) && !pending.contains(&doc.0)
+            && (!owes_changes(peer, ledger, doc) && !peer.replica.reports.has_cases(doc) && !author.has_pending(doc)
                 || !Rule::LeaveWhenCut.holds())
     };
     let is_spare = doomed.iter().all(is_spare);

@@ -61,11 +61,7 @@ fn make_preview_the_base(
 pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Reports, checkpoint: Index) {
     let passed = documents.progress.write_offs(documents.progress.held().index, checkpoint);
     let Some(index) = passed.last().map(|write_off| write_off.index) else { return };
-    let has_own = passed.iter().any(|it| it.ids.spans().any(|ids| documents.is_ours(ids)));
-    if has_own && !documents.holding.selection().is_all() {
-        // They may have been in a folder that it has dropped since, and so cannot compare.
-        reports.losses.report(env, None, Lost::Unknown);
-    }
+    report_if_dropped(env, documents, reports, documents.progress.held().index, checkpoint);
     let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
     for doc in Vec::from_iter(documents.catalog.docs_where(got_no_base)) {
         reports.losses.compare_across_write_offs(env, documents, doc, &Document::new(), checkpoint);
@@ -92,8 +88,18 @@ pub fn report_if_expelled(
     let knew = heeded.any(|it| matches!(it.event, EpochKind::Retired | EpochKind::Revoked) && it.peers.contains(&me));
     // Until it knew, it was waiting for a base.
     let reported = if knew { read } else { Index(0) };
+    report_if_dropped(env, documents, reports, reported.max(documents.progress.held().index), ledger.newest().index);
     for doc in Vec::from_iter(documents.catalog.docs()) {
         reports.losses.compare_between(env, documents, doc, &Document::new(), reported, ledger.newest().index);
+    }
+}
+
+/// Its own edits that were written off may have been in a folder that it has dropped since, and so cannot compare.
+fn report_if_dropped(env: &mut Env, documents: &Documents, reports: &mut Reports, after: Index, at: Index) {
+    let passed = documents.progress.write_offs(after, at);
+    let has_own = passed.iter().any(|it| it.ids.spans().any(|ids| documents.is_ours(ids)));
+    if has_own && !documents.holding.selection().is_all() {
+        reports.losses.report(env, None, Lost::Unknown);
     }
 }
 

@@ -165,6 +165,10 @@ impl Author {
         Ok((revision, ids))
     }
 
+    pub fn has_pending(&self, doc: DocId) -> bool {
+        self.pending.get(&doc).is_some_and(|pending| !pending.seals.is_empty())
+    }
+
     pub fn forget(&mut self, store: &mut Store, doc: DocId) {
         self.pending.remove(&doc).into_iter().for_each(|_| store.delete(Kind::Seals.slot(doc.0)));
         self.kept.forget_all(store, doc);

@@ -440,7 +440,7 @@ impl Fleet {
 
 /// These clients hold on to identities, so their edits follow a document through renames, the trash and give-ups.
 fn by_identity(request: &Request) -> Request {
-    use Request::{Append, AppendLines, Edit, LateEdit, Read, Recall, Unwatch, Watch};
+    use Request::{Append, AppendLines, Edit, LateEdit, Read, Recall, Restore, Unwatch, Watch};
     if let Request::InRun { run, request } = request {
         return by_identity(request).in_run(Some(*run));
     }
@@ -451,6 +451,7 @@ fn by_identity(request: &Request) -> Request {
     | Append { doc, .. }
     | AppendLines { doc, .. }
     | Recall { doc, .. }
+    | Restore { doc, .. }
     | Watch { doc, .. }
     | Unwatch { doc, .. } = &mut request
     {

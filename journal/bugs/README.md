@@ -1,35 +1,34 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 401 mended, 17 partly mended, 12 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 412 mended, 17 partly mended, 11 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
-| [An edit that the first release made at sea merges with no conflict shown](first-releases-edits-have-no-seals.md) | wrong | open | see its file |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
-| [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | open | `rigs/cases/open.txt` |
-| [A member's edit follows a moved one, and is not reported](follower-of-a-moved-edit-is-quiet.md) | promise | open | see its file |
-| [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | open | `known_issue_a_long_cut_crosses_again_from_each_new_parent` |
-| [An edit that damage took, and a shipmate brought back, is `unchecked`](lost-edit-that-returns-is-unchecked.md) | promise | open | see its file |
-| [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | open | see its file |
-| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | open | see its file |
-| [Seals make a fast typist's keystrokes many times dearer](seals-make-each-keystroke-dear.md) | promise | open | see its file |
+| [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | open | see its file |
+| [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | open | see its file |
+| [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | open | see its file |
+| [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
+| [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | open | see its file |
+| [In the text engine alone, two duplicates in a row bring purged text back](two-duplicates-bring-purged-text-back.md) | promise | open | `known_issue_a_repeated_delete_lets_a_repeated_insert_of_a_forgotten_stream_in` |
+| [After a write-off, a peer that has dropped the folder can tell less than it should](write-off-in-a-dropped-folder.md) | promise | open | see its file |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
-| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | partly mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
+| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
@@ -141,6 +140,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | mended | `a_new_file_that_is_imported_on_two_peers_apart_stands_twice_as_a_conflict` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
+| [An edit that the first release made at sea merges with no conflict shown](first-releases-edits-have-no-seals.md) | wrong | mended | `an_unsent_edit_that_meets_a_correction_is_a_conflict` |
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
 | [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
@@ -209,6 +209,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`policy --warn-after` turned automatic removal back on](policy-completed-from-an-old-ledger.md) | wrong | mended | `half_a_policy_is_not_completed_from_an_old_ledger` |
 | [The preview left out lines such as `[14:00]: Calm`](preview-hid-log-lines.md) | wrong | mended | `a line of a log is not taken for the definition of a link` |
 | [A large preview was out of date for 29 s, or printed blank](preview-was-stale-or-blank-on-paper.md) | wrong | mended | `paper gets the whole text while the preview is still being made, and the screen says that it is` |
+| [A line that was put back was run into a later one](put-back-ran-into-a-later-line.md) | wrong | mended | `a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it` |
 | [`state` gave an older edit's reach for the last one's](reach-after-a-recall.md) | wrong | mended | `a_recall_of_an_older_edit_leaves_the_reach_of_the_last` |
 | [A member that sent a peer's own packets back made it think that it had been reverted, and text stood twice](reflected-packet-passed-for-a-revert.md) | wrong | mended | `a_packet_that_is_sent_back_is_no_proof_of_a_revert` |
 | [Refused text was handed back garbled](refused-text-garbled.md) | wrong | mended | `refused_text_is_kept_as_its_author_last_saw_it` |
@@ -260,6 +261,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | mended | `woken_tab_types_before_its_own_words` |
 | [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
+| [A cut was written off on a word from before a retirement](write-off-on-a-word-from-before-a-retirement.md) | wrong | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | mended | `one_host_s_announcements_push_out_no_other_s` |
@@ -313,6 +315,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A quorum that came and went put a restoration off for good](restless-quorum-put-off-a-restoration.md) | hang | mended | `a_quorum_that_comes_and_goes_and_cannot_decide_does_not_put_a_restoration_off_for_good` |
 | [A retired laptop keeps its removed shipmates from returning](retired-laptop-locks-its-crew-out.md) | hang | mended | `a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out` |
 | [A copied peer that asked to remove the voters was never heard, and cleanup waited for it](returned-peer-unheard-through-a-shipmate.md) | hang | mended | `a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat` |
+| [The same documents filled every contact of a ship that is removed between them](same-documents-fill-every-contact.md) | hang | mended | `a_ship_that_is_removed_between_all_its_contacts_gets_each_of_many_documents_in_turn` |
 | [With short contacts, a ship never left a dead parent](ship-never-leaves-a-dead-parent.md) | hang | mended | `a_ship_with_short_contacts_leaves_a_hub_that_died_in_a_transfer` |
 | [The council decided nothing for 37 minutes while its leader was starved of processor time](starved-voter-stalls-a-council-of-two.md) | hang | mended | `voters_that_get_a_turn_only_every_two_minutes_decide_in_the_end` |
 | [After a stopped `export`, later changes to one file could not be imported](stopped-export-left-no-base.md) | hang | mended | `a_file_keeps_the_right_base_wherever_its_export_is_stopped` |
@@ -347,9 +350,11 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
 | [An edit that changed nothing was reported as `unchecked`](empty-edit-was-unchecked.md) | promise | mended | `an_empty_edit_that_a_shipmate_delivers_is_already_gone_though_damage_has_taken_it_from_its_author` |
 | [A journal's entry referred back into a flush that damage had taken](entry-leaned-on-a-lost-flush.md) | promise | mended | `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` |
+| [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | mended | `a_fleet_that_is_founded_old_weighs_what_one_does_that_has_aged` |
 | [A full disk that went read-only was still called full](failed-disk-was-still-called-full.md) | promise | mended | `a_full_disk_that_then_fails_is_no_longer_called_full` |
 | [A leader that was run with `--clock-scale` removed a member long before the policy's time](fast-leader-removes-members-early.md) | promise | mended | `a_leader_with_fast_timers_goes_by_real_time_unless_the_fleet_began_with_them` |
 | [`join --find-again` failed if `contacts.json` was missing](find-again-needed-contacts.md) | promise | mended | `a_member_with_no_contacts_is_given_some_of_its_own_fleet` |
+| [A member's edit follows a moved one, and is not reported](follower-of-a-moved-edit-is-quiet.md) | promise | mended | `so_is_it_of_what_it_typed_on_from_there` |
 | [The advice for a fork could leave a fleet with no operator](fork-advice-left-no-operator.md) | promise | mended | `the_advice_for_a_fork_keeps_an_operator` |
 | [Nobody named a fork if the restored founder had forgotten a member with a longer ledger](fork-with-a-longer-stranger-not-named.md) | promise | mended | `a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgotten_it_goes_on_alone` |
 | [An entry in `[addresses]` under a former name hid the peer's new local address](former-name-hid-a-new-address.md) | promise | mended | `an_entry_under_a_former_name_does_not_hide_a_new_local_address` |
@@ -372,14 +377,17 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The checker read an old disk while that was still holding back its answers](listed-document-cannot-be-read.md) | promise | mended | `copies_hold_back_their_lists_with_their_reads_and_are_judged_once_they_answer` |
 | [A peer that a shipmate's claim locks out does not say why it waits](lock-out-gives-no-reason.md) | promise | mended | `a_peer_that_a_shipmates_claim_locks_out_says_so` |
 | [Along a long chain of slow links, cleanup stopped](long-chain-stops-cleanup.md) | promise | mended | `voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it` |
+| [A long cut crosses again from each new parent](long-cut-crosses-again-from-a-new-parent.md) | promise | mended | `a_long_cut_does_not_cross_again_from_a_new_parent` |
 | [A new volume's `lost+found` passed for damage](lost-and-found-passed-for-damage.md) | promise | mended | `a_volume_with_only_its_lost_and_found_is_empty` |
 | [A lost commit took an `exact` report for good](lost-commit-took-an-exact-report.md) | promise | mended | `a_report_that_a_lost_commit_takes_is_made_again_though_its_last_look_is_left` |
+| [An edit that damage took, and a shipmate brought back, is `unchecked`](lost-edit-that-returns-is-unchecked.md) | promise | mended | `an_edit_that_damage_took_and_a_shipmate_brought_back_is_judged_again` |
 | [After a give-up, markers stayed in other documents of an idle fleet, and status did not say why](markers-outlast-a-give-up.md) | promise | mended | `markers_go_when_a_give_up_takes_back_the_only_uncut_edit` |
 | [With no council, status said that a member in contact held up cleanup](member-in-contact-named-without-a-council.md) | promise | mended | `a_member_that_is_back_is_not_named_for_want_of_a_council` |
 | [A member that could dial a cut-off station never tried](member-that-could-dial-never-does.md) | promise | mended | `any_member_finds_a_station_that_only_it_can_dial` |
 | [Members' edits beside stranded text change sides on a third laptop, unreported](members-edits-change-sides-in-old-copies.md) | promise | mended | `a_third_peer_says_so_when_two_members_edits_beside_stranded_text_change_sides` |
 | [A removed laptop that had moved changed its link to the crew for ever](moved-crewmate-changes-links-for-ever.md) | promise | mended | `a_removed_laptop_that_has_gone_ashore_keeps_one_link_to_its_crew` |
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
+| [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | mended | `a_character_that_its_author_had_deleted_is_no_footing` |
 | [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | mended | `rigs/lab/src/fleet/outcomes.rs` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
 | [A newcomer stayed refused for a name that had become free](newcomer-refused-for-a-freed-name.md) | promise | mended | `a_newcomer_joins_once_the_bearer_of_its_name_is_renamed` |
@@ -415,6 +423,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A revoked peer's text stayed on an old copy, so that peers in contact showed different texts](revoked-text-stays-on-an-old-copy.md) | promise | mended | `a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed` |
 | [A scenario failed now and then on an `unchecked` that was true](scenarios-refute-a-true-unchecked.md) | promise | mended | `cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits` |
 | [A seal was removed in a fleet at rest](seal-was-removed-in-a-fleet-at-rest.md) | promise | mended | `rigs/lab/src/fuzz/storm/administration.rs` |
+| [Seals make a fast typist's keystrokes many times dearer](seals-make-each-keystroke-dear.md) | promise | mended | `so_is_typing_in_a_text_that_has_no_white_space` |
 | [A `give-up` of several documents could not be finished by running it again](second-give-up-stopped-at-what-was-done.md) | promise | mended | `a_give_up_goes_on_past_a_document_that_needs_none` |
 | [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode real` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
@@ -431,6 +440,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |
+| [A returning ship lost the history of its voyage](withdrawal-took-a-ships-history.md) | promise | mended | `restores` |
 | [A member's edit that was withdrawn alive was `unchecked`, though cleanup had waited for it](withdrawn-alive-had-no-look.md) | promise | mended | `a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go` |
 | [An expelled laptop showed an epoch with its reason left blank](withheld-epoch-shown-as-true.md) | promise | mended | `a_retired_laptop_shows_no_epoch_whose_reason_is_withheld` |
 | [A tab that is just waking drops what is typed over a selection](woken-tab-drops-typing-over-a-selection.md) | promise | mended | `while shared typing is out of the editor, what %s would write over a selection is kept beside it` |

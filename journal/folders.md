@@ -42,6 +42,11 @@ Each applies only to a peer that lacks, or has lacked, some folder.
 - After a write-off it may say `unchecked` of an edit in a folder that it lacks, and may report an unnamed loss.
 - Damage does not count on a partial peer for the copy that it spares. When advice is to bring two peers together, the lab adds those that hold everything.
 
+## Figures
+
+`driftline-lab run scenarios/camps.toml`, one run at 7ccededc: **8.7 MB a day** at the median camp, where it was 116 and must be 8. So the run fails its gate. The dearest camp takes 20.5 MB, and `delay_p99` is 6.9 s.
+The ledger, which all folders share, takes 0.6 MB of it. The rest has not been split into edits and headers, and nothing has been tuned.
+
 ## Still open
 
 [A write-off in a dropped folder](bugs/write-off-in-a-dropped-folder.md), and [a folder that stays](bugs/a-folder-stays-for-a-pending-seal.md). The check from outside draws no folders.

@@ -73,6 +73,7 @@ pub fn draw(
 }
 
 /// No stream before this one changes in a run.
+#[cfg(feature = "real")]
 pub fn first_living_stream(past: &scenario::Past) -> StreamId {
     let group = u16::try_from(past.starts / Thresholds::USUAL.group_streams).unwrap_or(u16::MAX);
     if group == 0 { StreamId(0) } else { StreamId::grouped(group, 0, 0) }

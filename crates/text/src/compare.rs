@@ -1,5 +1,6 @@
 //! What an editor must do to show another copy of its document.
 
+use crate::outline::live_spans;
 use crate::span_map::SpanMap;
 use crate::{Document, Id, Span, Splice, utf8};
 
@@ -15,9 +16,9 @@ impl Document {
     /// The splices that turn this text into `newer`'s. Characters are matched by id, so nothing is guessed. Where
     /// some have changed places, the fewest stretches are deleted and inserted again.
     pub fn splices_to(&self, newer: &Document) -> Vec<Splice> {
-        let positions = SpanMap::counting(self.live_spans().into_iter());
+        let positions = SpanMap::counting(live_spans(self).into_iter());
         let (mut shared, mut start) = (Vec::new(), 0);
-        for span in newer.live_spans() {
+        for span in live_spans(newer) {
             let new = |counter| start + (counter - span.start.counter);
             shared.extend(positions.parts(span).map(|(part, old)| Shared {
                 old,
@@ -43,7 +44,7 @@ impl Document {
     /// The stretches of live text that `counts`, and of which `other` has not even a marker, in order.
     pub fn missing_from(&self, other: &Document, counts: impl Fn(Id) -> bool) -> Vec<(Span, String)> {
         let mut missing: Vec<(Span, String)> = Vec::new();
-        let spans = self.live_spans().into_iter();
+        let spans = live_spans(self).into_iter();
         let characters = spans.flat_map(|span| (0..span.len).map(move |offset| span.start.plus(offset)));
         for (id, character) in characters.zip(self.text().chars()) {
             if counts(id) && other.position_of(id).is_none() {

@@ -28,6 +28,21 @@ pub struct Outline {
 }
 
 impl Outline {
+    /// `pieces` must have the same live text as `document`.
+    pub(crate) fn of(document: &Document, pieces: Pieces) -> Outline {
+        let frontier = document.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
+        let Document { clock, floor, purged, .. } = *document;
+        Outline {
+            pieces,
+            text: document.text(),
+            frontier: frontier.collect(),
+            clock,
+            floor,
+            purged,
+            thin: document.is_thin(),
+        }
+    }
+
     /// Every character of `version` that it has ever had. That is the same on all replicas which hold `version`,
     /// however much of it each has purged.
     pub fn fingerprint(&self, version: &Version) -> Fingerprint {
@@ -70,63 +85,58 @@ impl Outline {
 impl Document {
     /// Its pieces are as long as they can be, and their deletes are sorted.
     pub(crate) fn outline(&self) -> Outline {
-        let (extra_targets, mut pieces) = (self.extra_targets(), Pieces::default());
-        self.sequence.for_each_run(|run| self.for_each_piece_of(run, &extra_targets, |piece| pieces.push(piece)));
-        self.outline_of(pieces)
+        let (extra_targets, mut pieces) = (extra_targets(&self.extra_deletes), Pieces::default());
+        self.sequence.for_each_run(|run| {
+            for_each_piece_of(&self.sequence.streams, run, &extra_targets, |piece| pieces.push(piece))
+        });
+        Outline::of(self, pieces)
     }
 
     /// The same, without ever holding both in full.
     pub(crate) fn into_outline(mut self) -> Outline {
-        let (extra_targets, mut outline) = (self.extra_targets(), self.outline_of(Pieces::default()));
+        let (extra_targets, mut outline) = (extra_targets(&self.extra_deletes), Outline::of(&self, Pieces::default()));
         for run in self.sequence.drain_runs() {
-            self.for_each_piece_of(&run, &extra_targets, |piece| outline.pieces.push(piece));
+            for_each_piece_of(&self.sequence.streams, &run, &extra_targets, |piece| outline.pieces.push(piece));
         }
         outline
     }
-
-    /// `pieces` must have the same live text.
-    pub(crate) fn outline_of(&self, pieces: Pieces) -> Outline {
-        let frontier = self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
-        let Document { clock, floor, purged, .. } = *self;
-        Outline { pieces, text: self.text(), frontier: frontier.collect(), clock, floor, purged, thin: self.is_thin() }
-    }
-
-    /// Cuts a run where its deletes differ. Some pieces may be empty.
-    #[inline]
-    pub(crate) fn for_each_piece_of(&self, run: &Run, extra_targets: &ExtraTargets, mut visit: impl FnMut(Piece)) {
-        let streams = &self.sequence.streams;
-        let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
-        let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
-        if !run.is_live() {
-            let first = extra_targets.partition_point(|(span, _)| span.end() <= rest.span.start);
-            let end = rest.span.end();
-            for (span, more) in extra_targets[first..].iter().take_while(|(span, _)| span.start < end) {
-                visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
-                let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
-                piece.deletes.extend_from_slice(more);
-                piece.deletes.sort_unstable();
-                piece.deletes.dedup();
-                visit(piece);
-            }
-        }
-        visit(rest);
-    }
-
-    pub(crate) fn extra_targets(&self) -> ExtraTargets {
-        extra_targets(&self.extra_deletes)
-    }
-
-    /// The ids of the visible text, from left to right.
-    pub(crate) fn live_spans(&self) -> Vec<Span> {
-        let mut spans = Vec::new();
-        self.sequence.for_each_run(|run| {
-            spans.extend(run.is_live().then(|| Span { start: self.sequence.streams.id(run.name), len: run.len }));
-        });
-        spans
-    }
 }
 
-fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {
+/// Cuts a run where its deletes differ. Some pieces may be empty.
+#[inline]
+pub(crate) fn for_each_piece_of(
+    streams: &Streams,
+    run: &Run,
+    extra_targets: &ExtraTargets,
+    mut visit: impl FnMut(Piece),
+) {
+    let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
+    let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
+    if !run.is_live() {
+        let first = extra_targets.partition_point(|(span, _)| span.end() <= rest.span.start);
+        let end = rest.span.end();
+        for (span, more) in extra_targets[first..].iter().take_while(|(span, _)| span.start < end) {
+            visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
+            let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
+            piece.deletes.extend_from_slice(more);
+            piece.deletes.sort_unstable();
+            piece.deletes.dedup();
+            visit(piece);
+        }
+    }
+    visit(rest);
+}
+
+/// The ids of the visible text, from left to right.
+pub(crate) fn live_spans(document: &Document) -> Vec<Span> {
+    let mut spans = Vec::new();
+    document.sequence.for_each_run(|run| {
+        spans.extend(run.is_live().then(|| Span { start: document.sequence.streams.id(run.name), len: run.len }));
+    });
+    spans
+}
+
+pub(crate) fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {
     // A long absence can leave hundreds of thousands. To save memory, their starts and ends are sorted by number: even
     // for a start, and odd for an end.
     let edge = |number: u32| {

@@ -5,6 +5,7 @@
 //! **carrier**, and need not be its author. No inserted text is lost, and the inserts of one old copy keep their order.
 
 use crate::local::nameable;
+use crate::outline::live_spans;
 use crate::pieces::Piece;
 use crate::reorder::swapped;
 use crate::span_map::SpanMap;
@@ -87,7 +88,7 @@ impl Document {
 
     /// The characters that have changed sides with another since `old`, among those that are live in both.
     pub fn reordered(&self, old: &Document) -> Version {
-        Vec::from_iter(swapped(&old.live_spans(), &self.live_spans()).into_iter().flat_map(|it| it.ids)).into()
+        Vec::from_iter(swapped(&live_spans(old), &live_spans(self)).into_iter().flat_map(|it| it.ids)).into()
     }
 
     /// The live characters that stand before one of `dead`, with none of `settled` in between. Their place in the text

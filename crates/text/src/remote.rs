@@ -23,21 +23,6 @@ impl Document {
         integrate(self, edit, Some(splices))
     }
 
-    #[inline]
-    pub(crate) fn has_all_of(&mut self, target: Span) -> bool {
-        let mut found = 0;
-        while found < target.len {
-            let Some(place) = self.find(target.start.plus(found)) else { return false };
-            found += self.sequence.rest(place).len;
-        }
-        true
-    }
-
-    #[inline]
-    fn find(&mut self, id: Id) -> Option<Place> {
-        self.sequence.find(self.sequence.streams.name(id)?)
-    }
-
     /// Visits the parts of `span` that the document has, each within one run.
     #[inline]
     pub(crate) fn for_each_present(&mut self, span: Span, mut visit: impl FnMut(&mut Document, Place, Run)) {
@@ -51,6 +36,21 @@ impl Document {
             visit(self, place, run);
         }
     }
+}
+
+#[inline]
+pub(crate) fn has_all_of(document: &mut Document, target: Span) -> bool {
+    let mut found = 0;
+    while found < target.len {
+        let Some(place) = find(document, target.start.plus(found)) else { return false };
+        found += document.sequence.rest(place).len;
+    }
+    true
+}
+
+#[inline]
+fn find(document: &mut Document, id: Id) -> Option<Place> {
+    document.sequence.find(document.sequence.streams.name(id)?)
 }
 
 fn integrate(document: &mut Document, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
@@ -85,7 +85,7 @@ fn integrate_insert(
     }
     let mut gap = Place::START;
     if let Some(anchor) = anchor {
-        let place = document.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
+        let place = find(document, anchor).ok_or(Error::UnknownAnchor(anchor))?;
         if document.is_thin() && document.position_of(anchor).is_none() {
             return Err(Error::UnknownAnchor(anchor));
         }

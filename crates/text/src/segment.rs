@@ -14,7 +14,7 @@ use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{COUNTER_LIMIT, LOWEST};
 use crate::wire::{put_id, read_id};
-use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, utf8};
+use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, snapshot, utf8};
 use smallvec::smallvec;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -144,7 +144,7 @@ impl Segment {
 
     /// In as few bytes as it can manage: about two for each keystroke of a whole one.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.encode(|document| document.snapshot_beyond(&before(&self.ids)))
+        self.encode(|document| snapshot::write_beyond(document, &before(&self.ids)))
     }
 
     /// In several times as many bytes, and a tenth of the time.
@@ -156,7 +156,7 @@ impl Segment {
     pub fn from_bytes(bytes: &[u8]) -> Result<Segment, Error> {
         let mut reader = Reader(bytes);
         let (ids, dropped) = read_head(&mut reader)?;
-        let outline = Document::from_snapshot_beyond(reader.0.into(), &before(&ids))?.into_outline();
+        let outline = snapshot::read_beyond(reader.0.into(), &before(&ids))?.into_outline();
         Ok(Segment { outline, ids, dropped })
     }
 
@@ -167,7 +167,7 @@ impl Segment {
         Document::unpacked_snapshot_bytes(reader.0)
     }
 
-    fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
+    fn encode(&self, write: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
         let mut bytes = Vec::new();
         put_varint(&mut bytes, self.ids.spans().count() as u64);
         for span in self.ids.spans() {
@@ -177,7 +177,7 @@ impl Segment {
         self.dropped.write(&mut bytes);
         // Only segments that contradict each other can be composed into one that is no document. It then reads as damaged.
         if let Ok(document) = self.outline.clone().with_least_frontier().into_document() {
-            bytes.extend(snapshot(&document));
+            bytes.extend(write(&document));
         }
         bytes
     }
@@ -189,7 +189,7 @@ impl Document {
     /// Text at an anchor that it lacks is left out, and a delete skips the targets that are missing. Costs a pass
     /// through both.
     pub fn with_segment(self, segment: Segment) -> Result<Document, Error> {
-        let mut outline = self.merged_with(segment);
+        let mut outline = merged(self, segment);
         if outline.thin {
             outline.rewrite_gaps(|_| GAP);
             outline.frontier.push(GAP.plus(1));
@@ -203,21 +203,13 @@ impl Document {
     /// Unlike a purge it lowers no key. So a segment of edits that were made before those were stable still applies,
     /// if `keep` has its anchors. The result is not thin, and a purge takes the markers that are left.
     pub fn settled(self, segment: Segment, keep: &Version) -> Result<Document, Error> {
-        let mut outline = self.merged_with(segment);
+        let mut outline = merged(self, segment);
         outline.purged = outline.drop_markers(keep, |_| false).fingerprint + outline.purged;
         outline.rewrite_gaps(|delete| delete);
         // It forgets the streams that have nothing left, as a purge does.
         let named = outline.named();
         outline.frontier.retain(|next| named.0.contains_key(&next.stream));
         Outline { floor: outline.clock, thin: false, ..outline }.into_document()
-    }
-
-    /// Its frontier leaves out the stream of the deletes that are made up.
-    fn merged_with(self, segment: Segment) -> Outline {
-        let mut outline = merge::apply(self.into_outline(), segment.outline, None);
-        let ends = outline.frontier.iter().map(|next| Span::new(next.stream, 0..next.counter));
-        outline.frontier = hull(ends.chain(segment.ids.spans())).spans().map(Span::end).collect();
-        Outline { purged: outline.purged + segment.dropped.fingerprint, ..outline }
     }
 
     /// Of its text, the ids of that, and every character that it has ever had. Replicas that hold the same edits agree in
@@ -234,6 +226,14 @@ impl Document {
         hasher.update(&history.0.to_le_bytes());
         hasher.finalize()
     }
+}
+
+/// Its frontier leaves out the stream of the deletes that are made up.
+fn merged(document: Document, segment: Segment) -> Outline {
+    let mut outline = merge::apply(document.into_outline(), segment.outline, None);
+    let ends = outline.frontier.iter().map(|next| Span::new(next.stream, 0..next.counter));
+    outline.frontier = hull(ends.chain(segment.ids.spans())).spans().map(Span::end).collect();
+    Outline { purged: outline.purged + segment.dropped.fingerprint, ..outline }
 }
 
 fn read_head(reader: &mut Reader) -> Result<(Version, Dropped), Error> {

@@ -17,17 +17,7 @@ const COMPACT: u8 = 2;
 impl Document {
     /// The document in as few bytes as it can manage.
     pub fn snapshot(&self) -> Vec<u8> {
-        self.snapshot_beyond(&Version::default())
-    }
-
-    /// In fewer still, if nearly all its ids lie beyond those that are `rare`. Its reader must be given the same.
-    pub(crate) fn snapshot_beyond(&self, rare: &Version) -> Vec<u8> {
-        let (streams, mut bytes) = (&self.sequence.streams, vec![COMPACT]);
-        let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
-        put_varint(&mut bytes, written.stream_count() as u64);
-        written.spans().for_each(|span| put_id(&mut bytes, span.end()));
-        bytes.extend(self.outline().whole_delta(rare, &written));
-        seal(bytes)
+        write_beyond(self, &Version::default())
     }
 
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
@@ -61,16 +51,7 @@ impl Document {
 
     /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
     pub fn from_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
-        Document::from_snapshot_beyond(bytes.into(), &Version::default())
-    }
-
-    pub(crate) fn from_snapshot_beyond(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
-        let is_image = Document::is_fast_snapshot(&bytes);
-        let mut document = read_unchecked(bytes, rare)?;
-        if is_image {
-            document.sequence = document.sequence.rebuild(document.clock)?;
-        }
-        Ok(document)
+        read_beyond(bytes.into(), &Version::default())
     }
 
     /// Reads a snapshot that this program wrote, many times faster if it is a fast one.
@@ -80,6 +61,25 @@ impl Document {
     pub fn from_own_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
         read_unchecked(bytes.into(), &Version::default())
     }
+}
+
+/// A compact snapshot, which is smaller if nearly all its ids lie beyond those that are `rare`. [`read_beyond`] must be given the same.
+pub(crate) fn write_beyond(document: &Document, rare: &Version) -> Vec<u8> {
+    let (streams, mut bytes) = (&document.sequence.streams, vec![COMPACT]);
+    let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
+    put_varint(&mut bytes, written.stream_count() as u64);
+    written.spans().for_each(|span| put_id(&mut bytes, span.end()));
+    bytes.extend(document.outline().whole_delta(rare, &written));
+    seal(bytes)
+}
+
+pub(crate) fn read_beyond(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
+    let is_image = Document::is_fast_snapshot(&bytes);
+    let mut document = read_unchecked(bytes, rare)?;
+    if is_image {
+        document.sequence = document.sequence.rebuild(document.clock)?;
+    }
+    Ok(document)
 }
 
 fn read_unchecked(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {

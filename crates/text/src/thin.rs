@@ -2,8 +2,9 @@
 //! show the text while the rest is on its way.
 
 use crate::document::{FORGOTTEN, GAP};
-use crate::outline::Outline;
+use crate::outline::{Outline, extra_targets, for_each_piece_of};
 use crate::pieces::{Piece, Pieces};
+use crate::remote::has_all_of;
 use crate::{Document, Edit, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ impl Document {
     /// It can be read, edited and saved, and stays thin. It forgets which edits after `since` deleted its markers, so
     /// it never purges those, and cannot stand in for a base.
     pub fn thinned(&self, since: &Version, recent: &Version) -> Document {
-        let (streams, extra_targets) = (&self.sequence.streams, self.extra_targets());
+        let (streams, extra_targets) = (&self.sequence.streams, extra_targets(&self.extra_deletes));
         let is_past = |delete: Id| delete.stream == FORGOTTEN.stream || recent.contains(delete);
         let (mut pieces, mut lowest) = (Pieces::default(), None::<Piece>);
         let mut place = |mut piece: Piece, dropped: bool| {
@@ -36,7 +37,7 @@ impl Document {
             if !run.is_live() && is_past(streams.id(run.deleted_by)) && !since.touches(span) {
                 return place(Piece { span, key: run.key, deletes: SmallVec::new() }, true);
             }
-            self.for_each_piece_of(run, &extra_targets, |mut rest| {
+            for_each_piece_of(streams, run, &extra_targets, |mut rest| {
                 while rest.span.len > 0 {
                     let (mut piece, old) = rest.take_alike(since);
                     let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.is_gap();
@@ -74,7 +75,7 @@ impl Document {
     pub fn has_names_of(&mut self, edit: &Edit) -> bool {
         match edit {
             Edit::Insert { anchor, .. } => anchor.is_none_or(|anchor| self.position_of(anchor).is_some()),
-            Edit::Delete { targets, .. } => targets.iter().all(|&target| self.has_all_of(target)),
+            Edit::Delete { targets, .. } => targets.iter().all(|&target| has_all_of(self, target)),
         }
     }
 
@@ -139,7 +140,7 @@ pub fn with_markers_of(thin: &Document, other: &Document, wanted: &Version, cut:
 }
 
 fn thin_outline(document: &Document, pieces: Pieces) -> Outline {
-    let mut outline = Outline { thin: true, ..document.outline_of(pieces) };
+    let mut outline = Outline { thin: true, ..Outline::of(document, pieces) };
     outline.frontier.pop_if(|last| last.stream == GAP.stream);
     outline.frontier.push(GAP.plus(1));
     outline

@@ -1,11 +1,11 @@
 # An export says that it covers a folder which has not arrived
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: following the guides by hand, with real peers
-- Test: none
+- Test: `commands_say_when_a_peer_lacks_folders_for_what_they_do` in `crates/daemon/tests/processes/folders.rs`
 
-**How it shows.** On a peer that joined with `--folders ice`:
+**How it showed.** On a peer that joined with `--folders ice`:
 
     $ driftline pause
     $ driftline folders add crew
@@ -18,4 +18,4 @@ Only `folders` says "arriving". On a thin link that state lasts for as long as t
 
 **Cause.** `cli/mod.rs` in `crates/daemon` makes the note from `settings.folders`, which is the choice, and not what the peer has.
 
-**A fix** would ask the peer, name the folders that are arriving, and have `export` fail as it does for any document that it could not write.
+**Fix.** `status` has `folders_arriving`. `ls`, `search` and `mirror` then say that some documents are left out, and `export` writes what it has and fails.

@@ -618,6 +618,7 @@ export interface Status {
   dropped: number;
   epoch: number;
   folders: string[] | null;
+  folders_arriving: boolean;
   heap_bytes: number;
   held: number;
   in_contact: number;

@@ -4,6 +4,7 @@ use super::Format;
 use super::words::{bytes, harmless, table};
 use crate::client::Client;
 use crate::http::folders::{Choice, Hold, TopFolder, TopFolders};
+use crate::http::status::Status;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use driftline_protocol::naming::composed;
@@ -106,6 +107,12 @@ fn in_words(all: &TopFolders) -> String {
         );
     }
     text
+}
+
+/// False if the peer does not answer, which the command itself will then report.
+pub async fn are_arriving(peer: Result<Client>) -> bool {
+    let Ok(peer) = peer else { return false };
+    peer.get("/v1/status").await.is_ok_and(|status: Status| status.folders_arriving)
 }
 
 /// What a list, a search or an export leaves out, if anything.

@@ -194,10 +194,18 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
     if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
         platform::make_new_files_private();
     }
-    if matches!(command, Command::Ls(_) | Command::Search { .. } | Command::Export(_) | Command::Mirror(_)) {
+    let mut is_arriving = false;
+    if matches!(
+        command,
+        Command::Ls(_) | Command::Search { .. } | Command::Export(_) | Command::Mirror(_) | Command::Restore(_)
+    ) {
         // On standard error, so that scripts read what they always did.
         let chosen = folder.settings().ok().and_then(|settings| settings.folders);
         folders::coverage(chosen.as_deref()).into_iter().for_each(|note| eprintln!("{note}"));
+        is_arriving = folders::are_arriving(connect(&folder).await).await;
+        if is_arriving {
+            eprintln!("Some folders are still arriving, and what has not come is left out.");
+        }
     }
     match command {
         Command::Init(place) => setup::init(&folder, place, &run_line),
@@ -225,7 +233,14 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Folders(folders) => folders.run(&peer.await?).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
         Command::Import(import) => import.run(&folder, &peer.await?).await,
-        Command::Export(export) => export.run(&peer.await?).await,
+        Command::Export(export) => {
+            export.run(&peer.await?).await?;
+            anyhow::ensure!(
+                !is_arriving,
+                "the export is incomplete; repeat it when `driftline folders` shows none as arriving"
+            );
+            Ok(())
+        }
         Command::Edit { doc } => files::edit(&folder, &peer.await?, &doc).await,
         Command::Mirror(mirror) => mirror.run(&folder, peer.await?).await,
         Command::Conflicts(conflicts) => conflicts.run(&peer.await?).await,

@@ -233,9 +233,15 @@ pub(super) async fn set_voters(
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
     let wait = if it.names.iter().all(|name| looks_like_a_key(name)) { wait } else { catch_up(&app, wait).await? };
-    let voters = app
-        .engine
-        .inspect(move |node| it.names.iter().map(|name| whom::named(node.ledger()?.roster(), name)).collect());
+    let voters = app.engine.inspect(move |node| {
+        let roster = node.ledger()?.roster();
+        let voter = |name: &String| {
+            let id = whom::named(roster, name)?;
+            let lacks = || Code::NotHeld.because(format!("{name} holds only some folders, and so cannot vote"));
+            roster.get(id).is_none_or(|it| it.holds_all()).then_some(id).ok_or_else(lacks)
+        };
+        it.names.iter().map(voter).collect()
+    });
     let voters = voters.await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
 }

@@ -35,6 +35,10 @@ pub struct Status {
     /// The top-level folders that it has chosen. Null for all.
     #[serde(default)]
     pub folders: Option<Vec<String>>,
+    /// Some of their documents are yet to come, and are in no list or search.
+    #[serde(default)]
+    #[schema(required)]
+    pub folders_arriving: bool,
     pub version: String,
     pub uptime_seconds: u64,
     /// For an edit to name. It changes when the peer restarts or sleeps.
@@ -178,6 +182,7 @@ impl Status {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: node.clock.started.elapsed().as_secs(),
             folders: super::folders::chosen(node),
+            folders_arriving: driftline_protocol::Folders(&node.peer).awaits_chosen(),
             run: RunTag(node.peer.run()),
             now: node.clock.wall().unix_seconds,
             state: health.state,

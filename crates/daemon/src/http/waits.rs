@@ -90,7 +90,7 @@ pub(super) fn subject(what: &[Work]) -> String {
         Work::Join => "joining",
         Work::Return => "the return to the fleet",
         Work::Motion => "a request to the council",
-        Work::Profile => "this peer's new name, site or address",
+        Work::Profile => "this peer's new name, site, address or folders",
         Work::Council => "any change of members",
     });
     let nouns = list(&nouns.map(String::from).collect::<Vec<_>>());

@@ -78,3 +78,25 @@ async fn dropping_a_folder_takes_no_file_from_an_export_and_no_document_from_the
     camp.says(&format!("import {}", out.display()));
     reads(&base, "crew/rota", "Bo, Cy").await;
 }
+
+#[tokio::test]
+async fn commands_say_when_a_peer_lacks_folders_for_what_they_do() {
+    let [mut base] = fleet(["base"], "one").await;
+    write(&base, "ice/core", "12 m").await;
+    write(&base, "crew/rota", "Bo").await;
+    let camp = join("camp", &base.says("invite"), "--folders ice").await;
+    reads(&camp, "ice/core", "12 m").await;
+    base.refuses("voters base camp", "camp holds only some folders");
+    assert!(String::from_utf8_lossy(&camp.output("restore --all --before 1h", "").stderr).contains("holds only ice"));
+
+    base.stop();
+    camp.says("folders add --all");
+    let export = format!("export {}", camp.path("out").display());
+    camp.refuses(&export, "the export is incomplete");
+    assert_eq!(fs::read_to_string(camp.path("out").join("ice/core")).unwrap(), "12 m");
+    assert!(String::from_utf8_lossy(&camp.output("ls", "").stderr).contains("still arriving"));
+
+    base.start().await;
+    until("the export is whole", async || camp.output(&export, "").status.success().then_some(())).await;
+    assert_eq!(fs::read_to_string(camp.path("out").join("crew/rota")).unwrap(), "Bo");
+}

@@ -50,4 +50,9 @@ impl Holding {
     pub fn is_filling(&self) -> bool {
         !self.arriving.is_empty()
     }
+
+    /// Whether it holds every folder, and all their documents have come.
+    pub fn has_all(&self) -> bool {
+        self.selection.is_all() && !self.is_filling()
+    }
 }

@@ -71,7 +71,7 @@ pub(super) fn review(peer: &mut Peer) {
 
 fn review_profile(peer: &mut Peer) {
     let holding = &peer.replica.documents.holding;
-    let is_partial = !peer.config.folders.is_all() || !holding.selection().is_all() || holding.is_filling();
+    let is_partial = !peer.config.folders.is_all() || !holding.has_all();
     if std::mem::replace(&mut peer.config.profile.partial, is_partial) != is_partial {
         peer.keep_profile_current();
     }
@@ -210,7 +210,7 @@ pub(super) fn hear(peer: &mut Peer, from: LinkId, message: FolderMessage) -> Res
 fn share_sizes(peer: &mut Peer) {
     let holding = &peer.replica.documents.holding;
     if !peer.folders.needs_sizes {
-    } else if holding.selection().is_all() && !holding.is_filling() && !peer.is_joining() {
+    } else if holding.has_all() && !peer.is_joining() {
         let sizes = sizes_here(peer);
         spread_sizes(peer, sizes);
     } else if let Some(parent) = peer.links.iter_mut().find(|link| link.upward) {
@@ -261,6 +261,12 @@ impl Folders<'_, '_> {
         let Replica { documents, names, .. } = &self.0.0.replica;
         let all = documents.holding.is_filling().then(|| names.live(&documents.catalog)).into_iter().flatten();
         all.filter(|&doc| documents.is_arriving(doc)).map(|doc| names.name_of(documents.identity(doc))).collect()
+    }
+
+    /// Whether some of what its user has chosen is yet to come.
+    pub fn awaits_chosen(&self) -> bool {
+        let names = &self.0.0.replica.names;
+        !self.held().includes(self.chosen()) || self.arriving().iter().any(|name| names.require_chosen(name).is_ok())
     }
 
     /// The shipmates for whose sake it holds this folder.

@@ -271,6 +271,8 @@ impl Inspector<'_> {
         // Until a move is agreed, this peer's own row and seat count for the site that it has left. And one that is
         // retired or revoked is not told where the others are.
         let knows_sites = || peer.me().is_none_or(|me| me.profile.site == *site && !me.standing.is_final());
+        // One whose folders are still arriving names ids that it has yet to get.
+        let holds_all = |id: Option<PeerId>| id.and_then(|id| ledger.roster().get(id)).is_some_and(|it| it.holds_all());
         if peer.is_alone()
             || (ledger.all_acknowledged_stable()
                 && ledger.stable().cut.covers(ids)
@@ -278,7 +280,7 @@ impl Inspector<'_> {
         {
             Reach::Everyone
         } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && knows_sites())
-            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
+            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids) && holds_all(link.neighbour))
         {
             Reach::AnotherSite
         } else {

@@ -217,8 +217,23 @@ fn a_camp_is_no_copy_of_a_folder_that_it_lacks() {
 }
 
 #[test]
+fn a_camp_whose_folders_are_arriving_is_no_copy() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    append(&mut fleet, BASE, CREW, ", Cy");
+    fleet.settle();
+    fleet.choose_folders(camp, None);
+    assert!(fleet.run_until(|fleet| fleet.inspect(camp, |it| Folders(it).held().is_all()) == Some(true)));
+    assert!(fleet.run_until(|fleet| {
+        let has_it = fleet.holds(camp, CREW);
+        assert!(has_it || fleet.inspect(BASE, |it| it.health().reach) == Some(Reach::ThisPeer));
+        has_it
+    }));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn random_storms_with_folders_keep_every_promise() {
-    let tally = fuzz::run(0..60, fuzz::run_folders, &Default::default());
+    let tally = fuzz::run(0..100, fuzz::run_folders, &Default::default());
     assert!(tally.failures.is_empty(), "{tally}");
     assert!(tally.counts.contains_key("folder joined") && tally.counts.contains_key("folder dropped"), "{tally}");
 }

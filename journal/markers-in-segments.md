@@ -69,7 +69,7 @@ the bound of 50. `catch-up-busiest` was begun and not finished. No real peer has
 
 ## What is left
 
-- A whole base that mends a document, or follows a refused preview, crosses a link in one piece. So does a root with its late segments, which may be all of them in a fleet where someone is always away.
+- A whole base that mends a document crosses a link in one piece. So does a root with its late segments, which may be all of them in a fleet where someone is always away.
   That takes several times two bytes a keystroke, at both ends. Staging those on the disk would cure it.
 - Issuing stranded edits again, a removed peer's reports and a write-off still join all segments, at about 20 bytes a marker.
 - A segment is made in one turn, and a late edit can have four of them read in one.

@@ -243,14 +243,14 @@ fn install_preview(
     {
         // A preview's view has every marker that the journal makes.
         env.counts.bump("preview refused for a long journal");
-        return Err(ask_for_whole_base(documents, doc));
+        return Err(refuse_preview(documents, doc));
     }
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
     if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
         let hidden = preview::apply_journal(&mut env.store, doc, &mut text.clone(), at);
         if !documents.previews.get(doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden)) {
             env.counts.bump("preview refused");
-            return Err(ask_for_whole_base(documents, doc));
+            return Err(refuse_preview(documents, doc));
         }
     }
     env.counts.bump("preview");
@@ -296,6 +296,13 @@ fn purge_for(
     }
     let own = documents.purge_level(doc);
     Ok(Some(if own.index > purged.index && at.index >= level { own } else { purged }.clone()))
+}
+
+/// If asking for no preview has not helped, the next request is for the whole base.
+fn refuse_preview(documents: &mut Documents, doc: DocId) -> Unfit {
+    let is_first = documents.catalog[doc].fetch == Fetch::Difference;
+    documents.ask_for(doc, if is_first { Fetch::NoPreview } else { Fetch::WholeBase });
+    Unfit
 }
 
 fn ask_for_whole_base(documents: &mut Documents, doc: DocId) -> Unfit {

@@ -1,5 +1,6 @@
 //! What passes between two peers in place of many changes.
 
+use crate::change::Index;
 use crate::config::Limits;
 use crate::ledger::Checkpoint;
 use driftline_text::{Document, Version};
@@ -99,6 +100,8 @@ pub struct Recipient<'a> {
     pub level: &'a Checkpoint,
     /// The one that it shows, which is newer if it has a preview.
     pub shown: &'a Checkpoint,
+    /// The one that it has acknowledged. It is older than `level` while changes wait on the link.
+    pub row: Index,
     /// Only a whole base will do, in one piece.
     pub mends: bool,
     /// The changes that it has besides.

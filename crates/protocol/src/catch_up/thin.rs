@@ -49,7 +49,7 @@ pub(super) fn thin_out_segments(
     env: &mut Env,
     documents: &mut Documents,
     doc: DocId,
-    Recipient { level, shown, have, priority, .. }: Recipient,
+    Recipient { level, shown, row, have, priority, .. }: Recipient,
     lacked_bytes: u64,
 ) -> Option<NetChange> {
     if priority == Priority::Low || lacked_bytes <= env.thresholds.preview_markers {
@@ -63,9 +63,15 @@ pub(super) fn thin_out_segments(
     if shown.index > level.index {
         seen.merge(&seen_at(env, documents, doc, shown.index, Some(&shown.cut)));
     }
+    // `level` counts what was sent. A delete in it may have waited on the link, while the user typed beside its text.
+    let may_lag = row < level.index;
+    if may_lag {
+        seen.merge(&seen_at(env, documents, doc, row, None));
+    }
     let copy = thin_copy_at(env, documents, doc, &at, &seen)?;
     let mut kept = anchors_beyond(env, doc, &at);
-    kept.merge(&copy.markers_after(&level.cut, &held).0);
+    // The row's cut is not kept. The purged one is no newer, and the copy has few markers besides those that were seen.
+    kept.merge(&copy.markers_after(if may_lag { &purged.cut } else { &level.cut }, &held).0);
     kept.merge(&copy.markers_after(&shown.cut, &shown.cut).0);
     let bytes = copy.thinned(&kept, &at.cut).into_delta(&none, &at.cut, &purged.cut, &none);
     let preview = NetChange::whole_preview(at, Form::PreviewDelta, bytes);

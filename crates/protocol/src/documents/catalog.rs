@@ -47,7 +47,9 @@ pub enum Condition {
 pub enum Fetch {
     /// Whatever it lacks, in any form.
     Difference,
-    /// The base with all its markers, because a delta did not fit, or a preview would have hidden a change.
+    /// The segments that it lacks, or else the whole base, because a preview was refused.
+    NoPreview,
+    /// The base with all its markers, because a delta did not fit, or a second preview was refused.
     WholeBase,
     /// That neighbour's whole base, even if it is no newer. The two differ, and a second peer agrees with that one.
     Replacement(PeerId),

@@ -162,7 +162,7 @@ impl Comparison {
             match documents.catalog[doc].fetch {
                 Fetch::Replacement(winner) if neighbours.all.contains(&winner) => return true,
                 Fetch::Replacement(_) => documents.ask_for(doc, Fetch::Difference),
-                Fetch::Difference | Fetch::WholeBase => {}
+                Fetch::Difference | Fetch::NoPreview | Fetch::WholeBase => {}
             }
             self.rested.remove(&doc);
             false

@@ -39,6 +39,8 @@ pub struct Holdings {
     pub previews: BTreeMap<DocId, TheirPreview>,
     /// Documents that only a whole base will do for, each with the oldest checkpoint that it may be at.
     pub lost: BTreeMap<DocId, Index>,
+    /// Documents whose previews it has refused. They go with their markers until they are live.
+    pub refused_previews: BTreeSet<DocId>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.

@@ -6,14 +6,8 @@ use driftline_protocol::store::{Harm, Kind, Region};
 
 const SHORE: [usize; 3] = [0, 1, 2];
 const SHIP: usize = 3;
-/// No preview is sent: see `journal/bugs/preview-from-summaries-is-refused.md`.
-const THRESHOLDS: Thresholds = Thresholds {
-    segment_markers: 10,
-    preview_markers: u64::MAX,
-    segment_bytes: 60,
-    limits: Thresholds::USUAL.limits,
-    ..Thresholds::TINY
-};
+const THRESHOLDS: Thresholds =
+    Thresholds { segment_markers: 10, segment_bytes: 60, limits: Thresholds::USUAL.limits, ..Thresholds::TINY };
 
 fn count(fleet: &mut Fleet, what: &str) -> u64 {
     fleet.counts().get(what).copied().unwrap_or(0)
@@ -31,8 +25,8 @@ fn churn(fleet: &mut Fleet, rounds: usize) {
 }
 
 /// The ship leaves after a few rounds with a fifth peer away, so the text that it last saw lies in a segment.
-fn with_a_ship_away() -> Fleet {
-    let mut fleet = Fleet::new(Plan { thresholds: THRESHOLDS, ..Plan::new(&[0, 1, 2, 3, 4], "Log.") });
+fn with_a_ship_away(thresholds: Thresholds) -> Fleet {
+    let mut fleet = Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 2, 3, 4], "Log.") });
     fleet.agree(SHORE[0], driftline_lab::host::Order::SetVoters(SHORE.into()));
     fleet.settle();
     fleet.stop(4);
@@ -63,7 +57,7 @@ fn assert_all_is_cleaned(mut fleet: Fleet) {
 
 #[test]
 fn a_late_edit_lands_beside_a_marker_that_is_only_on_disk_and_nobody_loads_them_all() {
-    let mut fleet = with_a_ship_away();
+    let mut fleet = with_a_ship_away(THRESHOLDS);
     fleet.toggle_watch(SHORE[2], Fleet::LOG, true);
     fleet.heal();
     fleet.settle();
@@ -75,8 +69,29 @@ fn a_late_edit_lands_beside_a_marker_that_is_only_on_disk_and_nobody_loads_them_
 }
 
 #[test]
+fn a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link() {
+    let mut fleet = with_a_ship_away(THRESHOLDS);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(count(&mut fleet, "preview refused"), 0);
+    assert!(count(&mut fleet, "preview made from summaries") > 0 && count(&mut fleet, "preview") > 0);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
+fn a_ship_that_refuses_a_preview_is_sent_steps() {
+    let mut fleet = with_a_ship_away(Thresholds { long_journal_bytes: 0, ..THRESHOLDS });
+    let before = count(&mut fleet, "base extended by segments");
+    fleet.heal();
+    fleet.settle();
+    assert!(count(&mut fleet, "preview refused for a long journal") > 0);
+    assert!(count(&mut fleet, "base extended by segments") > before + 1);
+    assert_all_is_cleaned(fleet);
+}
+
+#[test]
 fn a_ship_that_crashes_between_two_steps_goes_on_from_there() {
-    let mut fleet = with_a_ship_away();
+    let mut fleet = with_a_ship_away(THRESHOLDS);
     let before = count(&mut fleet, "base extended by segments");
     fleet.heal();
     fleet.run_to_the_moment(|fleet| count(fleet, "base extended by segments") > before);
@@ -90,7 +105,7 @@ fn a_ship_that_crashes_between_two_steps_goes_on_from_there() {
 
 #[test]
 fn stable_segments_lose_their_markers_while_another_member_is_still_behind() {
-    let mut fleet = with_a_ship_away();
+    let mut fleet = with_a_ship_away(THRESHOLDS);
     let before = fleet.markers(SHORE[0]);
     fleet.start(4);
     fleet.settle();
@@ -101,7 +116,7 @@ fn stable_segments_lose_their_markers_while_another_member_is_still_behind() {
 
 #[test]
 fn damaged_segments_come_again_from_a_neighbour() {
-    let mut fleet = with_a_ship_away();
+    let mut fleet = with_a_ship_away(THRESHOLDS);
     fleet.stop(SHORE[2]);
     let slots = fleet.segments_on_disk(SHORE[2]).into_iter().map(|number| Region::Slot(Kind::Segment.slot(number)));
     assert!(fleet.damage(SHORE[2], Harm::FlipBit, &Vec::from_iter(slots)));

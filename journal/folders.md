@@ -34,13 +34,16 @@ That changes no format but for two small slots and four messages, and a fleet of
 
 ## Checks that changed
 
-Each applies only to a peer that lacks, or has lacked, some folder.
+Each but the last applies only to a peer that lacks, or has lacked, some folder.
 
 - Two peers are not sure to link if only a partial peer joins them. So "in reach" leaves such a path out.
 - A peer is not asked for a document outside its folders, and fails if it has one.
 - Once it has dropped a folder, it no longer answers for others' changes there. It still answers for its own.
 - After a write-off it may say `unchecked` of an edit in a folder that it lacks, and may report an unnamed loss.
 - Damage does not count on a partial peer for the copy that it spares. When advice is to bring two peers together, the lab adds those that hold everything.
+- A revoked peer must report only the write-offs that it has read of. It was held to all, though a revoked key [is told nothing](../docs/protocol.md#retiring-and-revoking) once it has read of its revocation.
+  In seed 16 it had read to entry 236, and the write-off was entry 367, eight hours later. The check of the reported text already went by how far the peer had read. A retired peer is still held to all.
+  Ordinary storms take the only voter's disk only if another member holds its checkpoint, and that one then has every edit. A partial member counts for that too, so with folders the edits can be lost.
 
 ## Figures
 

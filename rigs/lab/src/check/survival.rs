@@ -86,9 +86,12 @@ impl Fates {
         failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
-            if let Some(ids) =
-                record.remembered.intersection(&written_off).spans().next().filter(|_| look.losses.is_empty())
-            {
+            let mut to_report = record.remembered.intersection(&written_off);
+            if look.state == State::Revoked && !to_report.is_empty() {
+                // Once it has read of its revocation it is told nothing more.
+                to_report = to_report.intersection(&write_off::void_as_of(evidence, look.read));
+            }
+            if let Some(ids) = to_report.spans().next().filter(|_| look.losses.is_empty()) {
                 failures.push(format!("{} was written off though {name} had it, and that reports no loss", show(ids)));
             }
             let mut own = record.remembered.without(&self.refused).without(&self.given_up);

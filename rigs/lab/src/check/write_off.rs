@@ -47,11 +47,16 @@ pub fn failure(evidence: &Evidence) -> Option<String> {
 
 /// The ids of every change that is void in the end.
 pub fn void(evidence: &Evidence) -> Version {
+    void_as_of(evidence, Index(u64::MAX))
+}
+
+/// The same, but for what only a write-off after this place in the ledger gave up.
+pub fn void_as_of(evidence: &Evidence, at: Index) -> Version {
     let agreed = evidence.fleet_record.agreed();
     let is_any = !agreed.write_offs.is_empty() || !agreed.give_ups.is_empty();
     let mut all = Version::default();
     for (doc, bytes) in evidence.records.iter().filter(|_| is_any).flat_map(|it| &it.histories) {
-        let void = void_in(doc, Index(u64::MAX), &agreed);
+        let void = void_in(doc, at, &agreed);
         all.extend(Entry::read_all(bytes).map(|entry| entry.span()).filter(|&ids| void.covers(ids)));
     }
     // Edits that nobody heard "saved" for are in no history.

@@ -2,9 +2,9 @@
 
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz;
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Folders;
-use driftline_protocol::api::{Filing, Reach, Rejection};
+use driftline_protocol::api::{Filing, Lost, Reach, Rejection, State};
 use driftline_protocol::ledger::Policy;
 use driftline_rules::Rule;
 use std::panic::catch_unwind;
@@ -214,6 +214,60 @@ fn a_camp_is_no_copy_of_a_folder_that_it_lacks() {
     append(&mut fleet, BASE, CREW, ", Cy");
     fleet.settle();
     assert_eq!(fleet.inspect(BASE, |it| it.health().reach), Some(Reach::ThisPeer));
+}
+
+/// The camp's edit is in a cut, and on no disk but the base's. The backup is of the base, from before that edit.
+fn fleet_with_an_edit_in_a_dropped_folder() -> (Fleet, [usize; 2], Backup) {
+    let (mut fleet, [camp, hut]) = (fleet(&[0, 1, 2], &[1, 2]), [1, 2]);
+    let backup = fleet.backup(BASE);
+    append(&mut fleet, camp, ICE, ", cold");
+    [camp, hut].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&[])));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE) && !fleet.holds(hut, ICE) && fleet.is_at_rest()));
+    (fleet, [camp, hut], backup)
+}
+
+fn put_the_base_back(fleet: &mut Fleet, backup: &Backup) {
+    fleet.restore(BASE, backup);
+    fleet.start(BASE);
+    fleet.settle();
+}
+
+fn write_the_edit_off(fleet: &mut Fleet) {
+    if fleet.needs_restoring(BASE) {
+        fleet.agree(BASE, Order::RestoreCouncil);
+    }
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert_eq!(text(fleet, BASE, ICE).unwrap(), "12 m");
+}
+
+#[test]
+fn a_peer_that_is_out_for_good_reports_a_write_off_in_a_folder_that_it_has_dropped() {
+    for expel in [Order::Retire, Order::Revoke] {
+        let (mut fleet, [camp, _], backup) = fleet_with_an_edit_in_a_dropped_folder();
+        fleet.stop(camp);
+        fleet.agree(BASE, expel(vec![camp]));
+        fleet.settle();
+        put_the_base_back(&mut fleet, &backup);
+        write_the_edit_off(&mut fleet);
+        fleet.start(camp);
+        fleet.settle();
+        assert_eq!(Vec::from_iter(fleet.losses(camp).into_iter().map(|loss| loss.what)), [Lost::Unknown]);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_peer_that_has_read_of_its_revocation_is_not_told_of_a_later_write_off() {
+    let (mut fleet, [camp, _], backup) = fleet_with_an_edit_in_a_dropped_folder();
+    fleet.agree(BASE, Order::Revoke(vec![camp]));
+    fleet.settle();
+    let read = |fleet: &mut Fleet| fleet.inspect(camp, |it| (it.state(), it.ledger().unwrap().index())).unwrap();
+    let before = read(&mut fleet);
+    put_the_base_back(&mut fleet, &backup);
+    write_the_edit_off(&mut fleet);
+    fleet.settle();
+    assert_eq!(read(&mut fleet), (State::Revoked, before.1));
+    fleet.assert_promises_kept();
 }
 
 #[test]

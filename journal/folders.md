@@ -31,6 +31,7 @@ That changes no format but for two small slots and four messages, and a fleet of
 | A peer that had moved to another site took a former shipmate for its parent, was turned away, and came back within a second, for ever. The move was never agreed. | It stays away for five minutes. |
 | The last peer with every folder was removed. | The council refuses. |
 | A write-off took a peer's own edit in a folder that it had dropped, and it said nothing. | It reports a loss that it cannot name. |
+| A peer was fetching a folder's documents when a write-off took one of them altogether. It was sent an empty base, and listed a document that nobody else had. | The sender says that there is no such document, and the joiner forgets it. An empty base alone cannot say so: all of a real document's text may have been deleted. |
 
 ## Checks that changed
 

@@ -286,6 +286,21 @@ fn a_camp_whose_folders_are_arriving_is_no_copy() {
 }
 
 #[test]
+fn a_document_that_is_written_off_while_it_is_arriving_is_not_listed() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    let backup = fleet.backup(BASE);
+    fleet.create(BASE, "crew/new");
+    append(&mut fleet, BASE, "crew/new", "Ed");
+    fleet.settle();
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| Folders(it).arriving().contains(&"crew/new")).unwrap());
+    put_the_base_back(&mut fleet, &backup);
+    write_the_edit_off(&mut fleet);
+    assert_eq!([BASE, camp].map(|peer| listed(&mut fleet, peer)), [[CREW, ICE]; 2]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn random_storms_with_folders_keep_every_promise() {
     let tally = fuzz::run(0..100, fuzz::run_folders, &Default::default());
     assert!(tally.failures.is_empty(), "{tally}");

@@ -32,6 +32,7 @@ That changes no format but for two small slots and four messages, and a fleet of
 | The last peer with every folder was removed. | The council refuses. |
 | A write-off took a peer's own edit in a folder that it had dropped, and it said nothing. | It reports a loss that it cannot name. |
 | A peer was fetching a folder's documents when a write-off took one of them altogether. It was sent an empty base, and listed a document that nobody else had. | The sender says that there is no such document, and the joiner forgets it. An empty base alone cannot say so: all of a real document's text may have been deleted. |
+| A full peer had gone back to an old disk. Its partial shipmate held the newest checkpoint, and none of its edits. All were in contact, so no reason was given for delivery. | With a partial member in contact, a peer that lacks the cut gives the lost cut or the council's trouble as the reason for delivery too. |
 
 ## Checks that changed
 

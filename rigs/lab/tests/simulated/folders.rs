@@ -6,6 +6,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Folders;
 use driftline_protocol::api::{Filing, Lost, Reach, Rejection, State};
 use driftline_protocol::ledger::Policy;
+use driftline_protocol::wait::{Cause, Work};
 use driftline_rules::Rule;
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -282,6 +283,20 @@ fn a_camp_whose_folders_are_arriving_is_no_copy() {
         assert!(has_it || fleet.inspect(BASE, |it| it.health().reach) == Some(Reach::ThisPeer));
         has_it
     }));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_says_why_it_lacks_a_cut_that_only_peers_without_its_folder_hold() {
+    let (mut fleet, [_, hut], backup) = fleet_with_an_edit_in_a_dropped_folder();
+    fleet.stop(hut);
+    put_the_base_back(&mut fleet, &backup);
+    assert!(fleet.waits(BASE, Work::Delivery).contains(&(Cause::CutLost, vec![hut])));
+    fleet.check_waits();
+    fleet.start(hut);
+    fleet.settle();
+    write_the_edit_off(&mut fleet);
+    assert_eq!(fleet.waits(BASE, Work::Delivery), []);
     fleet.assert_promises_kept();
 }
 

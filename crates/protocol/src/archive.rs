@@ -139,8 +139,14 @@ mod tests {
         store.commit().unwrap();
         let mut store = Store::open(Box::new(disk)).unwrap();
         StoredCut::new(&mut store, &cut_after(20_000));
+        let mut damaged = 0;
         for (cut, stored) in cuts {
-            assert_eq!(stored.load(&mut store), if stored.generation < 3 { Ok(cut) } else { Err(Damaged) });
+            // A later cut may still come out right, from what has taken the lost addition's number.
+            match stored.load(&mut store) {
+                Err(Damaged) if stored.generation >= 3 => damaged += 1,
+                loaded => assert_eq!(loaded, Ok(cut)),
+            }
         }
+        assert!(damaged > 0);
     }
 }

@@ -1,4 +1,4 @@
-//! Peers that hold only some folders. The exhaustive model drops all ten rules, and stories here drop five.
+//! Peers that hold only some folders. The exhaustive model drops all ten rules, and stories here drop seven.
 
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz;
@@ -151,6 +151,42 @@ fn a_removed_peer_issues_its_edits_again_before_it_drops_their_folder() {
     assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12, cold".into(), false));
     assert_eq!(fleet.reports(camp).len(), 1);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn leave_when_cut() {
+    the_story_needs(Rule::LeaveWhenCut, || {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        let backup = fleet.backup(hub);
+        fleet.isolate(&[BASE]);
+        append(&mut fleet, camp, ICE, ", cold");
+        fleet.choose_folders(camp, Some(&[]));
+        fleet.run_for(Duration::from_secs(900));
+        fleet.restore(hub, &backup);
+        fleet.start(hub);
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(text(&mut fleet, BASE, ICE).unwrap(), "12 m, cold");
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn forget_ids() {
+    the_story_needs(Rule::ForgetIds, || {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        fleet.isolate(&[BASE]);
+        append(&mut fleet, hub, ICE, ", blue");
+        assert!(fleet.run_until(|fleet| text(fleet, camp, ICE).is_some_and(|it| it == "12 m, blue")));
+        fleet.choose_folders(camp, Some(&[]));
+        assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE)));
+        fleet.choose_folders(camp, Some(&["ice"]));
+        fleet.run_for(Duration::from_secs(900));
+        assert_eq!(text(&mut fleet, camp, ICE).unwrap(), "12 m, blue");
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    });
 }
 
 #[test]

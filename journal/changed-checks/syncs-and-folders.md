@@ -44,3 +44,8 @@ A link's acknowledgement no longer means a sync, and [dropping a folder](../bugs
 | The first checkpoint and epoch come from the founding. | They differ only for a fleet with a past. |
 | New moves, pasts, histories and thresholds shift all seeds. | They only add draws. |
 | The layers, the format's number in a message, and mypy skipping tests | No demand on the product has changed. |
+
+## Since this reading
+
+Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. Stories now drop `leave-when-cut` and `forget-ids`, which leaves three rules to the model alone. The false `reach` is mended, with a scripted test.
+The storms' check of `reach`, `are_sure_to_link` and the syncs of a storm's client calls are as weak as they are described here.

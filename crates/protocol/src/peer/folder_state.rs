@@ -6,6 +6,7 @@ use crate::identity::PeerId;
 use crate::selection::Selection;
 use crate::store::{Kind, Slot, Store};
 use crate::time::{Time, Wall};
+use driftline_text::Version;
 use std::collections::BTreeMap;
 
 pub(super) const CARRIED: Slot = Kind::Progress.slot(17);
@@ -22,8 +23,8 @@ pub(super) struct FolderState {
     pub grounds: Option<(u64, bool)>,
     /// When it next asks whether it may drop the rest, while there is any.
     pub ask_at: Option<Time>,
-    /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in.
-    pub spare_since: Option<Index>,
+    /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in. With what it had then.
+    pub spare_since: Option<(Index, Version)>,
     /// As the parent last gave them.
     pub sizes: Option<Vec<FolderSize>>,
     pub needs_sizes: bool,

@@ -138,14 +138,17 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     };
     let is_spare = doomed.iter().all(is_spare);
     let since = &mut peer.folders.spare_since;
-    *since = is_spare.then(|| since.unwrap_or(ledger.news()));
+    *since = is_spare.then(|| since.take().unwrap_or_else(|| (ledger.news(), documents.have().clone())));
+    let Some((since, had)) = since else { return false };
     // It may have been one of the voters that made a cut, and their successors may not have that yet.
-    let holds = |&&voter: &&PeerId| since.is_some_and(|since| ledger.row(voter) >= since);
+    let holds = |&&voter: &&PeerId| ledger.row(voter) >= *since;
     let keepers = ledger.voters().iter().filter(|&&it| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
-    // And the author of another site's change may have lost its disk since.
+    // The author of another site's change may have lost its disk. What has come since, a neighbour had after that time.
+    let is_cut = documents.progress.held().cut.includes(&had.intersection(documents.have()));
     let is_safe = 2 * keepers.filter(holds).count() > ledger.voters().len()
         && (doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty())
-            || peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
+            || (is_cut || !Rule::LeaveWhenCut.holds())
+                && peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
     is_safe && peer.env.now >= peer.folders.wanted_since + LINGER
 }
 

@@ -172,13 +172,31 @@ fn leave_when_cut() {
 }
 
 #[test]
+fn a_folder_stays_until_a_cut_has_what_another_site_wrote_there() {
+    let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+    let backup = fleet.backup(hub);
+    fleet.isolate(&[BASE]);
+    append(&mut fleet, hub, ICE, ", blue");
+    assert!(fleet.run_until(|fleet| text(fleet, camp, ICE).is_some_and(|it| it == "12 m, blue")));
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.run_for(Duration::from_secs(900));
+    fleet.restore(hub, &backup);
+    fleet.start(hub);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((text(&mut fleet, BASE, ICE).unwrap(), fleet.holds(camp, ICE)), ("12 m, blue".into(), false));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn forget_ids() {
     the_story_needs(Rule::ForgetIds, || {
         let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
         fleet.isolate(&[BASE]);
-        append(&mut fleet, hub, ICE, ", blue");
-        assert!(fleet.run_until(|fleet| text(fleet, camp, ICE).is_some_and(|it| it == "12 m, blue")));
+        fleet.run_for(Duration::from_secs(300));
         fleet.choose_folders(camp, Some(&[]));
+        fleet.run_for(Duration::from_secs(3));
+        append(&mut fleet, hub, ICE, ", blue");
         assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE)));
         fleet.choose_folders(camp, Some(&["ice"]));
         fleet.run_for(Duration::from_secs(900));

@@ -6,6 +6,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Folders;
 use driftline_protocol::api::{Filing, Lost, Reach, Rejection, State};
 use driftline_protocol::ledger::Policy;
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
 use driftline_rules::Rule;
 use std::panic::catch_unwind;
@@ -269,6 +270,22 @@ fn a_camp_is_no_copy_of_a_folder_that_it_lacks() {
     append(&mut fleet, BASE, CREW, ", Cy");
     fleet.settle();
     assert_eq!(fleet.inspect(BASE, |it| it.health().reach), Some(Reach::ThisPeer));
+}
+
+#[test]
+fn a_damaged_slot_of_seals_keeps_no_folder() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.isolate(&[camp]);
+    // The last of these has the slot written anew, as one entry in a blob of its own. So the damage leaves it empty.
+    (0..34).for_each(|_| append(&mut fleet, camp, ICE, "m"));
+    fleet.stop(camp);
+    assert!((0..8).any(|doc| fleet.damage(camp, Harm::FlipBit, &[Region::Slot(Kind::Seals.slot(doc))])));
+    fleet.start(camp);
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE)), "the folder stays");
+    assert_eq!(text(&mut fleet, BASE, ICE).unwrap(), format!("12 {}", "m".repeat(35)));
+    fleet.assert_promises_kept();
 }
 
 /// The camp's edit is in a cut, and on no disk but the base's. The backup is of the base, from before that edit.

@@ -54,4 +54,5 @@ The ledger, which all folders share, takes 0.6 MB of it. The rest has not been s
 
 ## Still open
 
-[A write-off in a dropped folder](bugs/write-off-in-a-dropped-folder.md), and [a folder that stays](bugs/a-folder-stays-for-a-pending-seal.md). The check from outside draws no folders.
+Seeds 0 to 299 pass, but the last cures came from those. Of 200 fresh ones, from 334400, 4 fail: one is filed under [a write-off in a dropped folder](bugs/write-off-in-a-dropped-folder.md),
+and three are [advice that does not help](bugs/advice-to-reach-a-partial-peer.md). The check from outside draws no folders.

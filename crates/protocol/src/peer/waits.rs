@@ -145,20 +145,17 @@ impl Inspector<'_> {
         absent.whom.retain(|key| peer.forks.keys().all(|forked| forked != *key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
-        reasons.extend(self.why_contact_does_not_bring_the_cut(ledger));
-        reasons.extend(peer.replica.documents.damaged().next().map(|_| Cause::Damaged.into()));
-        reasons
-    }
-
-    /// A member that lacks folders may hold the newest checkpoint, and have none of its edits to give.
-    fn why_contact_does_not_bring_the_cut(&self, ledger: &Ledger) -> Option<Reason> {
-        let peer = &*self.0;
+        // A member that lacks folders may hold the newest checkpoint, and have none of its edits to give.
         let is_behind = peer.replica.documents.progress.held().index < ledger.newest().index;
         let mut others = ledger.roster().members().filter(|it| Some(it.id) != self.me());
-        let is_in_vain = is_behind
+        if is_behind
             && others.any(|it| !it.holds_all() && peer.network.contact().contains(it.id))
-            && self.catching_up().is_none();
-        is_in_vain.then(|| self.lost_cut().or_else(|| peer.council.obstacle()))?
+            && self.catching_up().is_none()
+        {
+            reasons.extend(self.lost_cut().or_else(|| peer.council.obstacle()));
+        }
+        reasons.extend(peer.replica.documents.damaged().next().map(|_| Cause::Damaged.into()));
+        reasons
     }
 
     /// Cleanup is done when all that this peer holds is stable, and it may discard those markers.

@@ -1,9 +1,9 @@
 # A folder that is added later has a history that begins too early, so a restore takes out older work
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: following the guides by hand, with real peers
-- Test: none
+- Test: `the_history_of_an_added_folder_begins_when_it_arrives` in `crates/daemon/tests/processes/folder_history.rs`
 
 **How it shows.** `ada` holds everything, and `cy` has joined with `--folders ice`.
 
@@ -20,4 +20,5 @@ If cleanup has passed before step 3, the present text is taken for the old one. 
 **Cause.** By reading only. `Progress::date`, in `crates/node/src/chronicle/progress.rs`, begins a document's first chapter at `times.begun`, which is when the whole peer's
 history began. So `Past::compare` finds that it `reaches` T. The text there is the base that the neighbour sent, which is of no particular time.
 
-**A fix** would begin a document's history when its first base arrives.
+**Mended.** The first base of an arriving document is told as `Note::Joined`, and recorded as a chapter with no steps, at that time. No stored format changes.
+A chapter from the empty text would have copied every text into the history, and a full queue drops such chapters.

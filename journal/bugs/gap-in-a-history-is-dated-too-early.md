@@ -1,9 +1,9 @@
 # What changed while a folder was dropped is dated before the drop
 
 - Class: wrong
-- State: open
+- State: mended
 - Found by: following the guides by hand, with real peers
-- Test: none
+- Test: `the_history_of_a_folder_that_is_joined_again_begins_anew` in `crates/daemon/tests/processes/folder_history.rs`
 
 **How it shows.** `cy` joins at 14:12:34, and later drops `manuals`. At 14:14:11 `ada` appends a line to `manuals/d2.md`. At 14:14:59 `cy` adds the folder again.
 
@@ -15,4 +15,4 @@ is dated by its arrival, as the manual says. It was not tried, but `restore --be
 
 **Cause.** By reading only. In `Progress::date`, in `crates/node/src/chronicle/progress.rs`, "a gap has the serial after the last chapter's", and its time is taken from that serial.
 
-**A fix** would date a gap by its end, and have a restore to a time within it leave the document alone.
+**Mended.** A dropped folder leaves no gap, since [its history begins anew](history-of-a-folder-joined-again.md). A gap that damage or a full disk leaves is still dated by its earlier side.

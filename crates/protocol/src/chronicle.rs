@@ -52,6 +52,17 @@ pub enum Note {
         /// The checkpoint of its base.
         base: Index,
     },
+    /// The document has left the disk with its folder, and its history goes too. Each start tells it again.
+    Dropped(Arc<str>),
+    /// A document's first base has come since its folder was joined. Its history begins now, with that.
+    Joined {
+        /// Which document.
+        doc: Arc<str>,
+        /// Of the base's text.
+        text: Checksum,
+        /// The checkpoint of the base.
+        base: Index,
+    },
 }
 
 /// Tells texts apart, unless somebody has made them collide.

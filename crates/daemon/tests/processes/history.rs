@@ -10,7 +10,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-async fn edit(station: &Station, doc: &str, position: usize, deleted: usize, text: &str) {
+pub async fn edit(station: &Station, doc: &str, position: usize, deleted: usize, text: &str) {
     let edit = json!({ "id": format!("{:x}", rand::random::<u64>()), "patches": [[position, deleted, text]] });
     station.client().post::<Saved>(&format!("{}/edits", document_path(doc)), &edit).await.unwrap();
 }
@@ -29,19 +29,19 @@ async fn story(station: &Station) -> Vec<String> {
     all
 }
 
-async fn is_cleaned_up(station: &Station) {
+pub async fn is_cleaned_up(station: &Station) {
     station.reaches("its markers have gone", |status| status.markers == 0).await;
 }
 
 /// With a few milliseconds on each side in which nothing happens.
-async fn this_moment() -> String {
+pub async fn this_moment() -> String {
     tokio::time::sleep(Duration::from_millis(20)).await;
     let now = jiff::Timestamp::now().to_string();
     tokio::time::sleep(Duration::from_millis(20)).await;
     now
 }
 
-fn has(folder: &Path, secret: &str) -> bool {
+pub fn has(folder: &Path, secret: &str) -> bool {
     let mut files = fs::read_dir(folder).into_iter().flatten().flatten();
     files.any(|file| fs::read(file.path()).is_ok_and(|it| memchr::memmem::find(&it, secret.as_bytes()).is_some()))
 }

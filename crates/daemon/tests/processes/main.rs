@@ -14,6 +14,7 @@ mod doctor;
 mod editors;
 mod files;
 mod fleet;
+mod folder_history;
 mod folders;
 mod guide;
 mod history;

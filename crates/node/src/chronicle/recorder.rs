@@ -3,7 +3,7 @@
 use super::intake::Intake;
 use super::past::{Past, VersionId};
 use super::progress::Times;
-use super::record::{DocKey, Progress, Record, Stamp, key_of};
+use super::record::{Chapter, DocKey, Progress, Record, Stamp, key_of};
 use super::shelves::Shelves;
 use crate::{platform, random};
 use driftline_protocol::Recent;
@@ -113,6 +113,26 @@ impl Recorder {
                     self.owes_erasure = true;
                 }
             }
+            Note::Dropped(doc) => self.forget_chapters(key_of(&doc)),
+            Note::Joined { doc, text, base } => {
+                let key = key_of(&doc);
+                self.forget_chapters(key);
+                // A chapter with no steps says only that this was the text at this time.
+                let earlier = self.progress(key).next_moment(times).serial;
+                let chapter = Chapter { earlier, before: text, after: text, to: base, ..Chapter::default() };
+                self.record(key, Record::Chapter(chapter, Vec::new()));
+                self.next_sync.get_or_insert(Instant::now() + NEW_BASES_WAIT);
+            }
+        }
+    }
+
+    /// If it has any. The last order stays on record, or the next start would carry that out again.
+    fn forget_chapters(&mut self, key: DocKey) {
+        let has_some = |it: &&Progress| it.end.is_some() || it.erased.is_none() && it.recorded.serial > 0;
+        if let Some(progress) = self.documents.get(&key).filter(has_some) {
+            let (order, base) = progress.erased.unwrap_or_default();
+            self.record(key, Record::Erased(order, base));
+            self.owes_erasure = true;
         }
     }
 

@@ -5,7 +5,7 @@ use super::state::Documents;
 use super::thin::thin_base;
 use super::transition::Transition;
 use crate::change::{DocId, Index};
-use crate::chronicle::{Chapter, Note};
+use crate::chronicle::{Chapter, Checksum, Note};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use driftline_text::{Document, Version};
@@ -33,6 +33,12 @@ pub(super) fn tell_of_segments(env: &mut Env, documents: &mut Documents, doc: Do
 
 /// Must come before `new`, which holds checkpoint `at`, takes the place of the base.
 pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: DocId, new: &Document, at: &Checkpoint) {
+    // One that has arrived stays in that list for a while, and must keep its history if it is damaged meanwhile.
+    let is_first = documents.holding.arriving.contains(&doc) && documents.catalog[doc].base.left_at == Some(Index(0));
+    if is_first && env.chronicler.follows(documents.identity(doc)) {
+        let (doc, text) = (documents.identity(doc).text(), Checksum::of(&new.text()));
+        return env.chronicler.tell(Note::Joined { doc, text, base: at.index });
+    }
     // A newcomer's history begins with the texts that it is sent, and needs no copy of them.
     let is_newcomer = documents.progress.held().index == Index(0) && documents.catalog[doc].base.at == Index(0);
     if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() || is_newcomer {

@@ -8,6 +8,7 @@ use super::journal;
 use super::replacements::{do_without_base, drop_closed};
 use super::state::{Documents, Parts};
 use crate::change::{DocId, Index};
+use crate::chronicle::Note;
 use crate::env::Env;
 use crate::naming::{Identity, sealed_by};
 use crate::selection::Selection;
@@ -117,6 +118,7 @@ pub fn drop_all_but(env: &mut Env, documents: &mut Documents, kept: &Selection) 
         let journalled = journal::spans(&mut env.store, doc).into_iter().filter(|_| Rule::ForgetIds.holds());
         let ids = Version::from_iter(journalled).without(&documents.progress.held().cut);
         drop_closed(env, documents, doc, &ids);
+        env.chronicler.tell(Note::Dropped(documents.identity(doc).text()));
         let parts = &mut documents.parts;
         parts.catalog[doc].told_level = Index(0);
         parts.catalog.mark_absent(doc);

@@ -13,6 +13,11 @@ pub fn keep_history(peer: &mut Peer, sink: Sink) {
     let bases = catalog.ordinary_docs().map(|doc| (catalog[doc].identity.text(), catalog[doc].base.at)).collect();
     peer.env.chronicler.attach(sink);
     peer.env.chronicler.tell(Note::Opened { bases, may_be_old: peer.env.disk_age.may_be_old() });
+    for (doc, meta) in catalog.iter().filter(|&(doc, meta)| !meta.exists() && catalog.has_number(doc)) {
+        if !peer.replica.documents.is_selected(doc) {
+            peer.env.chronicler.tell(Note::Dropped(meta.identity.text()));
+        }
+    }
 }
 
 /// The newest part of a document's history, which is still in its journal.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 412 mended, 17 partly mended, 11 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 425 mended, 17 partly mended, 10 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -9,9 +9,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
-| [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | open | see its file |
+| [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | open | see its file |
 | [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | open | see its file |
-| [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | open | see its file |
 | [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | open | see its file |
@@ -56,6 +55,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`export` destroyed a change that was saved to the file while it worked](export-destroyed-a-save.md) | lost | mended | `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` |
 | [`export` wrote an old disk's text over the only copy of saved edits](export-from-an-old-disk.md) | lost | mended | `an_export_from_an_old_disk_spares_what_that_lacks_and_backs_up_the_rest` |
 | [A start that could not look a file up left a rebuilt table without its doubt](failed-look-up-skipped-a-rename.md) | lost | mended | `a_rebuilt_table_keeps_its_doubt_through_a_start_that_cannot_look_its_parity_up` |
+| [A folder can be dropped on the strength of a copy that the neighbour has not synced](folder-dropped-on-an-unsynced-copy.md) | lost | mended | `a_folder_stays_until_a_cut_has_what_another_site_wrote_there` |
 | [Typing passed for saved because another tab had used its id](forked-draft-passed-for-saved.md) | lost | mended | `a tab that learns from %s that another has gone on with its typing lists it, and neither sends any more of it` |
 | [A peer that had lost its ledger gave a document up again, with the edits made since](given-up-twice.md) | lost | mended | `a_peer_that_has_lost_its_ledger_does_not_give_a_document_up_a_second_time` |
 | [After a write-off, a ship deleted again what it had replaced, though the new text was lost](half-of-a-replacement-was-done-again.md) | lost | mended | `half_of_a_replacement_is_not_done_again_after_a_write_off` |
@@ -105,9 +105,11 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A write-off undid saved edits, and their author was told nothing](write-off-went-unreported.md) | lost | mended | `a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits` |
 | [When one laptop of a ship comes back, its absent shipmate is counted as in contact for some seconds](absent-shipmate-counted-in-contact.md) | wrong | mended | `a_link_that_comes_back_brings_no_word_of_peers_that_have_gone_meanwhile` |
 | ["Add at the end" could say "Added" and add nothing](add-at-the-end-added-nothing.md) | wrong | mended | `refused text that was added at the end and deleted can be added again` |
+| [A folder that is added later has a history that begins too early, so a restore takes out older work](added-folder-has-a-backdated-history.md) | wrong | mended | `the_history_of_an_added_folder_begins_when_it_arrives` |
 | [After a restore, `append` wrote an instrument's lines out of order](append-went-out-of-order-on-an-old-disk.md) | wrong | mended | `an_old_disk_lists_nothing_and_is_appended_to_only_once_it_has_caught_up` |
 | [A member that had been in contact for under five seconds was shown as never heard](brief-contact-is-forgotten.md) | wrong | mended | `the_briefest_contact_is_remembered` |
 | [An edit that went along with its passage is `exact` if the carrier had heard of the delete](carrier-says-that-a-follower-stayed.md) | wrong | mended | `carrier_that_heard_the_delete_says_it_stayed` |
+| [After a change of folders, status speaks of a new name, site or address](change-of-folders-is-called-a-new-name.md) | wrong | mended | see its file |
 | [A click could settle another conflict](click-settled-another-conflict.md) | wrong | mended | `a link opens the conflict that it stands over, which is shown in its line` |
 | [A click in the preview ticked another box](click-ticked-the-box-above.md) | wrong | mended | `the box under the pointer stays there when a colleague %s` |
 | [A colleague's edit left an input method's draft beside its result](composition-left-beside-its-result.md) | wrong | mended | `a composition is replaced by its result, though a colleague has written beside it: %j, %j` |
@@ -137,6 +139,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | mended | `a_members_delete_is_a_rival_though_it_is_removed_soon_after` |
 | [An edit was called `exact` though nothing was left to show that](exact-without-evidence.md) | wrong | mended | `an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence` |
 | [A file that was exported from a trimmed view was said to hold edits that the peer lacked](export-from-a-trimmed-view.md) | wrong | mended | `an_export_from_a_trimmed_view_is_not_taken_to_hold_edits_that_the_peer_lacks` |
+| [An export says that it covers a folder which has not arrived](export-passes-over-an-arriving-folder.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [A file with no base that is imported on two peers apart stands twice](file-imported-on-two-peers-apart.md) | wrong | mended | `a_new_file_that_is_imported_on_two_peers_apart_stands_twice_as_a_conflict` |
 | [A final report changed, or became provisional again](final-report-changes.md) | wrong | mended | `a_final_report_stays_final_through_another_return` |
 | [An edit that died twice is `exact` though the fleet had deleted its anchor](first-anchor-is-forgotten.md) | wrong | mended | `a_look_between_two_issues_keeps_the_first_anchor` |
@@ -144,10 +147,12 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [An edit that went along with a moved anchor was called `exact`](follower-called-exact.md) | wrong | mended | `an_edit_that_goes_along_with_a_moved_anchor_has_moved` |
 | [An edit is `exact` though it followed a shipmate's edit that moved without a claim](follower-of-an-unclaimed-move.md) | wrong | mended | `an_edit_that_follows_an_unclaimed_move_is_moved` |
 | [A text was called fresh while edits were known to be missing](fresh-while-edits-are-known-to-be-missing.md) | wrong | mended | `a_document_is_not_fresh_while_a_paste_is_on_its_way` |
+| [What changed while a folder was dropped is dated before the drop](gap-in-a-history-is-dated-too-early.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [A removed ship's edit to a document that was given up got no report, and its sound disk was blamed](give-up-blames-a-sound-disk.md) | wrong | mended | `a_removed_peers_edit_is_reported_whenever_its_document_is_given_up` |
 | [`give-up` began a document anew with a scrap, and not with what could be read](give-up-kept-only-a-scrap.md) | wrong | mended | `a_document_begins_anew_with_what_was_read_and_not_with_a_scrap_that_was_left_out` |
 | ["Go there" and search hits selected other text](go-there-selected-other-text.md) | wrong | mended | `an operator removes a ship, which returns and is told where its edits went` |
 | [After damage to an old copy, passages at one place stand in another order until they are home](guessed-old-copy-swaps-passages.md) | wrong | mended | `a_peer_says_that_the_order_of_a_damaged_old_copy_is_a_guess_and_when_it_changes_back` |
+| [After a folder is dropped and joined again, its history has a wrong date, and `restore --before` finds nothing to do](history-of-a-folder-joined-again.md) | wrong | mended | `the_history_of_a_folder_that_is_joined_again_begins_anew` |
 | [`import` changed the twin of a step that repeats in a renumbered list](import-changed-a-steps-twin.md) | wrong | mended | `a_change_goes_to_its_own_line_among_twins` |
 | [A large import was cut in mid-line](import-cut-a-line-in-two.md) | wrong | mended | `a_large_paste_leaves_the_line_below_it_to_a_colleague` |
 | [`import` doubled a last line in brackets that both sides had corrected alike](import-doubled-a-correction-in-brackets.md) | wrong | mended | `the_same_change_counts_once` |
@@ -188,6 +193,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A laptop that moved to a cut-off ship made all its text `fresh`](moved-laptop-makes-a-ship-fresh.md) | wrong | mended | `a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there` |
 | [An edit that died twice is `moved` with an anchor that its author never saw](moved-with-an-anchor-from-its-first-issue.md) | wrong | mended | `an_edit_that_dies_twice_is_not_moved_with_an_anchor_that_its_author_never_saw` |
 | [A stranded edit that was written off was called `moved` or `exact`](moved-without-being-issued-again.md) | wrong | mended | `a_stranded_edit_that_is_written_off_is_absent_though_cleanup_has_passed` |
+| [A peer with some folders can be named a voter, and never takes the seat](named-voter-with-some-folders-never-sits.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [An edit that kept its place is `moved`, in one fuzz seed](needless-moved-in-a-storm.md) | wrong | mended | `rigs/lab/src/fleet/outcomes.rs` |
 | [An edit was `moved` because its passage had passed deleted text](needless-moved-in-a-voyage.md) | wrong | mended | `an_edit_has_not_moved_if_its_passage_only_changes_sides_with_deleted_text` |
 | [One emptied voter forked the ledger, if it had been seated again without noticing](new-seat-was-taken-on-trust.md) | wrong | mended | `council.py reseated_voter_forks` |
@@ -223,6 +229,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A report told of the revocation of an earlier laptop with the same name](report-told-a-namesakes-story.md) | wrong | mended | `a report does not tell of the revocation of an earlier laptop with the same name` |
 | [`policy` said that the council might still agree to what it had never asked for](request-that-was-never-made-called-pending.md) | wrong | mended | `a_request_that_was_never_put_to_the_council_is_not_said_to_be_pending` |
 | [A restart took a damaged document out of `status`](restart-forgets-a-damaged-base.md) | wrong | mended | `a_restart_does_not_take_a_damaged_document_out_of_the_status` |
+| [On a peer with some folders, a restore of all documents does not say that it leaves the rest](restore-all-does-not-name-its-folders.md) | wrong | mended | `commands_say_when_a_peer_lacks_folders_for_what_they_do` |
 | [A resumed base could come without its stubs, and a retry then took effect twice](resumed-base-lacked-its-stubs.md) | wrong | mended | `a_resumed_base_brings_the_stubs_that_its_first_try_had_left_for_last` |
 | [After a lost disk, the retry of a rename moved another document](retried-rename-moved-another-document.md) | wrong | mended | `the_retry_of_a_rename_moves_no_other_document_after_a_lost_disk` |
 | [A retry by name took effect again, in another document](retry-by-name-reached-another-document.md) | wrong | mended | `a_retry_by_name_is_known_after_any_number_of_renames` |
@@ -267,6 +274,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Four announcements on the local network made a peer forget where its shipmate was](announcements-push-out-a-shipmate.md) | security | mended | `one_host_s_announcements_push_out_no_other_s` |
 | [Every user could read the base of a private file](base-of-a-private-file.md) | security | mended | `a_base_is_as_private_as_its_file` |
 | [Strangers that had left were probed for most of an hour, and that stopped the edits of a site](departed-strangers-are-probed.md) | security | mended | `strangers_that_have_left_are_sent_next_to_nothing_and_lose_their_links` |
+| [Emptying the trash does not erase a document's history on a peer that has dropped its folder](emptied-trash-stays-in-a-dropped-folder.md) | security | mended | `a_dropped_folder_leaves_no_history_for_an_emptied_trash_to_miss` |
 | [A revoked or retired key came back as an operator, through a ship that had not heard](expelled-key-takes-over.md) | security | mended | `an_expelled_key_never_returns_whoever_relays_its_ledger` |
 | [An expired ticket worked again when a clock was put back, and wrote an entry at each knock](expired-ticket-lives-on.md) | security | mended | `a_ticket_expires_by_either_clock_and_stays_dead` |
 | [A forged ledger with a date in the future could mute every operator for good](forged-ledger-dated-ahead.md) | security | mended | `no_forged_ledger_dates_anything_ahead` |
@@ -283,6 +291,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The reason for a retirement could command the terminal of whoever read it](text-commands-the-terminal.md) | security | mended | `nobody_s_text_commands_the_terminal` |
 | [A thief escaped `revoke` by changing the name or the site of the laptop, or turned it on another](thief-escapes-by-renaming.md) | security | mended | `a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another` |
 | [The secret of a ticket lay on the disk of every voter](ticket-in-a-voters-log.md) | security | mended | `no_entry_holds_the_secret_of_a_ticket` |
+| [A dropped folder stays on the disk, for a seal that is never published](a-folder-stays-for-a-pending-seal.md) | hang | mended | `a_damaged_slot_of_seals_keeps_no_folder` |
 | [A claim that lists thousands of rivals can outlast each contact](claim-with-many-rivals-outlasts-each-contact.md) | hang | mended | `a_claim_with_thousands_of_rivals_crosses_in_short_contacts` |
 | [A command waited for ever, or called a busy peer an impostor](command-waited-for-ever.md) | hang | mended | `a_port_that_says_nothing_is_given_up` |
 | [A document full of control characters froze the tab](control-characters-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
@@ -336,6 +345,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
+| [A peer whose folders are still arriving can restore the council, and then hides what it lacks](council-restored-while-folders-arrive.md) | promise | mended | see its file |
 | [A removed laptop refused every base from a shipmate that had not said how far it had purged](crew-in-a-chain-disagrees-on-stable.md) | promise | mended | `what_one_removed_laptop_has_from_the_shore_passes_along_a_chain` |
 | [A removed crew stopped syncing when its laptops reached each other only in a chain](crew-in-a-chain.md) | promise | mended | `a_removed_crew_syncs_along_any_chain` |
 | [A crew stopped syncing when only some of it was admitted again](crew-of-which-one-is-back.md) | promise | mended | `a_crew_of_which_one_is_back_goes_on_syncing` |
@@ -406,7 +416,9 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Two peers in contact showed passages in different orders, after a revocation](passages-differ-in-order-between-neighbours.md) | promise | mended | `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
+| [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | mended | `a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link` |
 | [After a restore, an edit that was typed beside stranded text had no report](quiet-report-after-a-restore.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_reported_if_its_disk_was_put_back` |
+| [An edit is said to have reached another site, while its folder is still on the way there](reach-counts-a-folder-that-is-arriving.md) | promise | mended | `a_camp_whose_folders_are_arriving_is_no_copy` |
 | [A read error that passed undid an edit of the settings, or brought back an old token](read-error-undid-an-edit-of-the-settings.md) | promise | mended | `a_read_error_does_not_undo_an_edit` |
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |

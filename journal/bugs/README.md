@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 425 mended, 17 partly mended, 10 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 426 mended, 17 partly mended, 10 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -312,6 +312,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [One long line froze the editor](long-line-froze-the-editor.md) | hang | mended | `a document of %s opens, and takes a log entry` |
 | [One edit with many patches on a long line froze every tab that had it open](many-patches-froze-the-editor.md) | hang | mended | `ten thousand changes to one long line of emoji are shown` |
 | [A peer that had been mended never offered its copy to a damaged leader](mended-peer-offered-no-remnant.md) | hang | mended | `a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader` |
+| [After a one-way outage, a parent never sends on a metered link again](metered-link-stays-stalled-one-way.md) | hang | mended | `every_kept_history_passes` |
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |

@@ -1,10 +1,10 @@
 # After a one-way outage, a parent never sends on a metered link again
 
 - Class: hang
-- State: open
+- State: mended
 - Found by: `driftline-lab fuzz --first 189406681 --seeds 1`, which `--shrink` takes to three steps: a removal, a one-way cut and an edit
 - Cases: none
-- Test: none
+- Test: `every_kept_history_passes`, with `rigs/lab/histories/metered-one-way-cut.txt`
 
 **How it shows.** For over 90 s a metered link carries packets only towards the parent. Afterwards the child takes it for sound, and its edits arrive, but it is sent nothing:
 no edits, no ledger and no message of the council. In that seed the child was one of two voters, so no checkpoint or claim was decided, and another peer stayed `rejoining`.

@@ -178,6 +178,9 @@ impl Liveness {
         if resumes {
             self.confirm(now, Time::NEVER);
             self.may_resume_on_trust = false;
+        } else if self.is_stalled() && self.probe_at == Time::NEVER {
+            // It has stopped probing a metered site, which now calls. Only an answered probe can end the stall.
+            self.probe_at = now;
         }
         resumes
     }

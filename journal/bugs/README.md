@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 426 mended, 17 partly mended, 10 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 426 mended, 17 partly mended, 12 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -11,6 +11,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
 | [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | open | see its file |
 | [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | open | see its file |
+| [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | open | see its file |
+| [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | open | see its file |
 | [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | open | see its file |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
 | [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | open | see its file |

@@ -26,8 +26,8 @@ export class Record {
   readonly deleted = new Set<string>();
   /** What an editor showed after each edit. */
   readonly sights: string[][] = [];
-  /** How the ids of the colleague's peer begin. It takes a new stream whenever it has stood still for a few seconds. */
-  colleaguesPrefix = "";
+  /** Digits 4 to 7 of the ids of the colleague's peer. It takes a new stream whenever it has stood still for a few seconds. */
+  colleaguesNumber = "";
   private count = 0;
   /** The labels of the line ends that tabs have typed, and of those that the peer has given an id. */
   private readonly lineEnds: string[] = [];
@@ -85,7 +85,7 @@ export class Record {
   }
 
   private label(value: string, id: string): string {
-    if (id.startsWith(this.colleaguesPrefix)) return id;
+    if (id.startsWith(this.colleaguesNumber, 4)) return id;
     if (value !== "\n") return value;
     if (!this.lineEndsById.has(id)) this.lineEndsById.set(id, this.lineEnds.at(-1)!);
     return this.lineEndsById.get(id)!;

@@ -14,7 +14,7 @@ import { dial } from "./wire";
 /** So that a run on a slow machine does not grow without end. */
 const MOST_STEPS = 400;
 /** Of an id, those that say which peer wrote it. */
-const PEER_DIGITS = 4;
+const PEER_DIGITS = [4, 8] as const;
 
 type Action = (typist: Typist) => unknown;
 
@@ -149,6 +149,6 @@ export class Run {
     const edit = { id: freshId(), base: this.version, patches: [patch] };
     const { ids } = await this.station.ask<{ ids: string }>("POST", `${docPath(doc)}/edits`, edit);
     for (const id of inserted ? eachId([ids]).slice(-[...inserted].length) : []) record.written.add(id);
-    record.colleaguesPrefix = ids.slice(0, PEER_DIGITS);
+    record.colleaguesNumber = ids.slice(...PEER_DIGITS);
   }
 }

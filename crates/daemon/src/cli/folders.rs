@@ -109,10 +109,10 @@ fn in_words(all: &TopFolders) -> String {
     text
 }
 
-/// False if the peer does not answer, which the command itself will then report.
-pub async fn are_arriving(peer: Result<Client>) -> bool {
-    let Ok(peer) = peer else { return false };
-    peer.get("/v1/status").await.is_ok_and(|status: Status| status.folders_arriving)
+/// Whether some of the chosen documents are yet to come.
+pub async fn are_arriving(peer: &Client) -> Result<bool> {
+    let status: Status = peer.get("/v1/status").await?;
+    Ok(status.folders_arriving)
 }
 
 /// What a list, a search or an export leaves out, if anything.

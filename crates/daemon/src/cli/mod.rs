@@ -202,7 +202,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         // On standard error, so that scripts read what they always did.
         let chosen = folder.settings().ok().and_then(|settings| settings.folders);
         folders::coverage(chosen.as_deref()).into_iter().for_each(|note| eprintln!("{note}"));
-        is_arriving = folders::are_arriving(connect(&folder).await).await;
+        is_arriving = folders::are_arriving(&connect(&folder).await?).await?;
         if is_arriving {
             eprintln!("Some folders are still arriving, and what has not come is left out.");
         }

@@ -224,7 +224,9 @@ fn a_preview_that_would_hide_a_shipmates_edit_is_refused() {
 fn refuses_a_preview(mut shelf: Shelf) {
     assert!(shelf.preview_of_snow().is_err());
     assert_eq!(shelf.peek(), "ice floe");
-    assert_eq!(shelf.replica.documents.catalog[LOG].fetch, Fetch::WholeBase);
+    assert_eq!(shelf.replica.documents.catalog[LOG].fetch, Fetch::NoPreview);
+    let _refused_or_ignored = shelf.preview_of_snow();
+    assert_eq!(shelf.peek(), "ice floe");
 }
 
 #[test]

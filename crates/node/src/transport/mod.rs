@@ -236,7 +236,7 @@ impl Transport {
                 connection.uncounted += received;
                 self.drive(now, handle);
             }
-            None => self.meter.beyond_the_site += received,
+            None => self.count_at(from.remote, received),
         }
     }
 
@@ -604,7 +604,7 @@ impl Transport {
         self.outgoing.push_back((to, bytes));
     }
 
-    /// An echo names nobody, so it is put down to whoever is sought or connected at its address.
+    /// A datagram of no connection names nobody, so it is put down to whoever is sought or connected at its address.
     fn count_at(&mut self, address: SocketAddr, traffic: Traffic) {
         let mut there = self.connections.values().filter(|connection| connection.quic.remote_address() == address);
         let key = self.dialler.key_at(address).or_else(|| there.find_map(|connection| connection.key));
@@ -612,8 +612,8 @@ impl Transport {
     }
 
     fn answer_stranger(&mut self, transmit: Transmit) {
-        let sent = self.emit(transmit);
-        self.meter.beyond_the_site += sent;
+        let (address, sent) = (transmit.destination, self.emit(transmit));
+        self.count_at(address, sent);
     }
 
     #[must_use]

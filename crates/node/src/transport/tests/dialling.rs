@@ -98,3 +98,11 @@ fn an_echo_gives_a_stranger_no_more_than_it_sent_and_a_forged_reply_changes_noth
     assert_eq!(sky.ends[0].next_datagram(), None);
     assert_eq!(sky.outcomes(0), ["UDP 198.51.100.1:1001: no answer"]);
 }
+
+#[test]
+fn the_answer_to_a_handshake_that_was_given_up_counts_for_its_link() {
+    let mut sky = Sky { one_way: Duration::from_secs(3), ..Sky::new(2) };
+    sky.seconds_to_deliver(0, 1);
+    sky.run(30.0);
+    assert_eq!(sky.ends[0].traffic_with(&key(1)), sky.ends[0].traffic());
+}

@@ -1,7 +1,8 @@
 //! Reports now come from receipts, which say where each edit was typed and what it deleted.
 //!
 //! An edit that may still need a report is in a journal, a stranded list or a list of unreported changes, and its receipt
-//! takes that from there. Its footings are found by following anchors back through the changes that no cut had.
+//! takes that from there. Its footings are found by playing the journal again, which gives the text that it was typed in.
+//! That text is gone for an edit that has been withdrawn, so there they are found by following its anchors back.
 
 use crate::api::{self, Cause, Outcome, Revision};
 use crate::change::{Change, DocId, Index};
@@ -11,7 +12,7 @@ use crate::ledger::Checkpoint;
 use crate::repair::read_journal;
 use crate::reports::{self, Case, ReportEntry};
 use crate::store::{self, Kind, OldStore, Store};
-use driftline_text::{Edit, Id, Intent, Span, Version};
+use driftline_text::{Document, Edit, Footings, Id, Intent, Span, Version};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -140,8 +141,16 @@ fn add_intents(store: &mut Store, doc: DocId, wanted: &Version, intents: &mut BT
     let unreported = store.load_each::<Unreported>(Kind::Unreported.slot(doc.0)).into_iter().flatten();
     let mut changes = Vec::from_iter(unreported.flat_map(|it| it.changes));
     changes.extend(store.load_each::<Change>(Kind::Stranded.slot(doc.0)).into_iter().flatten());
-    let (cut, uncut): (Vec<_>, Vec<_>) =
-        read_journal(store, doc).into_iter().flatten().partition(|change| held.cut.covers(change.span()));
+    let never_withdrawn = wanted.without(&changes.iter().map(Change::span).collect());
+    let journal = Vec::from_iter(read_journal(store, doc).into_iter().flatten());
+    if journal.iter().any(|change| never_withdrawn.covers(change.span()) && !held.cut.covers(change.span()))
+        && let Some(copy) = read_base(store, doc)
+    {
+        replay(copy, &journal, &held.cut, |change, intent| {
+            intents.extend(never_withdrawn.covers(change.span()).then_some((change.span().start, intent)));
+        });
+    }
+    let (cut, uncut): (Vec<_>, Vec<_>) = journal.into_iter().partition(|change| held.cut.covers(change.span()));
     changes.extend(uncut);
 
     let mut afloat = BTreeMap::new();
@@ -150,16 +159,37 @@ fn add_intents(store: &mut Store, doc: DocId, wanted: &Version, intents: &mut BT
             afloat.entry(id).or_insert((edit.span().end(), anchor));
         }
     }
+    let old_copy = read_old_copy(store, doc.0).and_then(|(old, _)| Document::from_own_snapshot(old.snapshot).ok());
     let mut deleted = Version::default();
     for change in changes.iter().chain(&cut).filter(|change| wanted.covers(change.span())) {
-        let mut intent = Intent::of(&change.edits);
-        for insert in &mut intent.inserts {
-            // A character that its author had deleted by then was no footing, and which one was is not known.
-            let found = footing(&mut afloat, insert.anchor);
-            insert.footing = if found.is_some_and(|found| deleted.contains(found)) { insert.anchor } else { found };
-        }
+        let intent = intents.entry(change.span().start).or_insert_with(|| {
+            let mut intent = Intent::of(&change.edits);
+            intent.inserts.iter_mut().for_each(|insert| insert.footing = footing(&mut afloat, insert.anchor));
+            // A character that its author had deleted by then was no footing. The passage rests on one further left.
+            let is_wrong = intent.inserts.iter().flat_map(|it| it.footing).any(|found| deleted.contains(found));
+            let in_copy = |copy| Footings::default().intent_of(copy, &change.edits, &held.cut);
+            old_copy.as_ref().filter(|_| is_wrong).map_or(intent, in_copy)
+        });
         deleted.extend(intent.targets.iter().copied());
-        intents.entry(change.span().start).or_insert(intent);
+    }
+}
+
+/// None if it is damaged.
+fn read_base(store: &mut Store, doc: DocId) -> Option<Document> {
+    match store.try_read(Kind::Base.slot(doc.0)).ok()? {
+        Some(bytes) => Document::from_own_snapshot(bytes).ok(),
+        None => Some(Document::new()),
+    }
+}
+
+/// Tells each change's intent as it is applied. It stops at one that was made on another copy, such as a preview.
+fn replay(mut copy: Document, journal: &[Change], settled: &Version, mut tell: impl FnMut(&Change, Intent)) {
+    let mut footings = Footings::default();
+    for change in journal {
+        if change.edits.iter().any(|edit| copy.apply(edit).is_err()) {
+            return;
+        }
+        tell(change, footings.intent_of(&copy, &change.edits, settled));
     }
 }
 
@@ -178,11 +208,15 @@ fn footing(afloat: &mut BTreeMap<Id, (Id, Option<Id>)>, mut anchor: Option<Id>) 
     anchor
 }
 
+/// With the live changes that follow it in its slot.
+fn read_old_copy(store: &mut Store, number: u32) -> Option<(OldCopy, Vec<u8>)> {
+    let bytes = store.try_read(Kind::OldCopy.slot(number)).ok()??;
+    postcard::take_from_bytes(&bytes).ok().map(|(old, rest)| (old, rest.to_vec()))
+}
+
 /// One that is damaged stays so, and the start reconstructs it.
 fn convert_old_copy(store: &mut Store, number: u32) {
-    let slot = Kind::OldCopy.slot(number);
-    let Some(bytes) = store.try_read(slot).ok().flatten().map(Vec::from) else { return };
-    let Ok((old, live_changes)) = postcard::take_from_bytes::<OldCopy>(&bytes) else { return };
+    let Some((old, live_changes)) = read_old_copy(store, number) else { return };
     // It may have seen these change sides. Where one has lost its anchor instead, its receipt will show that.
     Reorderings::note_own(store, &old.moved);
     let OldCopy { seen, fidelity, left_out, journalled, has_guesses, must_show, will_be_back, others, level, .. } = old;
@@ -199,7 +233,8 @@ fn convert_old_copy(store: &mut Store, number: u32) {
         others,
         level,
     };
-    store.put(slot, &[&store::encode(&(old.snapshot, old.changes, provenance)), live_changes].concat());
+    let converted = [store::encode(&(old.snapshot, old.changes, provenance)), live_changes].concat();
+    store.put(Kind::OldCopy.slot(number), &converted);
 }
 
 #[cfg(test)]
@@ -225,18 +260,30 @@ mod tests {
     }
 
     #[test]
-    fn a_character_that_its_author_had_deleted_is_no_footing() {
-        let id = |stream, counter| Id { stream: StreamId(stream), counter };
-        let insert = |id, anchor| Edit::Insert { id, anchor: Some(anchor), clock: 1, text: "ice".into() };
-        let delete = Edit::Delete { id: id(2, 3), targets: [id(1, 7).into()].into() };
-        let mut old = OldStore::open(Box::new(MemoryDisk::new())).unwrap();
-        for edit in [insert(id(2, 0), id(1, 7)), delete, insert(id(2, 4), id(2, 2))] {
-            old.store.push(Kind::Receipts.slot(0), &("id", DocId(0), edit.span(), 1u64, Index(0), None::<u32>, 9u64));
-            old.store.push(Kind::Stranded.slot(0), &Change { basis: Index(1), edits: [edit].into() });
+    fn a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at() {
+        for is_stranded in [false, true] {
+            let id = |stream, counter| Id { stream: StreamId(stream), counter };
+            let (mut old, mut copy) = (OldStore::open(Box::new(MemoryDisk::new())).unwrap(), Document::new());
+            let cut = Version::from_iter([copy.insert(id(1, 0), 0, "pack ice").unwrap().span()]);
+            old.store.save(Kind::Progress.slot(0), &Checkpoint { cut: cut.into(), ..Checkpoint::default() });
+            old.store.put(Kind::Base.slot(0), &copy.snapshot_fast());
+            let edits = [copy.insert(id(2, 0), 8, "fog"), copy.delete(id(2, 3), 7, 1), copy.insert(id(2, 4), 10, "gy")];
+            let changes = edits.map(|edit| Change { basis: Index(1), edits: [edit.unwrap()].into() });
+            for change in &changes {
+                let receipt = ("id", DocId(0), change.span(), 1u64, Index(0), None::<u32>, 9u64);
+                old.store.push(Kind::Receipts.slot(0), &receipt);
+            }
+            if is_stranded {
+                changes.iter().for_each(|change| old.store.push(Kind::Stranded.slot(0), change));
+                // All its other fields are empty, false or zero.
+                old.store.put(Kind::OldCopy.slot(0), &store::encode(&(copy.snapshot_fast(), [0u8; 32])));
+            } else {
+                crate::documents::journal::rewrite(&mut old.store, DocId(0), changes.into_iter());
+            }
+            convert(&mut old);
+            let receipts = old.store.load_all::<reports::Receipt>(Kind::Receipts.slot(0));
+            let footings = receipts.into_iter().flat_map(|it| it.intent.unwrap().inserts).map(|it| it.footing);
+            assert_eq!(Vec::from_iter(footings), [Some(id(1, 7)), Some(id(1, 6))], "stranded: {is_stranded}");
         }
-        convert(&mut old);
-        let receipts = old.store.load_all::<reports::Receipt>(Kind::Receipts.slot(0));
-        let footings = receipts.into_iter().flat_map(|it| it.intent.unwrap().inserts).map(|it| it.footing);
-        assert_eq!(Vec::from_iter(footings), [Some(id(1, 7)), Some(id(2, 2))]);
     }
 }

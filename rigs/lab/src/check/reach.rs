@@ -38,6 +38,10 @@ impl Arrivals {
         }
     }
 
+    pub fn includes(&self, ids: &Version) -> bool {
+        self.all.includes(ids)
+    }
+
     pub fn is_new_look(&mut self, have: &Arc<Version>) -> bool {
         let is_new = !self.last_look.as_ref().is_some_and(|last| Arc::ptr_eq(last, have));
         if is_new {

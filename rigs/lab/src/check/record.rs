@@ -453,6 +453,11 @@ impl Record {
         self.arrivals.note(since, &self.entrusted);
     }
 
+    /// Whether all of these have arrived already.
+    pub fn has_had(&self, ids: &Version) -> bool {
+        self.arrivals.includes(&self.renumberings.first_ids(ids))
+    }
+
     /// Like [`Record::arrived`], for all that it holds. That is told after every poll, and seldom changes.
     pub fn holds(&mut self, since: Time, have: &Arc<Version>) {
         if self.arrivals.is_new_look(have) {

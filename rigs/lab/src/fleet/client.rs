@@ -81,6 +81,10 @@ pub(super) struct Client {
 
 impl Client {
     pub fn hear(&mut self, now: Time, output: &Output, record: &mut Record) {
+        // What a client has been shown, its peer may not lose, whatever it says of its syncs.
+        if let Output::Changed { ids: Some(ids), .. } = output {
+            record.entrust(&Version::from_iter([*ids]));
+        }
         match output {
             Output::Changed { doc, splices, edit_id, .. } => match self.watched.get_mut(doc) {
                 Some((mirror, _)) => {
@@ -184,10 +188,14 @@ impl Fleet {
     }
 
     /// Sends an append to `log`, and waits neither for the answer nor for the disk.
-    pub fn send_append(&mut self, peer: usize, text: &str) {
+    pub fn send_append(&mut self, peer: usize, text: &str) -> RequestId {
         let (host, doc) = (&mut self.machines[peer].host, Arc::<str>::from(Fleet::LOG));
         let number = host.record.ask(Ask { doc: doc.clone(), inserted: text.into(), deleted: 0, has_base: false });
-        host.request(self.now, &by_identity(&Request::Append { doc, id: edit_id(number), text: text.into() }));
+        host.request(self.now, &by_identity(&Request::Append { doc, id: edit_id(number), text: text.into() }))
+    }
+
+    pub fn is_answered(&self, peer: usize, request: RequestId) -> bool {
+        self.machines[peer].client.replies.contains_key(&request)
     }
 
     pub fn create(&mut self, peer: usize, doc: &str) {

@@ -100,6 +100,15 @@ fn promise_before_packet() {
 }
 
 #[test]
+fn saved_is_said_only_after_the_sync() {
+    let (mut fleet, [_, ship, _]) = hasty_fleet("wind");
+    fleet.set_sync_time(ship, SLOW_SYNC);
+    let request = fleet.send_append(ship, " 40");
+    fleet.run_to_the_moment(|fleet| fleet.is_answered(ship, request));
+    assert_eq!(text_after_a_power_cut(&mut fleet, ship), "wind 40");
+}
+
+#[test]
 fn sync_before_showing() {
     the_story_needs(Rule::SyncBeforeShowing, || {
         let (mut fleet, [base, ship, _]) = hasty_fleet("wind");

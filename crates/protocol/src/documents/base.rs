@@ -2,9 +2,11 @@
 
 use super::catalog::BaseInfo;
 use super::chapters;
+use super::display::refresh_view;
 use super::journal;
 use super::segments::delete_unlisted;
 use super::state::Documents;
+use super::view::View;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
 use crate::chronicle::Note;
@@ -84,6 +86,12 @@ pub(super) fn compact_into_snapshot(env: &mut Env, documents: &mut Documents, do
     rewrite_snapshot(env, documents, doc, base, info);
     documents.parts.catalog[doc].journal = rest.rearrange(&mut env.store, doc);
     env.store.rearrange(Kind::Metadata.slot(doc.0), documents.parts.catalog[doc].encode());
+    // A view that was thinned as it was built has counted stable markers among those it lacks, and no purge of it is due.
+    let left = documents.catalog[doc].base.markers + documents.catalog[doc].journal.deleted;
+    let is_stale = |view: &View| view.purged.0 >= purge.index && view.purging.is_none() && view.shed.markers > left;
+    if documents.views.get(doc).is_some_and(is_stale) {
+        refresh_view(env, documents, doc);
+    }
 }
 
 /// It is not logged, and leaves the metadata to be saved.

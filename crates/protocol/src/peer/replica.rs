@@ -145,6 +145,11 @@ impl Replica {
                 self.note_installed(env, installed);
             }
         }
+        // A peer that is shut out calls its edits `unchecked` for good, unless it holds a cut with them.
+        let me = self.documents.me().and_then(|me| ledger.roster().get(me));
+        if me.is_some_and(|me| me.standing.is_final()) {
+            self.hold_if_complete(env);
+        }
         let Replica { documents, reports, recovery, .. } = self;
         while recovery.compare_lives(env, documents, &reports.stubs, &is_fresh) {
             reports.listen(env, documents);
@@ -159,14 +164,18 @@ impl Replica {
 
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
-        if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
-            self.hold(env, newest);
-        }
+        self.hold_if_complete(env);
         // Reports come before the row, since the markers that they are read from may go once that is sent.
         let Replica { documents, reports, cleanup, .. } = self;
         reports.take_looks(env, documents);
         cleanup.advance_purge(env, documents, ledger);
         cleanup.acknowledger.take_row(documents, ledger)
+    }
+
+    fn hold_if_complete(&mut self, env: &mut Env) {
+        if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
+            self.hold(env, newest);
+        }
     }
 
     /// Every document holds this checkpoint.

@@ -62,7 +62,25 @@ impl EncodedCopy {
 #[derive(Default)]
 pub struct OldCopiesSent {
     sketches: BTreeMap<DocId, Sketch>,
-    next_at: Time,
+    pause: Pause,
+}
+
+/// The rest that a link has after old copies were put on it.
+#[derive(Default)]
+struct Pause {
+    since: Time,
+    least: Duration,
+    sent_bytes: u64,
+    /// The best estimate since then. One that has fallen too far recovers only as those bytes cross.
+    rate_kbit: u32,
+}
+
+impl Pause {
+    fn end(&mut self, rate_kbit: u32) -> Time {
+        self.rate_kbit = self.rate_kbit.max(rate_kbit).max(1);
+        let crossing = Duration::from_millis(8 * self.sent_bytes) / self.rate_kbit;
+        self.since + self.least.max(crossing * PARTS_OF_A_LINK)
+    }
 }
 
 /// An old copy as it was when the feed last looked at it.
@@ -113,7 +131,7 @@ impl OldCopiesSent {
         batcher: &mut Batcher,
         cx: &mut LinkContext,
     ) -> Time {
-        let due_at = self.next_at.max(before);
+        let due_at = self.pause.end(cx.network.rate_kbit(batcher.link)).max(before);
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
@@ -160,9 +178,20 @@ impl OldCopiesSent {
                 batcher.send_base(channel, &Message::OldCopy { doc: &name, copy }, Some(doc), cx);
             }
         }
-        let crossing = Duration::from_millis(8 * sent_bytes) / cx.network.rate_kbit(batcher.link).max(1);
-        self.next_at =
-            cx.now + (PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32).max(crossing * PARTS_OF_A_LINK);
-        self.next_at
+        let least = PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
+        self.pause = Pause { since: cx.now, least, sent_bytes, rate_kbit: 0 };
+        self.pause.end(cx.network.rate_kbit(batcher.link))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_shortens_when_the_link_proves_faster_and_never_grows() {
+        let mut pause = Pause { least: PAUSE, sent_bytes: 62_500, ..Pause::default() };
+        let ends = [5, 100, 5, 88_000].map(|rate_kbit| (pause.end(rate_kbit) - Time::default()).as_secs());
+        assert_eq!(ends, [400, 20, 20, 3]);
     }
 }

@@ -283,6 +283,20 @@ fn a_member_that_is_taken_for_removed_is_found_by_any_peer_of_a_group_that_is_cu
 }
 
 #[test]
+fn a_copy_of_the_only_peer_that_is_not_metered_is_noticed() {
+    let mut fleet = Fleet::new(Plan { metered_sites: vec![1], ..Plan::new(&[0, 1, 1], "ice") });
+    let (base, hut) = (0, [1, 2]);
+    fleet.agree(hut[0], Order::SetVoters(hut.to_vec()));
+    fleet.settle();
+    let copy = fleet.backup(base);
+    fleet.start_twin(base, &copy);
+    fleet.run_for(LONG_WAIT);
+    let is_noticed = fleet.stated_by(base).iter().any(|wait| wait.cause == Cause::Cloned)
+        || fleet.waits_of_twin().iter().any(|wait| wait.reason.cause == Cause::Cloned);
+    assert!(is_noticed);
+}
+
+#[test]
 fn a_copy_of_the_root_is_noticed_though_neither_ever_has_a_parent() {
     for wait_ms in [0, 370, 1900, 5300] {
         let (mut fleet, [root, ..]) = with_voters([0, 0, 1, 2], &[2, 3]);

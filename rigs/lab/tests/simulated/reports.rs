@@ -249,6 +249,37 @@ fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_late
 }
 
 #[test]
+fn a_carried_edit_is_judged_if_its_author_reads_of_its_cut_and_of_its_own_retirement_together() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.isolate(&[ship]);
+    fleet.delete(ship, "1");
+    call_ashore(&mut fleet, mate);
+    run_until_claimed(&mut fleet);
+    fleet.run_for(Duration::from_secs(3));
+    let carried = fleet.inspect(base, |it| it.have().clone()).unwrap();
+
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.have().includes(&carried)).unwrap());
+    fleet.isolate(&[ship]);
+    fleet.stop(ship);
+    let is_cut = |fleet: &mut Fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest().cut.includes(&carried));
+    assert!(fleet.run_until(|fleet| is_cut(fleet).unwrap()));
+    fleet.keep_away(Some(mate));
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.heal();
+    fleet.start(ship);
+    fleet.settle();
+    let mut told = outcomes(&mut fleet, ship);
+    told.retain(|(_, outcome)| *outcome != driftline_protocol::api::Outcome::Refused);
+    assert_eq!(told, [("".into(), Exact)]);
+    fleet.keep_away(None);
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_delete_is_unchecked_if_a_shipmate_carries_it_and_its_markers_go_during_a_second_removal() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);

@@ -125,3 +125,24 @@ fn damaged_segments_come_again_from_a_neighbour() {
     assert!(count(&mut fleet, "damaged base") > 0);
     assert_all_is_cleaned(fleet);
 }
+
+#[test]
+fn a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers() {
+    let thresholds = Thresholds { many_markers: 8, ..Thresholds::USUAL };
+    let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1], "Log.") });
+    fleet.settle();
+    for round in 0..6 {
+        let words = format!(" wind {round} kn");
+        fleet.append(0, &words);
+        fleet.delete(0, &words);
+    }
+    let all = fleet.inspect(0, |it| it.have().clone()).unwrap();
+    let is_stable = |fleet: &mut Fleet| fleet.inspect(1, |it| it.ledger().unwrap().stable().cut.includes(&all));
+    fleet.run_to_the_moment(|fleet| is_stable(fleet).unwrap());
+    let thinned = count(&mut fleet, "long journal thinned");
+    fleet.toggle_watch(1, Fleet::LOG, true);
+    assert!(count(&mut fleet, "long journal thinned") > thinned);
+    fleet.settle();
+    assert_eq!(fleet.markers(1), 0);
+    fleet.assert_promises_kept();
+}

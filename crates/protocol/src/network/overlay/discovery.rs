@@ -338,6 +338,13 @@ impl Discovery {
             let is_spared = is_called && topology.is_metered_elsewhere(&member.key);
             !place.branch.contact().contains(member.id) && topology.can_dial(member) && !is_spared
         };
+        // But they may be calling another machine with this key, or this one's old address. So a minority that has found no
+        // other site calls one of them at its 1st, 2nd, 4th, 8th try and so on: about fifteen calls in the first day.
+        let is_lost = place.branch.minority_since().is_some() && !place.branch.spans_sites();
+        if is_called && is_root && is_lost && self.search.turn.is_power_of_two() {
+            let spared = members.iter().filter(|it| topology.can_dial(it) && topology.is_metered_elsewhere(&it.key));
+            round.solicit_in_turn(spared.map(|member| member.key), 1, self.search.turn.ilog2() as usize);
+        }
         // A contact that the roster lacks is a sign that the roster is old.
         round.solicit_in_turn(topology.strange_contacts(), 1, self.search.turn);
         // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.

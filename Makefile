@@ -205,7 +205,7 @@ api-types: toolchain page
 	cargo build --workspace --locked
 	cd web && npm run --silent test:browser -- openapi --update
 
-# The page's sync code against real peers, at random: see docs/page.md.
+# The page's sync code against real peers, at random: see docs/page-internals.md.
 fuzz-page: toolchain page
 	cargo build --workspace --locked
 	cd web && RUNS=$${RUNS:-2000} npm run --silent test:random

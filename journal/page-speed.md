@@ -12,7 +12,7 @@ A key's *work* is its wait for the main thread, its handling, and the frame that
 
 At 0bc3413, opening 1 MB and typing both pass. With colour by author, a key's work was 5.9 ms at the median and 9.4 ms at
 the 99th percentile. Search then missed in its worst runs: in two sets of 30, the median was 220 and 215 ms, and the worst
-328 and 399 ms. [The page's manual](../docs/page.md#checking-it) has the present figures.
+328 and 399 ms. Later figures are at the end.
 
 ## Under load
 
@@ -48,3 +48,26 @@ whenever its answer was a few edits old, took the median from 22.6 to 9.9 ms.
 
 The median was 376 ms at first. Matching on other threads, and asking at once instead of after a 60 ms pause in typing,
 made it 244. [The rest has a page of its own.](search.md)
+
+## The timings that the manual gave until version 0.9
+
+Three runs of `chrt -r 1 make bench-page` at ff2aab3, in milliseconds. Other work kept the load on the 32 cores between
+115 and 170, hence the real-time priority.
+
+| | Aim | Median | 99th percentile | Worst |
+|---|--:|--:|--:|--:|
+| Open 1 MB, with a new browser profile and a restarted peer | 1,000 | 209 to 220 | | 239 |
+| Work for a key, among 40 remote edits a second | 16.7 | 5.8 to 6.6 | 8.0 to 13.4 | 36 |
+| Search 2,000 documents, 41 MB, from input to results drawn | 300 | 116 to 165 | | 178, 253, 297 |
+| The first search after a start | 300 | | | 122, 134, 133 |
+| Open a report of 10,000 edits, as 3 passages | | 209 | | 210 |
+
+One plain run with the peer of 1b2f38c, on a nearly quiet machine, met every aim too. Search took 115 ms at the median and 196 at
+worst.
+
+Fewer than one key in a hundred takes longer than a frame. The slowest searches meet the peer compacting the documents that
+it has just imported, on the benchmark's tenfold clock. On the true clock, the worst of 90 took 145 ms. Without the
+priority, under that load, search missed: 214 ms at the median and 398 at worst.
+
+Those runs are from before the page knew ids. Measured beside the old page, that changed nothing for a document that was
+written in one go. One that has been edited all over, in 200,000 runs, now opens in 629 ms instead of 267.

@@ -4,7 +4,7 @@
 a reconnection or a catch-up, and by as few as 12 characters of context for a closed tab's draft. On real peers a tick
 for tank 2 landed on tank 1, one undo turned a colleague's "Soft snow, do not land." into "o snw, do not", and a
 weekend's draft was deleted because its first piece, "# ", was found elsewhere. [The first design](page-typing.md) had
-passed 100,000 histories, since no two of its test's characters were alike. [The manual](../docs/page.md#how-typing-gets-to-the-peer)
+passed 100,000 histories, since no two of its test's characters were alike. [The manual](../docs/page-internals.md#how-typing-gets-to-the-peer)
 has the result. All figures here are from real peers and real Chromium, except where a model is named.
 
 ## Options

@@ -68,3 +68,20 @@ at the median, against 1.1 to 1.3.
 
 Simulated at 2f6fe85, one run each, all passing: `peak` 2.46 s, `dark-hubs` 8.9 s, `twenty-minutes-away` 7.8 s, `two-lost-disks` 6.4 min and `worn` 6.8 min.
 `idle` takes 1.58 MB a day.
+
+## The baseline against version 0.9
+
+Real `peak-short` in full, in turns, on 32 cores of an AMD EPYC with one disk, which ran nothing else. Its host had other tenants. All six passed every gate, that for cleanup too.
+
+| | `delay_p99` | `steady_p99` | `save_p99` | `bytes_per_edit` | Largest peer | Largest disk | `cleanup_lag` | Processor: user, system | Waited for the host's cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| d96c655 | 4.1 s | 4.1 s | 224 ms | 3.09 | 64 MiB | 59 MiB | 5.0 min | 2,043, 1,679 s | 40 s |
+| d8b544b4 | 7.0 s | 6.7 s | 840 ms | 4.96 | 132 MiB | 79 MiB | 4.6 min | 3,433, 2,192 s | 150 s |
+| d96c655 | 5.8 s | 5.8 s | 271 ms | 3.22 | 72 MiB | 59 MiB | 5.1 min | 2,199, 1,624 s | 275 s |
+| d8b544b4 | 5.9 s | 5.7 s | 648 ms | 4.89 | 132 MiB | 79 MiB | 4.8 min | 3,278, 2,020 s | 147 s |
+| d96c655 | 3.7 s | 3.7 s | 199 ms | 3.06 | 60 MiB | 59 MiB | 4.9 min | 1,989, 1,392 s | 15 s |
+| d8b544b4 | 10.3 s | 10.4 s | 1,218 ms | 5.17 | 132 MiB | 80 MiB | 4.9 min | 3,321, 1,964 s | 415 s |
+
+**The new code was worse in every pair**: 1.7 times the delay by the medians, 3.7 times the wait for a save, 1.6 times the bytes, twice the memory and 1.4 times the processor.
+The median delay was 1.3 s in all six. `steady_p99` is as high as `delay_p99` in each, so the slowest hundredth does not come from outages. We take it to be the surge on a
+shared machine, since the simulator, which has no processor time, gives d8b544b4 2.1 s and 3.99 bytes. These runs do not say which change cost what, nor whether the lab itself kept up.

@@ -58,6 +58,12 @@ A second, larger sample had 167 files of this project, and 63 and 104 pages of t
 Its worst set was an import after an edit on the backports, 14 of 22. There both sides had added one paragraph, on different sides of a blank line or at the end, and `import` kept both unflagged. It now flags those: 21 of 22, and 433 of 456 in all, with no more good merges flagged.
 That set is no longer held out. The worst is now an import after an edit on this project's files, 32 of 38.
 
+A third sample is held out: 76 pages and 414 source files that two commits of this project changed side by side, before one was rebased on the other.
+It gave 41 of 49 found, and 83 of 1,663 flagged. 1,538 of 1,544 equal git's. All 6 garbled pages were found, and the 8 misses are four lines of code, in each of which both sides added to one list or condition.
+**Two imports apart flagged 53 of 410 good merges, where 6% is the most.** In those that were read, the two sides had changed neighbouring lines, which git also calls a conflict.
+A line that is typed anew loses its neighbour either way, whether the rival replaced only the next line or this one too, and live text cannot tell those apart. Three ways out were argued, and none built:
+keeping the line's end would run two wordings into one line; comparing the lines would be a guess again; and naming the deleted ids in the seal helps only once both seals have come.
+
 Flagging neighbouring words that each side changed would find about one merge in thirty more. It was not built: each seal would name a word more on both sides, and more would break.
 
 ## The two gaps

@@ -84,7 +84,7 @@ pub struct Fuzz {
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers"])]
     folders: bool,
     /// Then shrinks the first seed that failed to a few steps, and writes them to this file.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["voyages", "backups", "corrections", "readers", "folders", "trace"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["voyages", "backups", "corrections", "readers", "trace"])]
     // Off, since it plays that seed some hundreds of times. See journal/shrinking.md.
     shrink: Option<PathBuf>,
 }
@@ -160,8 +160,9 @@ impl Fuzz {
         let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, run_seed, done)));
         println!("{tally}");
         if let Some((file, &seed)) = self.shrink.zip(tally.failures.keys().next()) {
-            let history =
-                pool.install(|| fuzz::shrink(seed)).context("its steps do not fail when they are played again")?;
+            let history = pool
+                .install(|| fuzz::shrink(seed, self.folders))
+                .context("its steps do not fail when they are played again")?;
             std::fs::write(&file, history.to_string()).with_context(|| format!("writing {}", file.display()))?;
             println!("{} steps fail in the same way: driftline-lab replay {}", history.steps.len(), file.display());
         }

@@ -161,12 +161,11 @@ pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
     is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
 }
 
-/// For a neighbour that asks for a base of checkpoint `least` or later. None unless a write-off since has left no document.
-pub fn written_off(documents: &Documents, doc: DocId, least: Index) -> Option<NetChange> {
+/// For a neighbour that asks for a whole base. None if the document exists.
+pub fn absent(documents: &Documents, doc: DocId) -> Option<NetChange> {
     let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
-    let is_gone = !documents.catalog[doc].exists() && !documents.progress.write_offs(least, at.index).is_empty();
-    let bytes = is_gone.then(|| Document::new().snapshot_fast())?.into();
-    Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::WrittenOff, bytes })
+    let bytes = (!documents.catalog[doc].exists()).then(|| Document::new().snapshot_fast())?.into();
+    Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Absent, bytes })
 }
 
 /// A base that has only just come can go on as it is.

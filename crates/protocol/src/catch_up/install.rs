@@ -61,7 +61,7 @@ impl Installing {
             Form::Segments => {
                 return Ok(Some(Installing { doc, since, at, purged, form, contents: Contents::Segments(bytes) }));
             }
-            Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant | Form::WrittenOff => None,
+            Form::Image | Form::PreviewImage | Form::Missing | Form::Remnant | Form::Absent => None,
             _ if since.index > Index(0) && purged_here.index > since.index.max(purged.index) => return Err(Unfit),
             _ if since.index > Index(0) && meta.has_segments && meta.base.markers > env.thresholds.many_markers => {
                 // A delta goes by position among all the markers. Its sender has few of them left, or it would send segments.
@@ -184,20 +184,19 @@ impl Decoded {
                 _ => install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer),
             };
         }
-        let is_only_a_name = documents.catalog[doc].journal.is_empty() && !documents.stranded.contains(doc);
-        if form == Form::WrittenOff && documents.is_arriving(doc) && is_only_a_name {
-            // It was in a folder's list from before the write-off. An empty base would keep it, on this peer alone.
-            drop_written_off(env, documents, doc, at.index);
-            erase_if_unwritten(env, documents, doc);
-            return Ok(Installed::Repaired);
-        }
         documents.ask_for(doc, Fetch::Difference);
         // Segments that were joined may have kept stable markers.
         if purged_here.index > purged.index || form == Form::Segments {
             base.purge(&purged_here.cut);
         }
         env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
-        Ok(install_base(env, documents, doc, base, &at, &purged_here))
+        let installed = install_base(env, documents, doc, base, &at, &purged_here);
+        if form == Form::Absent && documents.catalog[doc].journal.is_empty() && !documents.stranded.contains(doc) {
+            // The empty base would keep it, on this peer and on all that fetch from here.
+            drop_written_off(env, documents, doc, at.index);
+            erase_if_unwritten(env, documents, doc);
+        }
+        Ok(installed)
     }
 }
 

@@ -31,7 +31,7 @@ impl NetChange {
     pub fn is_within(&self, limits: &Limits) -> bool {
         match self.form {
             Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
-            Form::Image | Form::PreviewImage | Form::WrittenOff => Document::is_fast_snapshot(&self.bytes),
+            Form::Image | Form::PreviewImage | Form::Absent => Document::is_fast_snapshot(&self.bytes),
             Form::Missing => self.bytes.is_empty(),
             // Each part of these is checked as it is read.
             Form::Remnant | Form::Segments => true,
@@ -73,8 +73,8 @@ pub enum Form {
     Remnant,
     /// Some of a base's [segments](super::segments), and perhaps its root.
     Segments,
-    /// An empty image, which stands for no document at all: a write-off has left nothing of it.
-    WrittenOff,
+    /// An empty image, which stands for no document at all: it never was, or a write-off has left nothing of it.
+    Absent,
 }
 
 impl Form {

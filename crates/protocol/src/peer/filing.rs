@@ -106,7 +106,8 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
     }
     let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
     let identity = match names.resolve(&documents.catalog, name) {
-        Ok(identity) if documents.catalog.has(&identity) => identity,
+        // Damaged seals may be all that is left of it.
+        Ok(identity) if documents.catalog.has(&identity) || documents.catalog.has(&identity.of_seals()) => identity,
         _ if name == NAMES_LABEL => names.identity(),
         other => return other.and(Err(Rejection::NoSuchDocument)),
     };

@@ -9,6 +9,8 @@ use rayon::prelude::*;
 use std::fmt;
 use std::str::FromStr;
 
+const WITH_FOLDERS: &str = " with folders";
+
 /// One thing that is done to the fleet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
@@ -20,11 +22,12 @@ pub struct Step {
     pub wait_millis: Option<u64>,
 }
 
-/// As text it is a line `seed N`, and then one for each step: its wait, peer, dice and action. `#` begins a comment line.
+/// As text it is a line `seed N` or `seed N with folders`, and then one for each step: its wait, peer, dice and action. `#` begins a comment line.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
     /// Gives the fleet, and the row of random numbers.
     pub seed: u64,
+    pub has_folders: bool,
     pub steps: Vec<Step>,
 }
 
@@ -58,13 +61,14 @@ impl History {
         if let Some(wait) = before.map(|at| &mut steps[at].wait_millis) {
             *wait = waits.into_iter().chain(*wait).reduce(|a, b| a + b);
         }
-        History { seed: self.seed, steps }
+        History { steps, ..*self }
     }
 }
 
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "seed {}\n# then wait, ms; peer; dice; action", self.seed)?;
+        let folders = if self.has_folders { WITH_FOLDERS } else { "" };
+        writeln!(f, "seed {}{folders}\n# then wait, ms; peer; dice; action", self.seed)?;
         self.steps.iter().try_for_each(|Step { action, peer, dice, wait_millis }| {
             let wait = wait_millis.map_or("-".into(), |millis| millis.to_string());
             writeln!(f, "{wait:>7} {peer} {dice:>5} {action}")
@@ -90,6 +94,7 @@ impl FromStr for History {
             Ok(step)
         };
         let steps = lines.map(|line| step(line).with_context(|| format!("in the step `{line}`")));
-        Ok(History { seed: seed.parse()?, steps: steps.collect::<Result<_>>()? })
+        let (has_folders, seed) = (seed.ends_with(WITH_FOLDERS), seed.trim_end_matches(WITH_FOLDERS).parse()?);
+        Ok(History { seed, has_folders, steps: steps.collect::<Result<_>>()? })
     }
 }

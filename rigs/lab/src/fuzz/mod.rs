@@ -63,13 +63,13 @@ pub fn replay(history: &History, trace: bool) -> Tally {
 }
 
 /// Few steps that fail as this seed does, if it does. Its failure may then name other numbers, and other text.
-pub fn shrink(seed: u64) -> Option<History> {
+pub fn shrink(seed: u64, has_folders: bool) -> Option<History> {
     let kind = |history: &History| {
         let first = replay(history, false).failures.into_values().flatten().next()?;
         let words = first.split_whitespace().filter(|word| word.chars().all(|c| c.is_ascii_alphabetic()));
         Some(Vec::from_iter(words.map(String::from)))
     };
-    let history = record(seed);
+    let history = record(seed, has_folders);
     let wanted = kind(&history)?;
     Some(history.shrink(|shorter| kind(shorter).as_ref() == Some(&wanted)))
 }

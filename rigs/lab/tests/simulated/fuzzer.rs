@@ -46,7 +46,7 @@ fn the_first_seeds_with_readers_pass() {
 fn a_seeds_steps_play_the_same_history_again_and_survive_as_text() {
     let faults = |tally: fuzz::Tally| Vec::from_iter(tally.counts.into_iter().filter(|it| !it.0.starts_with("fuzz: ")));
     for seed in 0..10 {
-        let history: History = fuzz::record(seed).to_string().parse().unwrap();
+        let history: History = fuzz::record(seed, false).to_string().parse().unwrap();
         assert_eq!(faults(fuzz::replay(&history, false)), faults(fuzz::run_seed(seed, false)), "seed {seed}");
     }
     assert!(["", "seed 1\n0 0 0 dance", "seed 1\n0 calm"].iter().all(|text| text.parse::<History>().is_err()));
@@ -57,7 +57,7 @@ fn a_seeds_steps_play_the_same_history_again_and_survive_as_text() {
 fn a_planted_bug_shrinks_to_under_twenty_steps() {
     let fails = |history: &History| !fuzz::replay(history, false).failures.is_empty();
     let shows_it = |history: &History| Rule::VisibleAnchor.dropped(|| fails(history)) && !fails(history);
-    let long = (0..SEEDS).map(|seed| Rule::VisibleAnchor.dropped(|| fuzz::record(seed))).find(shows_it).unwrap();
+    let long = (0..SEEDS).map(|seed| Rule::VisibleAnchor.dropped(|| fuzz::record(seed, false))).find(shows_it).unwrap();
     let short = long.clone().shrink(shows_it);
     println!("Of {} steps, these are left:\n{short}", long.steps.len());
     assert!(short.steps.len() < 20 && shows_it(&short));

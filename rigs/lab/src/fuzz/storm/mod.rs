@@ -129,15 +129,15 @@ pub fn run(seed: u64, has_folders: bool, trace: bool) -> (Vec<String>, Counts) {
 }
 
 /// The steps that [`run`] takes, up to any panic.
-pub fn record(seed: u64) -> History {
-    let mut storm = Storm::new(seed, false, false);
+pub fn record(seed: u64, has_folders: bool) -> History {
+    let mut storm = Storm::new(seed, has_folders, false);
     let _is_found_again = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| storm.draw()));
-    History { seed, steps: storm.recorder.steps }
+    History { seed, has_folders, steps: storm.recorder.steps }
 }
 
 /// Like [`run`], with the steps given.
 pub fn replay(history: &History, trace: bool) -> (Vec<String>, Counts) {
-    let mut storm = Storm::new(history.seed, false, trace);
+    let mut storm = Storm::new(history.seed, history.has_folders, trace);
     storm.replay(history);
     verdict(storm)
 }

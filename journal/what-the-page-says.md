@@ -56,3 +56,8 @@ Playwright's own Firefox is a patched build that it downloads. Its `moz-firefox`
 A test cannot compose, print or crash a tab there, so those run only in Chromium.
 
 Under `strace`, the tests of restarts connect only to 127.0.0.1 in both browsers. The exception is Chromium's test for an IPv6 route, which connects a UDP socket to a public address. No send to it was seen, in a network that had only loopback.
+
+## The commands' tests, without their fixes
+
+One build had six fixes taken out: curly quotes in search, the warning of `import --replace`, the advice for two files of one name, headers in the count of bytes,
+the limit on the monitoring token, and the rule against port 443 of loopback. The test of each failed.

@@ -78,6 +78,7 @@ export function Sites({ fleet, onLeave }: Props) {
                 <span>
                   <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
                   {member.read_only && <span class="tag">read only</span>}{" "}
+                  {member.partial && <span class="tag">some folders</span>}{" "}
                   {member.voter && <span class="tag">voter</span>}{" "}
                   {member.wire_format && <span class="tag">version {member.wire_format}</span>}
                   <small>{describeMember(member, fleet)}</small>

@@ -378,6 +378,7 @@ export interface Member {
   local_address: string | null;
   name: string;
   operator: boolean;
+  partial: boolean;
   read_only: boolean;
   site: string;
   standing: "member" | "removed" | "retired" | "revoked";

@@ -39,7 +39,7 @@ const TIME_TO_STOP: Duration = Duration::from_secs(5);
 pub async fn append(folder: &Folder, mut peer: Client, doc: &str, decoding: Decoding) -> Result<()> {
     match peer.put::<Created>(&document_path(doc), &()).await {
         Err(error) if error.is::<NoPeer>() => return Err(error),
-        Err(error) if !Problem::may_pass(&error) => return Err(error.context(format!("cannot create {doc}"))),
+        Err(error) if !Problem::may_pass(&error) => return Err(error.context(format!("cannot append to {doc}"))),
         _ => {}
     }
     let (signal, mut input) = (stop_signal()?.shared(), Input { reads: read_ahead(decoding), unsaved: String::new() });
@@ -72,7 +72,7 @@ impl Input {
         signal: impl Future<Output = ()> + Clone,
     ) -> Result<()> {
         let open = async |peer: &Client| peer.put::<Created>(&document_path(doc), &()).await;
-        let opened = patiently(folder, peer, open).await.with_context(|| format!("cannot create {doc}"))?;
+        let opened = patiently(folder, peer, open).await.with_context(|| format!("cannot append to {doc}"))?;
         // Like an open file, it stays the same document if it is renamed.
         let path = document_path(&opened.identity);
         let (mut stop, mut last) = (pin!(signal.clone().then(|()| sleep(PAUSE)).fuse()), None);

@@ -61,8 +61,13 @@ pub async fn members(peer: &Client, format: Format) -> Result<()> {
 }
 
 fn role(member: &Member) -> String {
-    let offices = [(member.operator, ", operator"), (member.read_only, ", read-only"), (member.voter, ", voter")]
-        .map(|(is, name)| if is { name } else { "" });
+    let offices = [
+        (member.operator, ", operator"),
+        (member.read_only, ", read-only"),
+        (member.voter, ", voter"),
+        (member.partial, ", some folders"),
+    ]
+    .map(|(is, name)| if is { name } else { "" });
     match member.standing {
         Standing::Member => format!("member{}", offices.concat()),
         Standing::Removed => "removed".into(),

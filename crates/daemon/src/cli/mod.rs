@@ -28,6 +28,7 @@ use crate::{Client, platform};
 use anyhow::{Context, Result};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftline_node::Folder;
+use driftline_node::problem::{Code, Problem};
 use serde::Serialize;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
@@ -177,7 +178,11 @@ pub fn main() -> ExitCode {
     match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let _ = writeln!(std::io::stderr(), "error: {}", harmless_lines(&format!("{error:#}")));
+            let hint = match Problem::code_of(&error) {
+                Some(Code::NotHeld) => "; `driftline folders add` fetches one",
+                _ => "",
+            };
+            let _ = writeln!(std::io::stderr(), "error: {}{hint}", harmless_lines(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }
@@ -189,7 +194,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
     let folder = Folder::new(&dir);
     let at = if is_default { String::new() } else { format!(" --dir {}", dir.display()) };
     let run_line =
-        format!("driftline run{at}\nOr, to have it start now and with this machine: driftline service install{at}");
+        format!("driftline start{at}\nOr, to have it start now and with this machine: driftline service install{at}");
     let peer = connect(&folder);
     if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
         platform::make_new_files_private();

@@ -54,6 +54,8 @@ pub struct Member {
     pub standing: Standing,
     pub operator: bool,
     pub read_only: bool,
+    /// It holds only some folders.
+    pub partial: bool,
     pub voter: bool,
     pub acked: u64,
     pub in_contact: bool,
@@ -239,6 +241,7 @@ fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
             standing: member.standing,
             operator: member.is_operator(),
             read_only: member.is_reader(),
+            partial: !member.holds_all(),
             voter: ledger.voters().contains(&member.id),
             acked: ledger.row(member.id).0,
             in_contact,

@@ -41,7 +41,8 @@ pub(super) fn version_id(text: &str) -> Result<VersionId, Problem> {
 /// A time in RFC 3339, as milliseconds since 1970.
 pub(crate) fn time_ms(text: &str) -> Result<u64, Problem> {
     let wrong = |_| Code::Malformed.because(format!("{text:?} is not a time like 2027-01-04T10:30:00Z"));
-    let nanoseconds = text.parse::<jiff::Timestamp>().map_err(wrong)?.as_nanosecond();
+    // The commands print times with "UTC".
+    let nanoseconds = text.replace(" UTC", "Z").parse::<jiff::Timestamp>().map_err(wrong)?.as_nanosecond();
     Ok((nanoseconds.max(0) as u128).div_ceil(1_000_000) as u64)
 }
 

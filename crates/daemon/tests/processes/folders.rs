@@ -71,6 +71,9 @@ async fn dropping_a_folder_takes_no_file_from_an_export_and_no_document_from_the
     camp.says("folders drop crew");
     camp.output(&format!("export {}", out.display()), "");
     camp.refuses(&format!("import {}", out.display()), "does not hold that folder");
+    camp.refuses("cat elsewhere/log", "`driftline folders add`");
+    until("the roster has its choice", async || camp.says("members").contains("member, some folders").then_some(()))
+        .await;
     assert_eq!(fs::read_to_string(out.join("crew/rota")).unwrap(), "Bo, Cy");
 
     camp.says("folders add crew");

@@ -86,6 +86,7 @@ async fn who_deleted_a_word_is_known_after_cleanup_and_a_kill_and_it_is_put_back
         assert_eq!(code(cy.client().get::<Value>(&format!("/v1/docs/log/versions/{id}")).await), Code::NoSuchVersion);
     }
     cy.refuses("restore --all --before yesterday", "is not a time");
+    assert!(cy.command("restore --all").arg("--before=2999-01-04 10:31 UTC").output().unwrap().status.success());
 }
 
 #[tokio::test]

@@ -80,9 +80,6 @@ fn integrate_insert(
     if len == 0 || clock == run::LOWEST {
         return Err(Error::InvalidInsert);
     }
-    if slot.is_none() && clock <= document.floor {
-        return Err(Error::Stale(id));
-    }
     let mut gap = Place::START;
     if let Some(anchor) = anchor {
         let place = find(document, anchor).ok_or(Error::UnknownAnchor(anchor))?;
@@ -90,6 +87,11 @@ fn integrate_insert(
             return Err(Error::UnknownAnchor(anchor));
         }
         gap = place.after();
+    }
+    // Only typing on from one's own character gives a key this low. A stream that has nothing here may have been forgotten,
+    // even if a repeated delete has made it known again.
+    if clock <= document.floor && slot.is_none_or(|slot| document.sequence.streams[slot].has_left_nothing()) {
+        return Err(Error::Stale(id));
     }
     if clock <= document.clock {
         gap = document.sequence.pass_greater(gap, clock, id.stream);

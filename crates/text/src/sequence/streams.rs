@@ -21,6 +21,13 @@ pub struct Stream {
     pub index: LeafIndex,
 }
 
+impl Stream {
+    /// Whether no character or marker names it.
+    pub fn has_left_nothing(&self) -> bool {
+        self.index.is_empty() && self.markers == 0
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Streams {
     slots: Vec<Stream>,
@@ -94,7 +101,7 @@ impl Streams {
         self.sorted.retain(|&slot| {
             let stream = &mut self.slots[slot as usize];
             stream.index.shrink();
-            if stream.index.is_empty() && stream.markers == 0 && finished(stream) {
+            if stream.has_left_nothing() && finished(stream) {
                 stream.next = 0;
                 self.vacant.push(slot);
             }

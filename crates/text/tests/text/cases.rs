@@ -347,8 +347,7 @@ fn looking_for_text_that_has_gone_does_not_take_a_step_for_each_character() {
 }
 
 #[test]
-#[should_panic(expected = "a duplicate changed the text")]
-fn known_issue_a_repeated_delete_lets_a_repeated_insert_of_a_forgotten_stream_in() {
+fn a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in() {
     use driftline_text::{Document, Edit, Id, Span, StreamId, Version};
     let id = |counter| Id { stream: StreamId(1), counter };
     let insert = |at, clock| Edit::Insert { id: id(at), anchor: None, clock, text: "x".into() };

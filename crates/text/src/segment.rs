@@ -8,6 +8,7 @@
 //! can be had without ever holding all its markers.
 
 use crate::bytes::{Reader, put_varint};
+use crate::delta::Typists;
 use crate::document::{FORGOTTEN, GAP};
 use crate::dropped::Dropped;
 use crate::outline::Outline;
@@ -18,6 +19,9 @@ use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, snapshot,
 use smallvec::smallvec;
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// With fewer, it is not worth trying whether a segment is shorter when coded for [`Typists::Several`].
+const PIECES_TO_LEARN_FROM: usize = 100;
 
 /// The net change of some edits to one document. It is *whole* until it has been [thinned](Segment::thinned).
 #[derive(Clone, Default)]
@@ -144,7 +148,12 @@ impl Segment {
 
     /// In as few bytes as it can manage: about two for each keystroke of a whole one.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.encode(|document| snapshot::write_beyond(document, &before(&self.ids)))
+        let is_long = self.outline.pieces.iter().nth(PIECES_TO_LEARN_FROM).is_some();
+        self.encode(|document| {
+            let write = |typists| snapshot::write_beyond(document, &before(&self.ids), typists);
+            let for_one = write(Typists::One);
+            is_long.then(|| write(Typists::Several)).filter(|it| it.len() < for_one.len()).unwrap_or(for_one)
+        })
     }
 
     /// In several times as many bytes, and a tenth of the time.

@@ -1,6 +1,7 @@
 //! A document as bytes: a format number, a body and a checksum.
 
 use crate::bytes::{Reader, Spool, TRUNCATED, put_varint};
+use crate::delta::Typists;
 use crate::document::ExtraDelete;
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
@@ -13,11 +14,13 @@ use std::borrow::Cow;
 const IMAGE: u8 = 3;
 /// The document's streams, and its delta from nothing.
 const COMPACT: u8 = 2;
+/// The same, coded for [`Typists::Several`].
+const COMPACT_IN_TURNS: u8 = 4;
 
 impl Document {
     /// The document in as few bytes as it can manage.
     pub fn snapshot(&self) -> Vec<u8> {
-        write_beyond(self, &Version::default())
+        write_beyond(self, &Version::default(), Typists::One)
     }
 
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
@@ -42,7 +45,7 @@ impl Document {
     /// About how much more memory than its own bytes it takes to read a snapshot. It is held to what it says here.
     pub fn unpacked_snapshot_bytes(bytes: &[u8]) -> Result<u64, Error> {
         let mut reader = Reader(bytes.split_last_chunk::<4>().ok_or(TRUNCATED)?.0);
-        if reader.byte()? != COMPACT {
+        if !matches!(reader.byte()?, COMPACT | COMPACT_IN_TURNS) {
             return Ok(0);
         }
         read_frontier(&mut reader)?;
@@ -64,12 +67,13 @@ impl Document {
 }
 
 /// A compact snapshot, which is smaller if nearly all its ids lie beyond those that are `rare`. [`read_beyond`] must be given the same.
-pub(crate) fn write_beyond(document: &Document, rare: &Version) -> Vec<u8> {
-    let (streams, mut bytes) = (&document.sequence.streams, vec![COMPACT]);
+pub(crate) fn write_beyond(document: &Document, rare: &Version, typists: Typists) -> Vec<u8> {
+    let format = if typists == Typists::One { COMPACT } else { COMPACT_IN_TURNS };
+    let (streams, mut bytes) = (&document.sequence.streams, vec![format]);
     let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
     put_varint(&mut bytes, written.stream_count() as u64);
     written.spans().for_each(|span| put_id(&mut bytes, span.end()));
-    bytes.extend(document.outline().whole_delta(rare, &written));
+    bytes.extend(document.outline().whole_delta(rare, &written, typists));
     seal(bytes)
 }
 
@@ -90,7 +94,8 @@ fn read_unchecked(bytes: Cow<[u8]>, rare: &Version) -> Result<Document, Error> {
     let (mut reader, body) = (Reader(sealed), 1..sealed.len());
     match reader.byte()? {
         IMAGE => read_image(Spool::new(bytes, body)),
-        COMPACT => read_compact(reader, rare),
+        COMPACT => read_compact(reader, rare, Typists::One),
+        COMPACT_IN_TURNS => read_compact(reader, rare, Typists::Several),
         format => Err(Error::UnknownFormat(format)),
     }
 }
@@ -142,10 +147,10 @@ fn read_frontier(reader: &mut Reader) -> Result<Vec<Id>, Error> {
     (0..reader.varint()?).map(|_| read_id(reader)).collect()
 }
 
-fn read_compact(mut reader: Reader, rare: &Version) -> Result<Document, Error> {
+fn read_compact(mut reader: Reader, rare: &Version, typists: Typists) -> Result<Document, Error> {
     let frontier = read_frontier(&mut reader)?;
     let written =
         Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
     let empty = Outline { frontier, ..Default::default() };
-    empty.with_delta(&Version::default(), (rare, &written), &Version::default(), reader.0)?.into_document()
+    empty.with_delta(&Version::default(), (rare, &written, typists), &Version::default(), reader.0)?.into_document()
 }

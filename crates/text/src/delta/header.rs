@@ -1,7 +1,7 @@
 //! What a reader must know before the first step.
 
 use super::ids::Ids;
-use super::model::{Model, Shape};
+use super::model::{Model, Shape, Typists};
 use super::odds::NumberOdds;
 use super::script::{self, Action, Common, Texts};
 use crate::Version;
@@ -70,10 +70,11 @@ impl Header {
         self.unpacked_bytes().saturating_sub(FREE_BYTES).div_ceil(MAX_RATIO)
     }
 
-    pub fn model(&self, since: &Version, cut: &Version) -> Model {
+    pub fn model(&self, since: &Version, cut: &Version, typists: Typists) -> Model {
         Model::new(
             Ids::new(since, cut, self.first_key..self.clock),
             Shape { thin: self.thin, skip_bits: self.skip_bits as u32, allowance: self.extra_deletes },
+            typists,
         )
     }
 }

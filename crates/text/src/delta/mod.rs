@@ -22,6 +22,7 @@ use checksum::Checksum;
 use gone::Gone;
 use header::Header;
 use model::BLOATED;
+pub(crate) use model::Typists;
 use script::{Action, Common, Step};
 use std::collections::BTreeMap;
 
@@ -30,7 +31,7 @@ impl Document {
     ///
     /// Unless `since` is empty, it must include `stable`, and this document must not have been purged beyond that.
     pub fn delta(&self, since: &Version, cut: &Version, stable: &Version) -> Vec<u8> {
-        self.outline().delta(Common { since, stable }, (since, cut), &Version::default())
+        self.outline().delta(Common { since, stable }, (since, cut, Typists::One), &Version::default())
     }
 
     /// Like [`Document::delta`], and frees the document before the long part.
@@ -38,7 +39,7 @@ impl Document {
     /// Here `stable` may be beyond `since`, for a receiver that was not purged beyond `since`. That costs a few bytes for each
     /// run that is left, or else for each that has gone, if `had` is not empty but has the [`ids_in`] such a copy.
     pub fn into_delta(self, since: &Version, cut: &Version, stable: &Version, had: &Version) -> Vec<u8> {
-        self.into_outline().delta(Common { since, stable }, (since, cut), had)
+        self.into_outline().delta(Common { since, stable }, (since, cut, Typists::One), had)
     }
 
     /// About how much memory [`Document::with_delta`] needs for what a delta adds. It is held to what it says here.
@@ -53,7 +54,7 @@ impl Document {
     /// is what the writer used. Anything else is a [`Error::Mismatch`] or [`Error::Corrupt`], never a wrong text.
     pub fn with_delta(self, since: &Version, cut: &Version, stable: &Version, bytes: &[u8]) -> Result<Document, Error> {
         let old = if since.is_empty() { Outline::default() } else { self.into_outline() };
-        let mut document = old.with_delta(since, (since, cut), stable, bytes)?.into_document()?;
+        let mut document = old.with_delta(since, (since, cut, Typists::One), stable, bytes)?.into_document()?;
         document.purge(stable);
         Ok(document)
     }
@@ -68,21 +69,21 @@ pub fn ids_in(Document { sequence, .. }: &Document) -> Version {
 
 impl Outline {
     /// All of it. Ids that are `rare` in it may cost more bits, and the others cost fewer.
-    pub(crate) fn whole_delta(&self, rare: &Version, cut: &Version) -> Vec<u8> {
+    pub(crate) fn whole_delta(&self, rare: &Version, cut: &Version, typists: Typists) -> Vec<u8> {
         let nothing = &Version::default();
-        self.delta(Common { since: nothing, stable: nothing }, (rare, cut), nothing)
+        self.delta(Common { since: nothing, stable: nothing }, (rare, cut, typists), nothing)
     }
 
     fn delta(
         &self,
         common @ Common { since, .. }: Common,
-        (rare, cut): (&Version, &Version),
+        (rare, cut, typists): (&Version, &Version, Typists),
         had: &Version,
     ) -> Vec<u8> {
         let (mut writer, mut checksum) = (Writer::default(), Checksum::default());
         let (header, texts) = Header::survey(common, self);
         header.code(&mut writer);
-        let (mut model, history) = (header.model(rare, cut), self.fingerprint(since));
+        let (mut model, history) = (header.model(rare, cut, typists), self.fingerprint(since));
         let gone = common.is_passed_by().then(|| self.gone_of(had, common));
         if since.is_empty() || gone.is_some() {
             writer.uniform(1 << 32, history.0.into());
@@ -106,7 +107,7 @@ impl Outline {
     pub(crate) fn with_delta(
         mut self,
         since: &Version,
-        (rare, cut): (&Version, &Version),
+        (rare, cut, typists): (&Version, &Version, Typists),
         stable: &Version,
         bytes: &[u8],
     ) -> Result<Outline, Error> {
@@ -124,7 +125,7 @@ impl Outline {
         if is_passed_by {
             self = self.without(Gone::default().code(&mut reader, since, body.len() as u64)?, since);
         }
-        let (mut model, mut checksum) = (header.model(rare, cut), Checksum::default());
+        let (mut model, mut checksum) = (header.model(rare, cut, typists), Checksum::default());
         let mut frontier = self.frontier.iter().map(|next| (next.stream, next.counter)).collect();
         let steps = (0..header.steps).map(|_| {
             let step = model.step(&mut reader, &Step { skip: 0, action: Action::Restate { barrier: false } })?;

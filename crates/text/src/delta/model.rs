@@ -4,6 +4,8 @@
 //! `d` starts two ids past the end of `ab`, which opens a *hole*. The marker then starts the hole, and its delete ends
 //! it. Other people's text nests inside a passage like brackets, so the places where a piece may start form a stack.
 
+mod turns;
+
 use super::ids::Ids;
 use super::odds::{NumberOdds, Odds};
 use super::script::{Action, Step};
@@ -14,6 +16,7 @@ use crate::pieces::Piece;
 use crate::sequence::run::LOWEST;
 use crate::{Error, Id, Span};
 use smallvec::SmallVec;
+use turns::Turns;
 
 /// How far down the stack, and how far back among the deletes, it looks.
 const REACH: usize = 24;
@@ -53,6 +56,15 @@ enum Start {
 
 pub const BLOATED: Error = Error::Corrupt("they claim to hold more than they can");
 
+/// What the pieces are expected to come from. Writer and reader must be given the same.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Typists {
+    /// One for each stream. It starts from good guesses, which suits a short delta.
+    One,
+    /// Any number. It has more to learn.
+    Several,
+}
+
 /// What a delta's header says about its steps.
 pub struct Shape {
     pub thin: bool,
@@ -64,6 +76,8 @@ pub struct Shape {
 pub struct Model {
     ids: Ids,
     ends: Vec<End>,
+    /// For [`Typists::Several`], it codes the pieces.
+    turns: Option<Box<Turns>>,
     /// Newest first, without the backspaces.
     recent_deletes: Vec<Id>,
     /// The start of the last unrelated piece. A delete often comes just before it.
@@ -103,12 +117,13 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(ids: Ids, Shape { thin, skip_bits, allowance }: Shape) -> Model {
+    pub fn new(ids: Ids, Shape { thin, skip_bits, allowance }: Shape, typists: Typists) -> Model {
         let [rare, unlikely, even, likely, sure] = [2, 20, 50, 80, 96].map(Odds::percent);
         let about = NumberOdds::about;
         Model {
             ids,
             ends: Vec::new(),
+            turns: (typists == Typists::Several).then(|| Box::new(Turns::new())),
             recent_deletes: vec![FORGOTTEN],
             unrelated: FORGOTTEN,
             left_key: LOWEST,
@@ -172,6 +187,11 @@ impl Model {
     }
 
     fn piece(&mut self, coder: &mut impl Coder, piece: &Piece, skip: u64) -> Result<Piece, Error> {
+        if let Some(mut turns) = self.turns.take() {
+            let piece = turns.piece(self, coder, piece);
+            self.turns = Some(turns);
+            return piece;
+        }
         let (id, start, from) = self.start(coder, piece.span.start, skip);
         let key = self.key(coder, id, start, from, piece.key);
         let mut hole_end = from.map_or(0, |from| from.hole_end);

@@ -85,3 +85,35 @@ impl NumberModel for NumberOdds {
         (2 + u64::from(second)) << low_bits | coder.uniform(1 << low_bits, value & ((1 << low_bits) - 1))
     }
 }
+
+/// Numbers below this have odds of their own in [`SmallOdds`].
+const SMALL: u64 = 64;
+
+/// For numbers that are mostly small, and of which some are far likelier than their neighbours.
+#[derive(Clone, Copy)]
+pub struct SmallOdds {
+    longer: [Odds; SMALL.ilog2() as usize + 1],
+    /// For each length, a binary tree over the bits below the highest.
+    bits: [Odds; SMALL as usize],
+    large: NumberOdds,
+}
+
+impl SmallOdds {
+    pub fn new() -> SmallOdds {
+        SmallOdds { longer: [Odds::EVEN; _], bits: [Odds::EVEN; _], large: NumberOdds::about(6) }
+    }
+}
+
+impl NumberModel for SmallOdds {
+    fn code(&mut self, coder: &mut impl Coder, value: u64) -> u64 {
+        let mut lengths = self.longer.iter_mut().zip(0..);
+        let Some(length) = lengths.position(|(longer, bits)| !coder.flag(longer, value >> bits > 0)) else {
+            return self.large.code(coder, value.wrapping_sub(SMALL)).wrapping_add(SMALL);
+        };
+        let Some(low_bits) = length.checked_sub(1) else { return 0 };
+        let tree = &mut self.bits[1 << low_bits..];
+        (0..low_bits)
+            .rev()
+            .fold(1, |high, bit| 2 * high + u64::from(coder.flag(&mut tree[high as usize], value >> bit & 1 == 1)))
+    }
+}

@@ -178,3 +178,44 @@ fn damaged_bytes_are_refused_or_give_a_segment_that_can_be_applied() {
         }
     });
 }
+
+/// So many people type through one stream, a key each in turn, and take back one key in four.
+fn typed_in_turns(typists: usize, keys: usize) -> (Document, Vec<Edit>) {
+    let (mut document, mut rng) = (Document::new(), <SmallRng as rand::SeedableRng>::seed_from_u64(1));
+    let mut edits = vec![document.insert(id(1, 0), 0, &"-".repeat(100 * typists)).unwrap()];
+    let mut cursors = Vec::from_iter((1..=typists).map(|typist| 100 * typist));
+    for typist in (0..typists).cycle().take(keys) {
+        let (next, at, is_backspace) = (edits.last().unwrap().span().end(), cursors[typist], rng.random_ratio(1, 4));
+        edits.push(
+            if is_backspace { document.delete(next, at - 1, 1) } else { document.insert(next, at, "x") }.unwrap(),
+        );
+        cursors[typist..].iter_mut().for_each(|at| *at = if is_backspace { *at - 1 } else { *at + 1 });
+    }
+    (document, edits)
+}
+
+#[test]
+fn keys_of_several_typists_in_one_stream_take_under_a_byte_each() {
+    const KEYS: usize = 10_000;
+    for typists in [1, 2, 4, 7] {
+        let (document, edits) = typed_in_turns(typists, KEYS);
+        let bytes = Segment::of(edits.iter()).to_bytes();
+        assert!(bytes.len() < KEYS, "{typists} typists took {} bytes", bytes.len());
+        let read = Document::new().with_segment(Segment::from_bytes(&bytes).unwrap()).unwrap();
+        assert_eq!(read.snapshot(), document.snapshot());
+    }
+}
+
+#[test]
+fn a_forged_segment_of_several_typists_is_refused_or_can_be_applied() {
+    let sound = Segment::of(typed_in_turns(4, 1000).1.iter()).to_bytes();
+    let (end, checksum) = (sound.len() - 4, u32::from_le_bytes(*sound.last_chunk().unwrap()));
+    let sealed = (0..end).find(|&start| crc32fast::hash(&sound[start..end]) == checksum).unwrap()..end;
+    for (at, flip) in sealed.clone().flat_map(|at| [(at, 1), (at, 0x90)]) {
+        let mut bytes = sound[..end].to_vec();
+        bytes[at] ^= flip;
+        bytes.extend(crc32fast::hash(&bytes[sealed.clone()]).to_le_bytes());
+        let applied = Segment::from_bytes(&bytes).and_then(|segment| Document::new().with_segment(segment));
+        applied.iter().for_each(Document::check_invariants);
+    }
+}

@@ -47,7 +47,7 @@ impl Receipt {
 
 struct Bundle {
     number: u32,
-    hints: FxHashSet<Hint>,
+    hints: Hints,
     ids: First<Version>,
     first_seconds: u64,
     last_seconds: u64,
@@ -82,6 +82,34 @@ fn hint(doc: DocId, id: &str) -> Hint {
     bytes
 }
 
+/// One bundle's.
+#[derive(Default)]
+struct Hints {
+    recent: FxHashSet<Hint>,
+    /// Those of a bundle that is full, in two thirds of the room.
+    sorted: Box<[Hint]>,
+}
+
+impl Hints {
+    fn contains(&self, hint: &Hint) -> bool {
+        self.recent.contains(hint) || self.sorted.binary_search_by_key(&rank(hint), rank).is_ok()
+    }
+
+    fn close(&mut self) {
+        self.sorted = std::mem::take(&mut self.recent).into_iter().collect();
+        self.sorted.sort_unstable_by_key(rank);
+    }
+}
+
+fn rank(&[a, b, c, d, e]: &Hint) -> u64 {
+    u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])
+}
+
+/// Reads a bundle a part at a time, since all of one takes tens of megabytes.
+fn for_each_in(store: &mut Store, bundle: u32, visit: impl FnMut(Receipt)) {
+    store.for_each(Kind::Receipts.slot(bundle), visit);
+}
+
 impl Receipts {
     pub(super) fn new(now: Time) -> Receipts {
         Receipts { bundles: VecDeque::new(), at_hand: Vec::new(), started: (now, 0) }
@@ -90,10 +118,10 @@ impl Receipts {
     /// At a start, once their slots have no holes.
     pub fn load(&mut self, store: &mut Store) {
         for number in store.numbers(Kind::Receipts) {
-            for receipt in store.load_all::<Receipt>(Kind::Receipts.slot(number)) {
+            for_each_in(store, number, |receipt| {
                 self.started.1 = receipt.running_seconds;
                 self.index(number, &receipt);
-            }
+            });
         }
     }
 
@@ -107,9 +135,12 @@ impl Receipts {
         let (hint, is_it) = (hint(doc, id), |receipt: &Receipt| receipt.doc == doc && receipt.id == id);
         self.bundles.iter().rev().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
             if !self.at_hand.iter().any(is_it) {
-                let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
-                let from = filed.iter().rposition(is_it)?.saturating_sub(NEARBY_RECEIPTS);
-                self.at_hand = filed[from..filed.len().min(from + 2 * NEARBY_RECEIPTS)].to_vec();
+                let (mut places, mut last) = (0usize.., None);
+                for_each_in(store, bundle.number, |receipt| last = places.next().filter(|_| is_it(&receipt)).or(last));
+                let (mut places, from) = (0.., last?.saturating_sub(NEARBY_RECEIPTS));
+                let mut is_near = || places.next().is_some_and(|at| (from..from + 2 * NEARBY_RECEIPTS).contains(&at));
+                self.at_hand.clear();
+                for_each_in(store, bundle.number, |receipt| self.at_hand.extend(is_near().then_some(receipt)));
             }
             self.at_hand.iter().rfind(|receipt| is_it(receipt)).cloned()
         })
@@ -117,9 +148,11 @@ impl Receipts {
 
     /// The receipts for these ids.
     pub(super) fn of(&self, store: &mut Store, ids: &First<Version>) -> Vec<Receipt> {
-        let likely = self.bundles.iter().filter(|bundle| ids.overlaps(&bundle.ids));
-        let filed = likely.flat_map(|bundle| store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number)));
-        filed.filter(|receipt| ids.touches(receipt.ids)).collect()
+        let mut found = Vec::new();
+        for bundle in self.bundles.iter().filter(|bundle| ids.overlaps(&bundle.ids)) {
+            for_each_in(store, bundle.number, |receipt| found.extend(ids.touches(receipt.ids).then_some(receipt)));
+        }
+        found
     }
 
     /// That of the edit that was saved with these ids.
@@ -145,7 +178,8 @@ impl Receipts {
     pub fn file(&mut self, store: &mut Store, now: Time, mut receipt: Receipt) {
         let running_seconds = self.running_seconds(now);
         let number = self.bundles.back().map_or(0, |last| {
-            let full = last.hints.len() >= BUNDLE_RECEIPTS || running_seconds > last.first_seconds + BUNDLE_SECONDS;
+            let full =
+                last.hints.recent.len() >= BUNDLE_RECEIPTS || running_seconds > last.first_seconds + BUNDLE_SECONDS;
             last.number + u32::from(full)
         });
         receipt.running_seconds = running_seconds;
@@ -191,7 +225,8 @@ impl Receipts {
 
     fn index(&mut self, number: u32, receipt: &Receipt) {
         if self.bundles.back().is_none_or(|last| last.number != number) {
-            let (hints, ids, first_seconds) = (FxHashSet::default(), First::default(), receipt.running_seconds);
+            self.bundles.back_mut().into_iter().for_each(|full| full.hints.close());
+            let (hints, ids, first_seconds) = (Hints::default(), First::default(), receipt.running_seconds);
             self.bundles.push_back(Bundle {
                 number,
                 hints,
@@ -202,7 +237,7 @@ impl Receipts {
             });
         }
         let bundle = self.bundles.back_mut().expect("pushed above");
-        bundle.hints.insert(hint(receipt.doc, &receipt.id));
+        bundle.hints.recent.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
         bundle.by_ids.get_mut().into_iter().for_each(|all| _ = all.insert(receipt.ids, receipt.clone()));
         bundle.last_seconds = receipt.running_seconds;

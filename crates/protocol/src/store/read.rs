@@ -38,19 +38,34 @@ impl Store {
 
     /// Every sound value that was given to `push`, in order, with an error in place of each hole.
     pub fn load_each<T: DeserializeOwned>(&mut self, slot: Slot) -> Vec<Result<T, Damaged>> {
-        let (mut cursor, mut values) = (Cursor::default(), Vec::new());
+        let mut values = Vec::new();
+        self.visit_each(slot, |value| values.push(value));
+        values
+    }
+
+    /// Like `load_all`, for a slot whose values would not fit in memory together.
+    pub(crate) fn for_each<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(T)) {
+        let mut is_damaged = false;
+        self.visit_each(slot, |value| is_damaged |= value.map(&mut visit).is_err());
+        if is_damaged {
+            self.fail::<()>(damaged(slot));
+        }
+    }
+
+    fn visit_each<T: DeserializeOwned>(&mut self, slot: Slot, mut visit: impl FnMut(Result<T, Damaged>)) {
+        let mut cursor = Cursor::default();
         loop {
             let decode = |mut rest: &[u8]| {
                 while !rest.is_empty() {
-                    let Ok((value, after)) = postcard::take_from_bytes(rest) else { return values.push(Err(Damaged)) };
-                    values.push(Ok(value));
+                    let Ok((value, after)) = postcard::take_from_bytes(rest) else { return visit(Err(Damaged)) };
+                    visit(Ok(value));
                     rest = after;
                 }
             };
             match self.contents.visit_part(slot.key(), &mut cursor, decode) {
                 Part::Entries => {}
-                Part::Hole => values.push(Err(Damaged)),
-                Part::End => return values,
+                Part::Hole => visit(Err(Damaged)),
+                Part::End => return,
             }
         }
     }

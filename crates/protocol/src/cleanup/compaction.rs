@@ -26,6 +26,9 @@ const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
 const FEW_LINES_WAIT: Duration = Duration::from_secs(24 * 3600);
 /// How long a view may go unpurged, and how long work that could not be done is put off.
 const REVIEW_WAIT: Duration = VIEW_IDLE_AFTER;
+/// How long after a start the long journals that it has found are compacted. A peer that is stopped before any of the other
+/// waits has ended would otherwise never compact, and each of its starts would take longer than the last.
+const START_WAIT: Duration = Duration::from_secs(2);
 /// How long after a checkpoint it is put to use.
 const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(28);
 
@@ -45,6 +48,7 @@ pub enum LargeBases {
 
 /// The work that the last review found.
 pub struct Compactor {
+    started: Time,
     review_at: Time,
     step_at: Time,
     to_compact: Vec<DocId>,
@@ -56,9 +60,11 @@ pub struct Compactor {
 }
 
 impl Compactor {
-    pub(super) fn new(now: Time) -> Compactor {
-        let (to_compact, to_purge, flush_after, was_busy) = Default::default();
-        Compactor { review_at: now + REVIEW_WAIT, step_at: Time::NEVER, to_compact, to_purge, flush_after, was_busy }
+    pub(super) fn new(started: Time, documents: &Documents) -> Compactor {
+        let is_long = |meta: &Metadata| has_many_markers(meta) || meta.journal.bytes > STEP_BYTES;
+        let wait = if documents.catalog.iter().any(|(_, meta)| is_long(meta)) { START_WAIT } else { REVIEW_WAIT };
+        let (review_at, (to_compact, to_purge, flush_after, was_busy)) = (started + wait, Default::default());
+        Compactor { started, review_at, step_at: Time::NEVER, to_compact, to_purge, flush_after, was_busy }
     }
 
     /// When the next review or step is due.
@@ -95,7 +101,8 @@ impl Compactor {
         let is_quiet = is_quiet(documents);
         self.was_busy = !is_quiet;
         let is_due = |meta: &Metadata| {
-            !meta.is_damaged() && !meta.is_clean() && !can_wait(env, meta) && (is_quiet || pays(env, documents, meta))
+            let pays = || is_quiet || pays(env, documents, meta, self.started);
+            !meta.is_damaged() && !meta.is_clean() && !can_wait(env, meta) && pays()
         };
         self.to_compact =
             documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
@@ -181,15 +188,21 @@ fn can_wait(env: &Env, meta: &Metadata) -> bool {
     is_slight && base.markers + journal.deleted == 0 && env.now - meta.dirty_since < FEW_LINES_WAIT
 }
 
-/// Whether a compaction is worth its cost even under load.
-fn pays(env: &Env, documents: &Documents, meta: &Metadata) -> bool {
+fn has_many_markers(meta: &Metadata) -> bool {
+    (meta.base.markers + meta.journal.deleted) * 2 > meta.base.live_bytes.max(4096)
+}
+
+/// Whether a compaction is worth its cost even under load. Nothing says how long markers have waited before the peer `started`.
+fn pays(env: &Env, documents: &Documents, meta: &Metadata, started: Time) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
     let share = if meta.has_segments { env.thresholds.segment_bytes } else { base.bytes / REPLAY_COST };
     let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(share);
     let is_cheap = base.bytes < SMALL_BASE_BYTES || meta.has_segments;
     let frees_room = env.store.room == Room::Spent && journal.bytes > 0 && is_cheap;
-    let has_many = (base.markers + journal.deleted) * 2 > base.live_bytes.max(4096);
-    let is_overdue = env.now - meta.dirty_since > if has_many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
+    let is_overdue = match has_many_markers(meta) {
+        true => meta.dirty_since <= started || env.now - meta.dirty_since > MANY_MARKERS_WAIT,
+        false => env.now - meta.dirty_since > FEW_MARKERS_WAIT,
+    };
     ((has_outgrown || frees_room) && base.at < progress.held().index)
         || (is_overdue && base.purged < progress.purged().index)
 }

@@ -32,8 +32,8 @@ pub struct Cleanup {
 
 impl Cleanup {
     /// For a peer that starts `now`.
-    pub fn new(now: Time) -> Cleanup {
-        Cleanup { acknowledger: Acknowledger::new(), gate: PurgeGate::new(), compactor: Compactor::new(now) }
+    pub fn new(now: Time, documents: &Documents) -> Cleanup {
+        Cleanup { acknowledger: Acknowledger::new(), gate: PurgeGate::new(), compactor: Compactor::new(now, documents) }
     }
 
     /// Follows a reading of the ledger, once the dead are withdrawn.

@@ -56,6 +56,7 @@ impl Replica {
         }
         let (seals, names, sweeper, eraser) = Default::default();
         Replica {
+            cleanup: Cleanup::new(env.now, &documents),
             documents,
             reports,
             recovery,
@@ -63,7 +64,6 @@ impl Replica {
             names,
             sweeper,
             eraser,
-            cleanup: Cleanup::new(env.now),
             net_changes,
         }
     }

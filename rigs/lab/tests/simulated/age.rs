@@ -158,3 +158,19 @@ fn a_removal_in_an_old_fleet_reports_what_the_fleet_lacked_and_nothing_older() {
     assert_eq!(reports, [(" Lacked.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_laptop_that_never_runs_for_long_still_compacts() {
+    let mut fleet = fleet_after(0, Thresholds::USUAL);
+    let passage = "Ice. ".repeat(2000);
+    fleet.append(SHORE, &passage);
+    fleet.delete(SHORE, &passage);
+    for _ in 0..60 {
+        fleet.stop(LAPTOP);
+        fleet.start(LAPTOP);
+        fleet.append(SHORE, ".");
+        fleet.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(fleet.inspect(LAPTOP, |it| it.health().markers), Some(0));
+    fleet.assert_promises_kept();
+}

@@ -119,18 +119,8 @@ impl Document {
 
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches_of(&self, ids: Span) -> Vec<std::ops::Range<usize>> {
-        let mut stretches = Vec::new();
-        let Some(mut name) = self.sequence.streams.name(ids.start) else { return stretches };
-        let end = name + ids.len.min(COUNTER_LIMIT - ids.start.counter);
-        while let Some(first) = self.sequence.first_present(name, end)
-            && let Some((position, run)) = self.sequence.position_of(first)
-        {
-            name = end.min(run.name + run.len);
-            if run.is_live() {
-                stretches.push(position..position + (name - first) as usize);
-            }
-        }
-        stretches
+        let Some(name) = self.sequence.streams.name(ids.start) else { return Vec::new() };
+        self.sequence.stretches(name, name + ids.len.min(COUNTER_LIMIT - ids.start.counter))
     }
 
     /// Who wrote the text: the length of each stretch of it, from left to right, and its stream.

@@ -63,6 +63,7 @@ pub struct Id {
 
 impl Id {
     /// The id `offset` places later in the same stream.
+    #[inline]
     pub fn plus(self, offset: u64) -> Id {
         Id { counter: self.counter.saturating_add(offset), ..self }
     }
@@ -84,11 +85,13 @@ impl Span {
     }
 
     /// The first id after the span.
+    #[inline]
     pub fn end(self) -> Id {
         self.start.plus(self.len)
     }
 
     /// Its ids, without their stream.
+    #[inline]
     pub fn counters(self) -> Range<u64> {
         self.start.counter..self.end().counter
     }

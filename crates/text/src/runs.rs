@@ -4,6 +4,9 @@ use crate::document::FORGOTTEN;
 use crate::{Document, Id, Span, Splice, utf8};
 use std::ops::Range;
 
+/// Most callers ask about a few words.
+const USUAL_RUNS: usize = 32;
+
 impl Document {
     /// The ids of as much of `range` as there is, from left to right, in as few spans as can be.
     pub fn runs(&self, range: Range<usize>) -> Vec<Span> {
@@ -25,11 +28,12 @@ pub fn last_ids(document: &Document) -> impl Iterator<Item = Id> {
 
 fn runs_in(document: &Document, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {
     let mut runs = Vec::<Span>::new();
-    for span in ranges.flat_map(|range| document.sequence.ids(range)) {
-        match runs.last_mut() {
+    for range in ranges {
+        runs.reserve(range.len().min(USUAL_RUNS));
+        document.sequence.for_each_span_in(range, |span| match runs.last_mut() {
             Some(last) if last.end() == span.start => last.len += span.len,
             _ => runs.push(span),
-        }
+        });
     }
     runs
 }

@@ -2,6 +2,7 @@
 
 use super::conflicts::Clash;
 use super::kept::UNCUT;
+use super::line;
 use super::passage::{Origin, Run, stand_in_a_row};
 use super::seal::{Demand, Seal, Verdict};
 use super::text::{Text, touch};
@@ -29,14 +30,15 @@ struct Candidate<'a> {
 }
 
 /// Those of one author's `kept` wordings, each with a checkpoint that has its edit, that the readers of `seals` lack.
-pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)]) -> Vec<Seal> {
+pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, String)]) -> Vec<Seal> {
     let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals));
     let unbroken = seals.iter().enumerate().filter(|(at, _)| !in_conflict.contains(at));
     if BTreeSet::from_iter(unbroken.map(|(_, seal)| seal.author())).len() > MOST_LATE_AUTHORS {
         return Vec::new();
     }
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
-    for (cut, ours) in kept.iter().rev() {
+    for (cut, line) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
+        let Some(ours) = &line::read(line) else { continue };
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
             Verdict::Broken(extent) => Candidate { ours, cut: *cut, extent, is_broken: true },
@@ -49,7 +51,7 @@ pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)
                 due.push(Seal { is_answer: true, ..candidate.shortened_to(text, &clash.extent) });
             }
             // Its author has seen every prompt edit, so no third peer takes it for a rival.
-            None if candidate.objects(text, seals) => {
+            None if may_object(*cut) && candidate.objects(text, seals) => {
                 due.push(Seal { is_answer: false, seen: UNCUT, ..candidate.shortened_to(text, &candidate.extent) })
             }
             _ => {}
@@ -57,6 +59,12 @@ pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, Seal)
     }
     due.reverse();
     due
+}
+
+/// Whether a wording whose edit lies in this `cut` may need a seal of its own. One that no checkpoint has was published, and
+/// cannot have served yet. So if its seal is gone, someone who had seen it has edited there, and is no rival.
+fn may_object(cut: Index) -> bool {
+    cut != UNCUT
 }
 
 impl Candidate<'_> {

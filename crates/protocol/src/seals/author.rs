@@ -24,6 +24,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// If a document has more, the older ones are published.
 const MOST_PENDING: usize = 200;
+/// The characters within so many of an edit are listed for it, at most. Any others take longer to find.
+const WIDEST_MARGIN: usize = 160;
 
 /// What a client says of its edit.
 #[derive(Clone, Copy)]
@@ -132,7 +134,9 @@ impl Author {
         let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
         let (near, own): (Vec<_>, Vec<_>) =
             pending.seals.iter().enumerate().filter(is_near).map(|(at, own)| (at, &own.seal)).unzip();
-        let around = changed.surroundings();
+        let longest = near.iter().map(|&at| pending.seals[at].place_len().map_or(WIDEST_MARGIN, |len| len + 1)).max();
+        let margin = if published.is_empty() { longest.unwrap_or(0).min(WIDEST_MARGIN) } else { WIDEST_MARGIN };
+        let around = changed.surroundings(margin);
         let before = |text: Text| Sealing::before(text, changed, &own, &published);
         let sealing = look_at(env, documents, doc, |text| text.focus(around.old, before))?;
         let is_in_a_burst = pending.seals.iter().any(|own| own.due > env.now);

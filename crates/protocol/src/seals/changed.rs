@@ -37,12 +37,11 @@ impl Changed {
         Changed(all)
     }
 
-    /// From a little before the first to a little after the last, in the old text and in the new.
-    pub fn surroundings(&self) -> Stretch {
-        const MARGIN: usize = 160;
+    /// From `margin` before the first to as much after the last, in the old text and in the new.
+    pub fn surroundings(&self, margin: usize) -> Stretch {
         let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Stretch { old: 0..0, new: 0..0 } };
-        let start = first.old.start.saturating_sub(MARGIN);
-        Stretch { old: start..last.old.end + MARGIN, new: start..last.new.end + MARGIN }
+        let start = first.old.start.saturating_sub(margin);
+        Stretch { old: start..last.old.end + margin, new: start..last.new.end + margin }
     }
 
     /// Those that touch this range of the old text.

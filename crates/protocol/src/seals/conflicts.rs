@@ -17,11 +17,14 @@ pub struct Clash {
 
 /// From left to right.
 pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
-    let mut parts = Vec::from_iter(seals.iter().enumerate().filter_map(|(at, seal)| match seal.judge(text) {
-        Verdict::Broken(extent) => Some((extent, at)),
-        Verdict::Intact(extent) if seal.is_answer => Some((extent, at)),
+    let extent_of = |text: Text, seal: &Seal| match seal.judge(text) {
+        Verdict::Broken(extent) => Some(extent),
+        Verdict::Intact(extent) if seal.is_answer => Some(extent),
         _ => None,
-    }));
+    };
+    let mut parts = text.for_judging(seals.len(), |text| {
+        Vec::from_iter(seals.iter().enumerate().filter_map(|(at, seal)| Some((extent_of(text, seal)?, at))))
+    });
     parts.sort_by_key(|(extent, _)| extent.start);
     let mut clashes = Vec::<Clash>::new();
     for (extent, at) in parts {

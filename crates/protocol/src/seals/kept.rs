@@ -67,10 +67,10 @@ impl OwnWordings {
         self.docs.get(&doc).is_some_and(|summary| summary.newest_cut > checkpoint)
     }
 
-    /// Those, oldest first, each as an answer and with a checkpoint that has its edit.
-    pub fn after(&self, store: &mut Store, doc: DocId, checkpoint: Index) -> Vec<(Index, Seal)> {
+    /// Those, oldest first, each as the [`line`] of an answer and with a checkpoint that has its edit.
+    pub fn after(&self, store: &mut Store, doc: DocId, checkpoint: Index) -> Vec<(Index, String)> {
         let all = if self.has_after(doc, checkpoint) { entries(store, doc) } else { Vec::new() };
-        all.iter().filter(|it| it.cut > checkpoint).filter_map(|it| Some((it.cut, line::read(&it.line)?))).collect()
+        all.into_iter().filter(|it| it.cut > checkpoint).map(|it| (it.cut, it.line)).collect()
     }
 
     /// These have been published, and must not raise their conflict again once it is settled.

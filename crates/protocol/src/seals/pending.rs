@@ -114,6 +114,11 @@ impl Own {
         self.place.as_ref().is_none_or(|place| touch(place, range))
     }
 
+    /// How long its passage is now, if that is known.
+    pub fn place_len(&self) -> Option<usize> {
+        self.place.as_ref().map(Range::len)
+    }
+
     /// Others have changed the text. Live typing is taken in, and anything else has the seal published as it is.
     fn follow(&mut self, text: Text, now: Time, is_by_crew: bool) {
         let verdict = self.seal.judge(text);

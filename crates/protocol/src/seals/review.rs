@@ -4,10 +4,14 @@
 //! An intact seal may go five minutes after a checkpoint has its edit. Any rival that comes after that is late, and brings a
 //! seal of its own. Removing one leaves markers, so it waits for a moment at which people are editing anyway: a fleet that has
 //! come to rest stays so.
+//!
+//! With no checkpoint for days, seals must still follow the text. So one whose characters have all been deleted goes without
+//! waiting for any.
 
 use super::kept::OwnWordings;
 use super::published::{self, Editor, Published, look_at};
 use super::seal::Seal;
+use super::text::Text;
 use super::{answers, conflicts};
 use crate::change::DocId;
 use crate::documents::shows;
@@ -133,21 +137,24 @@ impl Review {
         let Some(seen) = calls.map(|seal| seal.seen).min() else { return next };
 
         let wordings = kept.after(&mut env.store, doc, seen);
-        let found = look_at(env, documents, doc, |text| {
+        let judge = |text: Text| {
             let clashes = conflicts::find(text, &seals);
             let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
             let answers = answers::due(text, &seals, &clashes, &wordings);
+            let is_gone = |seal: &Seal| !is_fresh && is_own(seal) && seal.is_gone_from(text);
+            let gone =
+                BTreeSet::from_iter(lines.iter().zip(&seals).filter(|(_, it)| is_gone(it)).map(|(&line, _)| line));
             let repeated =
                 seals.iter().filter(|seal| is_own(seal)).find_map(|it| answers::repeated_settlement(text, it));
-            (in_conflict, answers, repeated)
-        });
-        let Ok((in_conflict, answers, repeated)) = found else { return now + LATER };
+            (in_conflict, answers, repeated, gone)
+        };
+        let found = look_at(env, documents, doc, |text| text.for_judging(seals.len() + wordings.len(), judge));
+        let Ok((in_conflict, answers, repeated, mut served)) = found else { return now + LATER };
         if let Some(splice) = repeated {
             env.counts.bump("settled alike");
             let is_done = recovery.issue(env, documents, doc, vec![splice].into(), None).is_ok();
             return if is_done { now } else { now + LATER };
         }
-        let mut served = BTreeSet::new();
         for (&line, &since) in self.cut.iter().filter(|(line, _)| !in_conflict.contains(line)) {
             match since + SERVED_AFTER <= now {
                 true if is_busy => _ = served.insert(line),

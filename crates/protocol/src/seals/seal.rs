@@ -1,7 +1,7 @@
 //! One author's word on how a passage should read, and how a reader checks it.
 
 use super::passage::{Origin, Origins, Passage, Run, stand_in_a_row};
-use super::text::{Text, hull};
+use super::text::{LINE_REACH, Text, hull};
 use crate::api::Side;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -15,6 +15,7 @@ pub const LONGEST_REPEATED: u64 = 8;
 const MOST_BEARINGS: usize = 1;
 /// How many runs of its line a seal has on each side.
 const MOST_CONTEXT_RUNS: usize = 8;
+const NEAR_CONTEXT: usize = 48;
 const SHORTEST_PARAGRAPH: usize = 80;
 const LONGEST_COMPARED: usize = 20_000;
 
@@ -77,12 +78,11 @@ pub struct Seal {
 impl Seal {
     pub fn new(text: Text, range: Range<usize>, origins: &Origins, demand: Demand, edit: Id, seen: Index) -> Seal {
         let outer = range.start.saturating_sub(1)..(range.end + 1).min(text.len());
-        let line = text.line_around(outer.clone());
-        let len = |runs: &mut dyn Iterator<Item = &Span>| {
-            runs.take(MOST_CONTEXT_RUNS).map(|it| it.len as usize).sum::<usize>()
+        // Text that was typed key by key has enough runs within a few words.
+        let (before, after) = match context_within(text, &outer, NEAR_CONTEXT) {
+            (before, after) if before.max(after) < NEAR_CONTEXT => (before, after),
+            _ => context_within(text, &outer, LINE_REACH),
         };
-        let before = len(&mut text.ids(line.start.saturating_sub(1)..outer.start).iter().rev());
-        let after = len(&mut text.ids(outer.end..line.end + 2).iter());
         let context = [outer.start - before..outer.start, outer.end..outer.end + after];
         let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
         let passage = Passage::of(text, range, origins);
@@ -143,6 +143,11 @@ impl Seal {
             }
             verdict => verdict.unwrap_or(Verdict::Spent),
         }
+    }
+
+    /// Whether every character that it names has been deleted. No later edit can break it then.
+    pub fn is_gone_from(&self, text: Text) -> bool {
+        self.all_runs().all(|run| text.stretches(run.ids).is_empty()) && self.judge(text) == Verdict::Spent
     }
 
     /// Where its passage stands, with all that lies between its neighbours. None if nothing holds its place.
@@ -230,6 +235,14 @@ impl Seal {
         }
         Some(Verdict::Intact(lines))
     }
+}
+
+/// How long a seal's context is on each side of `outer`, if its line is followed no further than `reach`.
+fn context_within(text: Text, outer: &Range<usize>, reach: usize) -> (usize, usize) {
+    let line = text.line_within(outer.clone(), reach);
+    let len = |runs: &mut dyn Iterator<Item = &Span>| runs.take(MOST_CONTEXT_RUNS).map(|it| it.len as usize).sum();
+    let before = len(&mut text.ids(line.start.saturating_sub(1)..outer.start).iter().rev());
+    (before, len(&mut text.ids(outer.end..line.end + 2).iter()))
 }
 
 fn judge_words(text: Text, passage: &Passage) -> Option<Verdict> {

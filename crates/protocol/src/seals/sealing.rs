@@ -8,7 +8,7 @@ use super::conflicts;
 use super::disputes::Touched;
 use super::passage::{Origin, Origins, Run};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, hull};
+use super::text::{IdSet, Text, hull};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
 use std::ops::Range;
@@ -66,7 +66,7 @@ impl Sealing {
         // Most edits have no published seal to look for.
         let places = changed.0.iter().filter(|_| !published.is_empty());
         let around = places.flat_map(|it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR));
-        let around = Version::from(Vec::from_iter(around));
+        let around = IdSet::of(around);
         let may_affect = |seal: &Seal| {
             seal.demand == Demand::FirstText
                 || seal.all_runs().next().is_none()
@@ -175,8 +175,7 @@ fn with_all_that_join(
     loop {
         let clashes = conflicts::find(text, &Vec::from_iter(among.iter().map(|&at| seals[at])));
         let extents = clashes.into_iter().map(|clash| clash.extent).filter(&matter);
-        let around =
-            Version::from_iter(extents.flat_map(|it| text.ids(it.start.saturating_sub(reach)..it.end + reach)));
+        let around = IdSet::of(extents.flat_map(|it| text.ids(it.start.saturating_sub(reach)..it.end + reach)));
         let joins =
             |at: &usize| among.binary_search(at).is_ok() || seals[*at].all_runs().any(|run| around.touches(run.ids));
         let more = Vec::from_iter((0..seals.len()).filter(joins));

@@ -270,8 +270,9 @@ fn every_word_that_neither_had_lies_under_a_conflict_though_only_one_side_is_sea
         }
         let mut reader = desks[0].meet(&desks[1], false);
         let at_once = conflicts::find(reader.text(), &Vec::from_iter(&reader.published));
-        let kept =
-            Vec::from_iter(desks[1].pending.iter().chain(&desks[1].published).map(|seal| (Index(1), seal.clone())));
+        let kept = Vec::from_iter(
+            desks[1].pending.iter().chain(&desks[1].published).map(|seal| (Index(1), line::write(seal))),
+        );
         reader.published.extend(answers::due(reader.text(), &Vec::from_iter(&reader.published), &at_once, &kept));
         let (merged, clashes) =
             (reader.document.text(), conflicts::find(reader.text(), &Vec::from_iter(&reader.published)));

@@ -9,10 +9,12 @@ use std::ops::Range;
 
 /// How far a word or a line is followed in each direction.
 const WORD_REACH: usize = 64;
-const LINE_REACH: usize = 200;
+pub const LINE_REACH: usize = 200;
 /// What counts as a word on a side that has no white space within reach.
 const UNBROKEN_REACH: usize = 16;
 const WIDEST_WINDOW: usize = 2000;
+/// To list the runs of so many characters takes about as long as to judge one seal without a window.
+const CHARACTERS_FOR_A_SEAL: usize = 200;
 
 /// A visible copy. It shows no markers, so previews, net changes and cleanup cannot change what a seal finds.
 #[derive(Clone, Copy)]
@@ -21,20 +23,35 @@ pub struct Text<'a> {
     renumberings: &'a Renumberings,
     /// The live runs of the part that is being looked at, each with its position, in the order of their ids.
     window: &'a [(Span, usize)],
+    /// That part is all of it, so whatever the window lacks is deleted.
+    is_all_in_window: bool,
 }
 
 impl<'a> Text<'a> {
     pub fn new(document: &'a Document, renumberings: &'a Renumberings) -> Text<'a> {
-        Text { document, renumberings, window: &[] }
+        Text { document, renumberings, window: &[], is_all_in_window: false }
     }
 
     /// The same text, in which the characters of `range` are found many times faster.
     pub fn focus<T>(self, range: Range<usize>, look: impl FnOnce(Text) -> T) -> T {
-        let runs = if range.len() <= WIDEST_WINDOW { self.document.runs(range.clone()) } else { Vec::new() };
+        if range.len() <= WIDEST_WINDOW { self.with_window(range, look) } else { look(self) }
+    }
+
+    /// The same text, in which so many `seals` from all over it are judged soonest.
+    pub fn for_judging<T>(self, seals: usize, look: impl FnOnce(Text) -> T) -> T {
+        if seals * CHARACTERS_FOR_A_SEAL > self.len() { self.with_window(0..self.len(), look) } else { look(self) }
+    }
+
+    fn with_window<T>(self, range: Range<usize>, look: impl FnOnce(Text) -> T) -> T {
+        if self.is_all_in_window {
+            return look(self);
+        }
         let place = |at: &mut usize, ids: Span| Some((ids, std::mem::replace(at, *at + ids.len as usize)));
-        let mut window = Vec::from_iter(runs.into_iter().scan(range.start, place));
-        window.sort_unstable();
-        look(Text { window: &window, ..self })
+        let runs = self.document.runs(range.clone());
+        let mut window = Vec::with_capacity(runs.len());
+        window.extend(runs.into_iter().scan(range.start, place));
+        window.sort_unstable_by_key(|(run, _)| order_of(run.start));
+        look(Text { window: &window, is_all_in_window: range.start == 0 && range.end >= self.len(), ..self })
     }
 
     pub fn len(self) -> usize {
@@ -44,13 +61,18 @@ impl<'a> Text<'a> {
     /// Where the live characters among `ids` stand, in the order of their ids.
     pub fn stretches(self, ids: Span) -> SmallVec<[Range<usize>; 1]> {
         let ids = self.renumberings.current(First(ids));
-        match self.window.get(self.window.partition_point(|(run, _)| run.end() <= ids.start)) {
-            Some(&(run, at)) if run.start <= ids.start && ids.end() <= run.end() => {
-                let start = at + (ids.start.counter - run.start.counter) as usize;
-                std::iter::once(start..start + ids.len as usize).collect()
-            }
-            _ => self.document.stretches_of(ids).into(),
+        let later = &self.window[self.window.partition_point(|(run, _)| order_of(run.end()) <= order_of(ids.start))..];
+        let has_all = |(run, _): &(Span, usize)| run.start <= ids.start && ids.end() <= run.end();
+        if !self.is_all_in_window && !later.first().is_some_and(has_all) {
+            return self.document.stretches_of(ids).into();
         }
+        let mut stretches = SmallVec::new();
+        for (run, at) in later.iter().take_while(|(run, _)| order_of(run.start) < order_of(ids.end())) {
+            let position = |counter: u64| at + (counter - run.start.counter) as usize;
+            let (start, end) = (run.start.counter.max(ids.start.counter), run.end().counter.min(ids.end().counter));
+            stretches.push(position(start)..position(end));
+        }
+        stretches
     }
 
     /// None unless it is live.
@@ -102,7 +124,12 @@ impl<'a> Text<'a> {
 
     /// `range`, widened until there is a line end on both sides.
     pub fn line_around(self, range: Range<usize>) -> Range<usize> {
-        self.widen(range, LINE_REACH, LINE_REACH, |c| c == '\n')
+        self.line_within(range, LINE_REACH)
+    }
+
+    /// The same, by `reach` at most.
+    pub fn line_within(self, range: Range<usize>, reach: usize) -> Range<usize> {
+        self.widen(range, reach, reach, |c| c == '\n')
     }
 
     /// By `otherwise` on a side where nothing `stops` it within `reach`.
@@ -118,6 +145,32 @@ impl<'a> Text<'a> {
         let [before, after] = [before, after].map(|found| if found < reach { found } else { otherwise });
         start - before..end + after
     }
+}
+
+/// A few ids that every run of every seal is held against, several times faster than against a version.
+pub struct IdSet(Vec<Range<u128>>);
+
+impl IdSet {
+    pub fn of(spans: impl Iterator<Item = Span>) -> IdSet {
+        let mut ranges = Vec::from_iter(spans.map(|ids| order_of(ids.start)..order_of(ids.end())));
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, last| {
+            let joins = next.start <= last.end;
+            last.end = if joins { last.end.max(next.end) } else { last.end };
+            joins
+        });
+        IdSet(ranges)
+    }
+
+    pub fn touches(&self, ids: Span) -> bool {
+        let next = self.0.get(self.0.partition_point(|range| range.end <= order_of(ids.start)));
+        next.is_some_and(|range| range.start < order_of(ids.end()))
+    }
+}
+
+/// Ids compare as these do, which takes no branch.
+fn order_of(id: Id) -> u128 {
+    u128::from(id.stream.0) << 64 | u128::from(id.counter)
 }
 
 /// Chinese and Japanese have no spaces, so a clause counts as a word there.

@@ -3,6 +3,8 @@
 use super::run::{self, Name, Run};
 use super::{Place, Sequence};
 use crate::StreamId;
+use smallvec::SmallVec;
+use std::ops::Range;
 
 impl Sequence {
     /// The character at `place`, and the rest of its run.
@@ -80,6 +82,33 @@ impl Sequence {
             name = next;
         }
         None
+    }
+
+    /// Where the live characters from `name` up to `end`, in one stream, stand, in the order of their names. Opens no leaf.
+    pub fn stretches(&self, mut name: Name, end: Name) -> Vec<Range<usize>> {
+        let mut found = SmallVec::<[(Name, Range<usize>); 4]>::new();
+        while name < end {
+            let index = &self.streams[run::slot(name)].index;
+            let next = if name + 1 < end { index.step_after(run::counter(name)) } else { None };
+            let next = next.map_or(end, |counter| end.min(run::name(run::slot(name), counter)));
+            if let Some(leaf) = self.leaf_of(name).filter(|&leaf| !self.leaves[leaf].text.is_empty()) {
+                let (mut start, mut before) = (None, 0);
+                for run in self.leaves[leaf].runs().iter() {
+                    let (from, to) = (run.name.max(name), next.min(run.name + run.live() as u64));
+                    if from < to {
+                        let at = *start.get_or_insert_with(|| self.tree.start(leaf)) + before;
+                        found.push((from, at + (from - run.name) as usize..at + (to - run.name) as usize));
+                        if (from, to) == (name, next) {
+                            break;
+                        }
+                    }
+                    before += run.live();
+                }
+            }
+            name = next;
+        }
+        found.sort_unstable_by_key(|&(name, _)| name);
+        found.into_iter().map(|(_, stretch)| stretch).collect()
     }
 
     /// How many visible characters come before `place`.

@@ -129,36 +129,42 @@ impl Sequence {
         let (mut slice, mut skipped) = (String::with_capacity(len), position - before.live as usize);
         let mut leaf = Some(first);
         while let Some(at) = leaf.filter(|_| len > 0) {
-            let mut text = self.leaves[at].text.as_str();
-            utf8::take(&mut text, std::mem::take(&mut skipped) as u64);
-            let part = utf8::take(&mut text, len as u64);
-            slice.push_str(part);
-            len -= utf8::count(part);
+            let (mut text, live) = (self.leaves[at].text.as_str(), self.tree.summary(at).live as usize);
+            let start = std::mem::take(&mut skipped).min(live);
+            let count = len.min(live - start);
+            if text.len() == live {
+                slice.push_str(&text[start..start + count]);
+            } else {
+                utf8::take(&mut text, start as u64);
+                slice.push_str(utf8::take(&mut text, count as u64));
+            }
+            len -= count;
             leaf = self.tree.next(at, |summary| summary.live > 0);
         }
         slice
     }
 
-    /// The ids of the visible characters in `range`, from left to right.
-    pub fn ids(&self, range: std::ops::Range<usize>) -> Vec<crate::Span> {
-        let mut ids = Vec::new();
+    /// Visits the ids of the visible characters in `range`, from left to right.
+    pub fn for_each_span_in(&self, range: std::ops::Range<usize>, mut visit: impl FnMut(crate::Span)) {
         if range.is_empty() || range.start >= self.len() {
-            return ids;
+            return;
         }
         let (first, before) = self.tree.descend(range.start, |summary| summary.live as usize);
         let (mut leaf, mut position) = (Some(first), before.live as usize);
-        while let Some(at) = leaf.filter(|_| position < range.end) {
+        while let Some(at) = leaf {
             for run in self.leaves[at].runs().iter() {
                 let (start, end) = (position.max(range.start), range.end.min(position + run.live()));
                 if start < end {
                     let first = self.streams.id(run.name).plus((start - position) as u64);
-                    ids.push(crate::Span { start: first, len: (end - start) as u64 });
+                    visit(crate::Span { start: first, len: (end - start) as u64 });
+                    if end == range.end {
+                        return;
+                    }
                 }
                 position += run.live();
             }
             leaf = self.tree.next(at, |summary| summary.live > 0);
         }
-        ids
     }
 
     pub fn to_utf16(&self, position: usize) -> usize {

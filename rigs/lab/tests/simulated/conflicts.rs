@@ -164,6 +164,23 @@ fn live_typing_in_one_word_raises_nothing_ashore_or_within_a_crew() {
 }
 
 #[test]
+fn shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing() {
+    let mut fleet = fleet(&String::from_iter((0..40).map(|word| format!("old{word} "))));
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.run_for(HOUR);
+    for turn in 0..150 {
+        let peer = [SHIP, MATE][turn % 2];
+        let at = turn * 97 % (fleet.text(peer).len() - 12);
+        match turn % 3 {
+            0 => fleet.splice(peer, at..at + 9, ""),
+            _ => fleet.splice(peer, at..at, &format!("n{turn} ")),
+        }
+        fleet.run_for(5 * SECOND);
+        assert_eq!(shown(&mut fleet, SHIP), [[""; 0]; 0], "after turn {turn}");
+    }
+}
+
+#[test]
 fn entries_appended_to_a_log_raise_nothing_and_cost_one_seal() {
     let mut fleet = fleet("Day 1.\n");
     let published = |fleet: &mut Fleet| fleet.counts().get("seal published").copied().unwrap_or(0);

@@ -112,7 +112,7 @@ impl Documents {
         // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
         let stranded = self.shown(doc).index < self.parts.stability.stable()
             || self.shows_old_copy(doc) && !is_clear_of_stranded(self, env, doc, &splices, &gone)?;
-        let fate = if stranded { Fate::Stranded } else { Fate::Sent };
+        let fate = if stranded { Fate::Stranded } else { self.parts.streams.fate_in(self.identity(doc), env) };
         if stranded && self.parts.views.has_shed(doc) {
             // It is about to become the old copy.
             self.make_view_whole(env, doc)?;

@@ -5,6 +5,7 @@
 
 use crate::change::Change;
 use crate::identity::PeerId;
+use crate::naming::sealed_by;
 use crate::store::encode;
 use driftline_text::{Id, StreamId, Version};
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,10 @@ impl Heard {
     pub fn note(&mut self, doc: &str, change: &Change) {
         let Id { stream, counter } = change.span().start;
         let sample = self.0.entry(PeerId::author_of(stream)).or_insert(Sample(stream, VecDeque::new()));
-        if sample.0 != stream {
+        if sample.0 != stream && sealed_by(doc).is_some() {
+            // Seals may have a stream of their own, which must not push out what people have typed.
+            return;
+        } else if sample.0 != stream {
             *sample = Sample(stream, VecDeque::new());
         } else if sample.1.len() == MOST_HEARD {
             sample.1.pop_front();

@@ -7,6 +7,7 @@ use crate::change::{Change, Index};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Ledger, group_after, groups_that_a_stream_lasts};
+use crate::naming::sealed_by;
 use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Id, StreamId, Version};
@@ -21,6 +22,9 @@ pub(super) enum Fate {
     Sent,
     /// It is dead at birth. Those have a stream of their own, so that they leave no gap among the others.
     Stranded,
+    /// It is sent, and is to a document's seals. Those travel apart from their document, so in one stream with it each would
+    /// leave a gap in every version that has the one and not yet the other: two million after three days of busy typing.
+    SentApart,
 }
 
 /// What has been written with this memory.
@@ -32,11 +36,13 @@ struct Past {
     first_cut: Option<Index>,
 }
 
-/// The two streams that this peer is writing.
+/// The streams that this peer is writing.
 #[derive(Default)]
 pub struct Streams {
     /// The next id for each [`Fate`].
-    next: [Option<Id>; 2],
+    next: [Option<Id>; 3],
+    /// How many changes to seals have been made since the start.
+    seal_changes: usize,
     /// How many groups after the first a new stream is, at least.
     group: u16,
     past: Past,
@@ -58,19 +64,19 @@ impl Streams {
         self.next.iter().flatten().any(|next| next.stream == stream)
     }
 
-    /// Ends the stream that is sent if it has lost a change among `dead`, so that nothing new follows what is dead.
+    /// Ends a stream that is sent if it has lost a change among `dead`, so that nothing new follows what is dead.
     pub fn abandon(&mut self, dead: &Version) {
-        self.next[Fate::Sent as usize].take_if(|next| dead.has_stream(next.stream));
+        self.end_if_sent(|next| dead.has_stream(next.stream));
         // They will be issued again, with other anchors.
         self.past.written.forget(dead);
     }
 
-    /// Ends both streams. The next change begins a new one.
+    /// Ends every stream. The next change begins a new one.
     pub fn end(&mut self) {
-        self.next = [None; 2];
+        self.next = [None; 3];
     }
 
-    /// Ends both streams, and has the next start go on looking for proof of a revert.
+    /// Ends every stream, and has the next start go on looking for proof of a revert.
     pub fn hand_on(&mut self, store: &mut Store) {
         self.end();
         store.save(PAST, &self.past);
@@ -85,7 +91,7 @@ impl Streams {
         self.past = past.ok().flatten().filter(|_| is_current).unwrap_or_default();
     }
 
-    /// Ends both streams and forgets them. Returns the ids that were used, and the last seed from the system.
+    /// Ends every stream and forgets them. Returns the ids that were used, and the last seed from the system.
     pub fn start_over(&mut self) -> (Version, u64) {
         self.end();
         (std::mem::take(&mut self.past).used, self.fresh_seed)
@@ -126,10 +132,20 @@ impl Streams {
         self.group = group_after(&ledger.newest().cut, env.thresholds.group_streams);
         let newest = StreamId::grouped(self.group, 0, 0).group();
         let lasts = groups_that_a_stream_lasts(ledger, env.thresholds.group_streams);
-        let is_old = |next: &mut Id| newest.saturating_sub(next.stream.group()) > lasts;
-        if self.next[Fate::Sent as usize].take_if(is_old).is_some() {
+        if self.end_if_sent(|next| newest.saturating_sub(next.stream.group()) > lasts) {
             env.counts.bump("stream ended with its group");
         }
+    }
+
+    /// Returns whether any stream that is sent `is_due` to end.
+    fn end_if_sent(&mut self, is_due: impl Fn(&mut Id) -> bool) -> bool {
+        [Fate::Sent, Fate::SentApart].map(|fate| self.next[fate as usize].take_if(&is_due)) != [None; 2]
+    }
+
+    /// That of a living change to `doc`. Every peer keeps each stream for ever, so a few seals do not get one of their own.
+    pub(super) fn fate_in(&self, doc: &str, env: &Env) -> Fate {
+        let is_apart = self.seal_changes >= env.thresholds.subscription_holes && sealed_by(doc).is_some();
+        if is_apart { Fate::SentApart } else { Fate::Sent }
     }
 
     /// Where the next change begins. It is not used up until [`Streams::advance`].
@@ -154,6 +170,7 @@ impl Streams {
         if fate == Fate::Sent {
             self.past.written.note(doc, change);
         }
+        self.seal_changes += usize::from(sealed_by(doc).is_some());
         (self.next[fate as usize], self.last_used) = (Some(used.end()), Some(now));
         self.past.used.insert(used);
     }

@@ -87,6 +87,11 @@ impl Document {
         self.sequence.heap_bytes() + self.extra_deletes.capacity() * size_of::<ExtraDelete>()
     }
 
+    /// Gives back the room that editing has taken, which is up to 200 KB. Costs a pass through the leaves.
+    pub fn shrink(&mut self) {
+        self.sequence.shrink();
+    }
+
     /// A copy of the whole text.
     pub fn text(&self) -> String {
         self.sequence.text()

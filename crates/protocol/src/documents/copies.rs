@@ -21,6 +21,8 @@ const IDLE_THRIFT: u64 = 8;
 const TRIM_COST: Duration = Duration::from_micros(200);
 /// While more than this is owed, views stay as they are, so that a flood of late changes cannot take the whole processor.
 const TRIM_CREDIT: Duration = Duration::from_secs(300);
+/// A view keeps its markers if packing its leaves gives it this much room, since that is far quicker than thinning it.
+const SPARE_BYTES: usize = 16 << 10;
 
 impl Documents {
     /// What this peer's user sees.
@@ -163,9 +165,17 @@ impl Documents {
         let (settled, none) = (self.shown(doc).cut.clone(), Version::default());
         let view = self.parts.views.get_mut(doc).expect("it is due");
         view.shed.is_weighed = true;
-        let (heap, room) = (view.heap_bytes(), env.thresholds.view_bytes + 3 * view.document.live_bytes());
+        let (heap, text_bytes) = (view.heap_bytes(), view.document.live_bytes());
+        // Text that was typed key by key may fill the room by itself, and would then be thinned at every few keys.
+        let room = (env.thresholds.view_bytes + 3 * text_bytes).max(view.shed.trimmed_bytes + text_bytes * 3 / 4);
         if heap <= room || must_stay {
             return;
+        }
+        if room > SPARE_BYTES {
+            view.document.shrink();
+            if view.heap_bytes() <= room - SPARE_BYTES {
+                return;
+            }
         }
         // A change that is on its way is likeliest to name the newest markers, so those stay if they can.
         let mut thin = view.document.thinned(&none, &settled);
@@ -175,6 +185,7 @@ impl Documents {
             env.counts.bump("view trimmed of every marker");
         }
         view.shed_to(thin);
+        view.shed.trimmed_bytes = view.heap_bytes();
         self.parts.views.trims_paid = self.parts.views.trims_paid.max(env.now) + TRIM_COST * (heap >> 10) as u32;
         env.counts.bump("view trimmed");
     }

@@ -43,6 +43,8 @@ pub struct Shed {
     pub markers: u64,
     /// How many were left the last time.
     pub(super) left: u64,
+    /// Its heap when it had last been trimmed.
+    pub(super) trimmed_bytes: usize,
     /// It was loaded without some, and may have kept no others.
     was_loaded_thin: bool,
     /// It has been held against its room since it last changed.

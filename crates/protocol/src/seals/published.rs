@@ -12,7 +12,8 @@ use crate::hidden;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
 use driftline_text::{Document, Id};
-use std::collections::{BTreeMap, BTreeSet};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const REST_FOR_EACH_SEAL: Duration = Duration::from_millis(50);
@@ -54,7 +55,7 @@ impl Published {
         }
         let lines = hidden::lines(env, documents, companion).ok();
         self.revision = lines.as_ref().map(|_| documents.catalog[companion].revision);
-        let mut known = BTreeMap::from_iter(self.seals.drain(..));
+        let mut known = FxHashMap::from_iter(self.seals.drain(..));
         let seal = |it: &hidden::Line| Some((it.id, known.remove(&it.id).or_else(|| line::read(&it.text))?));
         self.seals = lines.iter().flatten().filter_map(seal).collect();
     }

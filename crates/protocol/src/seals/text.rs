@@ -3,7 +3,7 @@
 use crate::documents::Renumberings;
 use crate::first::First;
 use crate::identity::PeerId;
-use driftline_text::{Document, Id, Span};
+use driftline_text::{Document, Id, Span, Version};
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -147,24 +147,33 @@ impl<'a> Text<'a> {
     }
 }
 
-/// A few ids that every run of every seal is held against, several times faster than against a version.
-pub struct IdSet(Vec<Range<u128>>);
+/// A few ids that every run of every seal is held against, several times faster than against a version alone.
+pub struct IdSet {
+    ids: Version,
+    /// A bit for each block of counters that it has some of, in any stream. Most runs need no other look.
+    blocks: [u64; 256],
+}
 
 impl IdSet {
+    const BLOCK: u64 = 16;
+    const BLOCKS: u64 = 256 * 64;
+
     pub fn of(spans: impl Iterator<Item = Span>) -> IdSet {
-        let mut ranges = Vec::from_iter(spans.map(|ids| order_of(ids.start)..order_of(ids.end())));
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, last| {
-            let joins = next.start <= last.end;
-            last.end = if joins { last.end.max(next.end) } else { last.end };
-            joins
-        });
-        IdSet(ranges)
+        let (spans, mut blocks) = (Vec::from_iter(spans), [0; _]);
+        spans.iter().copied().flat_map(IdSet::blocks_of).for_each(|block| blocks[block / 64] |= 1 << (block % 64));
+        IdSet { ids: spans.into(), blocks }
     }
 
+    #[inline]
     pub fn touches(&self, ids: Span) -> bool {
-        let next = self.0.get(self.0.partition_point(|range| range.end <= order_of(ids.start)));
-        next.is_some_and(|range| range.start < order_of(ids.end()))
+        IdSet::blocks_of(ids).any(|block| self.blocks[block / 64] >> (block % 64) & 1 == 1) && self.ids.touches(ids)
+    }
+
+    #[inline]
+    fn blocks_of(ids: Span) -> impl Iterator<Item = usize> {
+        let first = ids.start.counter / IdSet::BLOCK;
+        let end = ids.end().counter.div_ceil(IdSet::BLOCK).min(first + IdSet::BLOCKS);
+        (first..end).map(|block| (block % IdSet::BLOCKS) as usize)
     }
 }
 

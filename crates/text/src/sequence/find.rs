@@ -93,17 +93,15 @@ impl Sequence {
             let next = next.map_or(end, |counter| end.min(run::name(run::slot(name), counter)));
             if let Some(leaf) = self.leaf_of(name).filter(|&leaf| !self.leaves[leaf].text.is_empty()) {
                 let (mut start, mut before) = (None, 0);
-                for run in self.leaves[leaf].runs().iter() {
-                    let (from, to) = (run.name.max(name), next.min(run.name + run.live() as u64));
+                self.leaves[leaf].visit_live_while(|first, len| {
+                    let (from, to) = (first.max(name), next.min(first + len));
                     if from < to {
                         let at = *start.get_or_insert_with(|| self.tree.start(leaf)) + before;
-                        found.push((from, at + (from - run.name) as usize..at + (to - run.name) as usize));
-                        if (from, to) == (name, next) {
-                            break;
-                        }
+                        found.push((from, at + (from - first) as usize..at + (to - first) as usize));
                     }
-                    before += run.live();
-                }
+                    before += len as usize;
+                    (from, to) != (name, next)
+                });
             }
             name = next;
         }

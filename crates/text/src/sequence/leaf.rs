@@ -1,7 +1,7 @@
 //! A few dozen runs, and the text of the live ones.
 
 use super::packed::{self, PackedRuns};
-use super::run::Run;
+use super::run::{Name, Run};
 use crate::bytes::{Reader, put_text};
 use crate::{Error, utf8};
 use std::borrow::Cow;
@@ -54,6 +54,15 @@ impl Leaf {
             LeafRuns::Open(runs) => runs.into(),
             LeafRuns::Packed(packed) => Cow::Owned(packed.runs().collect()),
         }
+    }
+
+    /// Visits the name and length of each live run, for as long as `visit` returns true.
+    #[inline]
+    pub fn visit_live_while(&self, mut visit: impl FnMut(Name, u64) -> bool) {
+        match &self.runs {
+            LeafRuns::Open(runs) => runs.iter().all(|run| !run.is_live() || visit(run.name, run.len)),
+            LeafRuns::Packed(packed) => packed.live_runs().all(|(name, len)| visit(name, len)),
+        };
     }
 
     pub fn first(&self) -> Option<Run> {

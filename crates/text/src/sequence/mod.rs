@@ -151,18 +151,16 @@ impl Sequence {
         }
         let (first, before) = self.tree.descend(range.start, |summary| summary.live as usize);
         let (mut leaf, mut position) = (Some(first), before.live as usize);
-        while let Some(at) = leaf {
-            for run in self.leaves[at].runs().iter() {
-                let (start, end) = (position.max(range.start), range.end.min(position + run.live()));
+        while let Some(at) = leaf.filter(|_| position < range.end) {
+            self.leaves[at].visit_live_while(|name, len| {
+                let (start, end) = (position.max(range.start), range.end.min(position + len as usize));
                 if start < end {
-                    let first = self.streams.id(run.name).plus((start - position) as u64);
+                    let first = self.streams.id(name).plus((start - position) as u64);
                     visit(crate::Span { start: first, len: (end - start) as u64 });
-                    if end == range.end {
-                        return;
-                    }
                 }
-                position += run.live();
-            }
+                position += len as usize;
+                position < range.end
+            });
             leaf = self.tree.next(at, |summary| summary.live > 0);
         }
     }

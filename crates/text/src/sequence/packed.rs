@@ -4,7 +4,7 @@
 //! and deletes have no width at all, and neither has the slot where one author wrote the whole leaf. Where old text and
 //! newer take turns, the header also has the **gap** between their counters, which the rows leave out.
 
-use super::run::{self, LIVE, LOWEST, Run};
+use super::run::{self, LIVE, LOWEST, Name, Run};
 use crate::Error;
 use crate::bytes::{Reader, put_varint};
 use std::hint::select_unpredictable;
@@ -141,18 +141,34 @@ impl PackedRuns {
         self.bytes()[1 + KEY] == 0 && self.bytes()[1 + DELETE_SLOT] == 0
     }
 
+    /// The name and length of each live run. It reads only one column of a marker.
+    #[inline]
+    pub fn live_runs(&self) -> impl Iterator<Item = (Name, u64)> + '_ {
+        let (bytes, mut reader) = (self.bytes(), Reader(self.bytes()));
+        let (rows, widths, bases, gap) = read_header(&mut reader).expect("checked when it was made");
+        let offsets: [usize; COLUMNS + 1] =
+            std::array::from_fn(|column| widths[..column].iter().copied().map(usize::from).sum());
+        let first_bit = (bytes.len() - reader.0.len()) * 8;
+        (0..usize::from(rows)).filter_map(move |row| {
+            let field = |column: usize| {
+                bits_from(bytes, first_bit + row * offsets[COLUMNS] + offsets[column]) & ((1 << widths[column]) - 1)
+            };
+            (field(DELETE_SLOT) == 0).then(|| {
+                let counter = field(COUNTER).wrapping_add(gap.before(field(COUNTER))).wrapping_add(bases[COUNTER]);
+                (run::name(field(0).wrapping_add(bases[0]) as usize, counter), field(2).wrapping_add(bases[2]))
+            })
+        })
+    }
+
     #[inline]
     pub fn runs(&self) -> impl ExactSizeIterator<Item = Run> + '_ {
         let (bytes, mut reader) = (self.bytes(), Reader(self.bytes()));
         let (rows, widths, bases, gap) = read_header(&mut reader).expect("checked when it was made");
         let (masks, settled) = (widths.map(|width| (1u64 << width) - 1), self.is_settled());
-        let (mut bit, last_word) =
-            ((bytes.len() - reader.0.len()) * 8, bytes.len().checked_sub(8).expect("a header is longer"));
+        let mut bit = (bytes.len() - reader.0.len()) * 8;
         (0..rows).map(move |_| {
             let mut next = |column: usize| {
-                let at = (bit / 8).min(last_word);
-                let word = u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"));
-                let value = word.wrapping_shr((bit - at * 8) as u32) & masks[column];
+                let value = bits_from(bytes, bit) & masks[column];
                 let value = if column == COUNTER { value.wrapping_add(gap.before(value)) } else { value };
                 bit += usize::from(widths[column]);
                 select_unpredictable(column >= KEY && value == 0, 0, value.wrapping_add(bases[column]))
@@ -170,6 +186,13 @@ impl PackedRuns {
             }
         })
     }
+}
+
+/// At least [`MAX_WIDTH`] of them, as far as there are any.
+#[inline]
+fn bits_from(bytes: &[u8], bit: usize) -> u64 {
+    let at = (bit / 8).min(bytes.len().checked_sub(8).expect("a header is longer"));
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes")).wrapping_shr((bit - at * 8) as u32)
 }
 
 #[inline]

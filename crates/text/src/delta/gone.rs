@@ -3,8 +3,8 @@
 //! A writer that knows what the receiver had names those. Any other names the characters that are left, which in a log or
 //! a pasted text are a few long spans.
 
+use super::context::BLOATED;
 use super::ids::Ids;
-use super::model::BLOATED;
 use super::odds::NumberOdds;
 use super::script::Common;
 use crate::coding::Coder;

@@ -3,6 +3,7 @@
 //! [`script`] says what changed, [`model`] and [`text`] predict it, and the range coder spends bits on what they did not.
 
 mod checksum;
+mod context;
 mod gone;
 mod header;
 mod ids;
@@ -11,6 +12,7 @@ mod odds;
 mod predictor;
 mod script;
 mod text;
+mod turns;
 
 use crate::bytes::TRUNCATED;
 use crate::coding::{Coder, Reader, Writer};
@@ -19,9 +21,9 @@ use crate::outline::Outline;
 use crate::sequence::run::{COUNTER_LIMIT, KEY_LIMIT};
 use crate::{Document, Error, Id, Span, StreamId, Version};
 use checksum::Checksum;
+use context::BLOATED;
 use gone::Gone;
 use header::Header;
-use model::BLOATED;
 pub(crate) use model::Typists;
 use script::{Action, Common, Step};
 use std::collections::BTreeMap;

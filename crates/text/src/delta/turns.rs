@@ -4,10 +4,10 @@
 //! apart, by its *pace*. A step of three paces shows a backspace, and says where its marker and its delete will be. With one
 //! typist the pace is one.
 
-use super::{DEEPEST, Last, Model, REACH, positive};
+use super::context::{Context, DEEPEST, Last, REACH, positive};
+use super::odds::{NumberOdds, Odds, SmallOdds};
 use crate::bytes::{unzigzag, zigzag};
 use crate::coding::Coder;
-use crate::delta::odds::{NumberOdds, Odds, SmallOdds};
 use crate::document::FORGOTTEN;
 use crate::pieces::Piece;
 use crate::sequence::run::LOWEST;
@@ -91,8 +91,8 @@ impl Turns {
         }
     }
 
-    pub fn piece(&mut self, model: &mut Model, coder: &mut impl Coder, piece: &Piece) -> Result<Piece, Error> {
-        let (origin, mut at) = self.start(model, coder, piece);
+    pub fn piece(&mut self, cx: &mut Context, coder: &mut impl Coder, piece: &Piece) -> Result<Piece, Error> {
+        let (origin, mut at) = self.start(cx, coder, piece);
         let state = if matches!(origin, Origin::Unrelated) { 2 } else { usize::from(at.delete.is_some()) };
         let is_live = coder.flag(&mut self.live[origin as usize][state], piece.is_live());
         let kind = if at.key == LOWEST { 3 } else { at.pace.min(2) as usize };
@@ -100,42 +100,42 @@ impl Turns {
         let (key, mut deletes, mut goes_on) = (at.key, SmallVec::new(), true);
         (at.id, at.key) = (span.end(), if key == LOWEST { LOWEST } else { key.wrapping_add(span.len) });
         if is_live {
-            (model.last, at.delete) = (Last::Live, None);
+            (cx.last, at.delete) = (Last::Live, None);
         } else if let Some(backspace) = self.backspace(coder, origin, &at, span.len, &piece.deletes) {
             goes_on = at.may_have_skipped(backspace.counter.wrapping_sub(at.id.counter));
-            (model.last, at.hole_end) = (Last::Backspaced, backspace.counter);
-            deletes = model.more_deletes(coder, backspace, &piece.deletes)?;
+            (cx.last, at.hole_end) = (Last::Backspaced, backspace.counter);
+            deletes = cx.more_deletes(coder, backspace, &piece.deletes)?;
         } else {
             let odds = &mut self.same_delete[origin as usize];
             let same = at.delete.filter(|delete| coder.flag(odds, piece.deletes.contains(delete)));
             let (first, context) = (piece.deletes.first().copied().unwrap_or(FORGOTTEN), (origin as usize).min(2));
-            let first = same.unwrap_or_else(|| model.stray_delete(coder, Some(at.id), context, first));
-            (model.last, at.delete) = (Last::Cleared, Some(first));
-            deletes = model.more_deletes(coder, first, &piece.deletes)?;
+            let first = same.unwrap_or_else(|| cx.stray_delete(coder, Some(at.id), context, first));
+            (cx.last, at.delete) = (Last::Cleared, Some(first));
+            deletes = cx.more_deletes(coder, first, &piece.deletes)?;
         }
         if self.cursors.len() > DEEPEST {
             self.cursors.drain(..DEEPEST / 2);
         }
-        model.left_key = at.key;
+        cx.left_key = at.key;
         self.cursors.extend(goes_on.then_some(at));
         Ok(Piece { span, key, deletes })
     }
 
     /// A cursor at the piece's first character.
-    fn start<C: Coder>(&mut self, model: &mut Model, coder: &mut C, piece: &Piece) -> (Origin, Cursor) {
+    fn start<C: Coder>(&mut self, cx: &mut Context, coder: &mut C, piece: &Piece) -> (Origin, Cursor) {
         let (id, is_lowest) = (piece.span.start, piece.key == LOWEST);
-        let depth = if C::READS { 0 } else { self.nearest(id, model.ids.cost(id)).map_or(0, |depth| depth + 1) };
+        let depth = if C::READS { 0 } else { self.nearest(id, cx.ids.cost(id)).map_or(0, |depth| depth + 1) };
         let holes = self.cursors.iter().rev().take(2).fold(0, |all, it| 2 * all + usize::from(it.is_hole()));
-        let odds = &mut self.depth[model.last as usize][holes][self.streak.div_ceil(4).min(3)];
+        let odds = &mut self.depth[cx.last as usize][holes][self.streak.div_ceil(4).min(3)];
         let depth = coder.number(odds, depth as u64).min(self.cursors.len() as u64) as usize;
         self.streak = if depth == 1 { self.streak + 1 } else { 0 };
         let Some(from) = self.cursors.drain(self.cursors.len() - depth..).next() else {
-            model.unrelated = model.ids.id(coder, id);
-            let key = match coder.flag(&mut self.lowest[usize::from(model.left_key == LOWEST)], is_lowest) {
+            cx.unrelated = cx.ids.id(coder, id);
+            let key = match coder.flag(&mut self.lowest[usize::from(cx.left_key == LOWEST)], is_lowest) {
                 true => LOWEST,
-                false => model.ids.key(coder, model.unrelated, model.left_key, piece.key),
+                false => cx.ids.key(coder, cx.unrelated, cx.left_key, piece.key),
             };
-            return (Origin::Unrelated, Cursor { id: model.unrelated, key, pace: 0, hole_end: 0, delete: None });
+            return (Origin::Unrelated, Cursor { id: cx.unrelated, key, pace: 0, hole_end: 0, delete: None });
         };
         let kind = if from.key == LOWEST { 2 } else { usize::from(from.is_hole()) };
         let jump = coder.number(&mut self.jump[kind][from.pace as usize], id.counter.wrapping_sub(from.id.counter));
@@ -149,7 +149,7 @@ impl Turns {
         let key = if coder.flag(&mut self.lowest[2 + usize::from(from.key == LOWEST)], is_lowest) {
             LOWEST
         } else if from.key == LOWEST {
-            model.ids.key(coder, id, model.left_key, piece.key)
+            cx.ids.key(coder, id, cx.left_key, piece.key)
         } else {
             let (odds, most) =
                 (&mut self.keyless[jump.min(2 * PACES as u64 - 1) as usize], from.key.wrapping_add(jump));

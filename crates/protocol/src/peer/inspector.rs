@@ -160,7 +160,7 @@ impl Inspector<'_> {
 
     /// Exact, so it loads the documents that have changed since the last call.
     pub fn documents(&mut self) -> Result<Vec<Listing>, Rejection> {
-        if self.0.is_joining() {
+        if self.held() == Index(0) {
             return Err(Rejection::Joining);
         }
         let listed = Vec::from_iter(self.1.listed(self.0).into_iter().map(|doc| (doc, self.1.label(self.0, doc))));
@@ -187,7 +187,8 @@ impl Inspector<'_> {
 
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
-        let is_early = self.0.is_joining() || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
+        let is_early =
+            self.held() == Index(0) || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
         if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
@@ -254,6 +255,11 @@ impl Inspector<'_> {
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
     pub fn shown(&self, doc: &str) -> Option<Version> {
         self.1.find(self.0, doc).map(|doc| self.0.replica.documents.shown_ids(doc))
+    }
+
+    /// The revision that a read would give. It loads nothing.
+    pub fn revision(&self, doc: &str) -> Option<Revision> {
+        self.1.find(self.0, doc).map(|doc| self.0.replica.documents.catalog[doc].revision)
     }
 
     /// Whether the document's text has come ahead of its markers.

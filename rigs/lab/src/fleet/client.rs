@@ -169,6 +169,15 @@ impl Fleet {
                 }
                 None
             }
+            // A timer that a slow sync had held up can change the text in the poll that answers.
+            [Ok(Reply::Text { doc: read, revision, .. })]
+                if self
+                    .inspect(peer, |it| it.revision(&identity_of(&read)))
+                    .flatten()
+                    .is_some_and(|it| it != revision) =>
+            {
+                self.read(peer, doc)
+            }
             [Ok(Reply::Text { doc, text, revision, markers, confirmed, .. })] => {
                 Some(Reading { doc: identity_of(&doc), text, revision, markers, confirmed })
             }

@@ -3,7 +3,7 @@
 use super::trace::ids;
 use super::{Crash, Fleet};
 use crate::check::Aftermath;
-use driftline_protocol::api::{Loss, Lost, Rejection, Reordering, Reply, Report, Request};
+use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store, StoreLoss};
 use driftline_protocol::{readable_changes, readable_reports};
@@ -23,8 +23,6 @@ struct Survey {
     /// The reports of earlier losses, which may have text that was handed back.
     losses: Vec<Loss>,
     reports: Vec<Report>,
-    /// The number of the last notice of a new order.
-    newest_notice: u64,
     /// The ids of each change in `named`.
     changes: Vec<Span>,
     /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
@@ -63,22 +61,7 @@ impl Survey {
             let name = store.try_load(Kind::Metadata.slot(number)).ok()??;
             Some((name, store.try_read(Kind::Unreported.slot(number)).ok().flatten().map(Vec::from)))
         }));
-        let notices = store.load_each::<Reordering>(Kind::Reports.slot(1));
-        let newest_notice = notices.iter().flatten().last().map_or(0, |notice| notice.number);
-        Survey {
-            newest_notice,
-            unreported,
-            has_loss,
-            damaged,
-            names,
-            named,
-            nameless,
-            losses,
-            reports,
-            changes,
-            stranded,
-            holed,
-        }
+        Survey { unreported, has_loss, damaged, names, named, nameless, losses, reports, changes, stranded, holed }
     }
 
     fn next_loss(&self) -> u64 {
@@ -132,7 +115,6 @@ impl Fleet {
         self.machines[peer].is_damaged = true;
         self.machines[peer].client.has_lost_stubs |= after.has_loss || after.damaged.contains(&Kind::Stubs);
         self.harm_receipts(peer);
-        self.note_lost_notices(peer, after.newest_notice);
         let records = [Kind::Receipts, Kind::Reports, Kind::Unreported, Kind::Metadata];
         if after.has_loss || after.damaged.iter().any(|kind| records.contains(kind)) {
             self.machines[peer].told.note_damaged_records();

@@ -14,7 +14,8 @@ pub(super) struct Orders(BTreeMap<Arc<str>, (Order, Heeded)>);
 /// Damage can take notices, and their numbers are then used again.
 #[derive(Default)]
 struct Heeded {
-    newest: u64,
+    /// The peer's start, and the number of its newest notice.
+    newest: (u64, u64),
     notices: Vec<Reordering>,
 }
 
@@ -100,9 +101,12 @@ impl Fleet {
     pub(super) fn check_order(&mut self, peer: usize, doc: &Arc<str>) {
         let machine = &mut self.machines[peer];
         let heeded = machine.orders.0.get(doc).map(|(_, heeded)| heeded.newest);
+        let starts = machine.host.starts();
         let seen = machine.host.inspect(|it| {
-            let (order, newest) =
-                (Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?), it.report_count().newest_reordering);
+            let (order, newest) = (
+                Order::of(it.peek_ids(doc).ok().filter(|_| !is_hidden(doc))?),
+                (starts, it.report_count().newest_reordering),
+            );
             Some((order, newest, if heeded == Some(newest) { Vec::new() } else { it.reorderings() }))
         });
         let Some(Some((order, newest, mut notices))) = seen else { return };
@@ -118,11 +122,6 @@ impl Fleet {
         }
         heeded.notices.extend(notices);
         machine.orders.0.insert(doc.clone(), (order, heeded));
-    }
-
-    /// Damage has left the peer no notice beyond this one, so its numbers go on from there.
-    pub(super) fn note_lost_notices(&mut self, peer: usize, newest: u64) {
-        self.machines[peer].orders.0.values_mut().for_each(|(_, heeded)| heeded.newest = newest.min(heeded.newest));
     }
 
     pub fn reorderings(&mut self, peer: usize) -> Vec<Reordering> {

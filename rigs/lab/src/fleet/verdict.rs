@@ -122,7 +122,7 @@ impl Fleet {
 
     /// Whether the retired and revoked peers that are awake have read as far as the others. Until then they may call an
     /// edit refused that a shipmate has just delivered. One that knows of its revocation is told nothing more.
-    fn have_the_expelled_heard(&mut self) -> bool {
+    pub fn have_the_expelled_heard(&mut self) -> bool {
         let reads = self.peers().filter_map(|peer| {
             let listens = self.away != Some(peer) && self.standing(peer, peer) != Some(Standing::Revoked);
             let read = listens.then(|| self.inspect(peer, |it| it.ledger().map(Ledger::index)));

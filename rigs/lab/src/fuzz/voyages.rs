@@ -496,6 +496,8 @@ impl Voyages {
         }
         let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_pending_orders(0) && fleet.is_at_rest();
         if self.failures.is_empty() && self.fleet.run_until(is_calm) && !self.fleet.has_failed() {
+            // On a metered link an expelled peer may hear of that minutes later, and its reports are provisional until then.
+            self.fleet.run_until(|fleet| fleet.has_failed() || fleet.have_the_expelled_heard() && is_calm(fleet));
             self.look();
             self.judge_last_texts();
             self.failures.extend(self.writers.places.broken(&mut self.fleet));

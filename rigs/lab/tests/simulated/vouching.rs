@@ -108,3 +108,13 @@ fn a_reader_that_is_admitted_in_its_absence_writes_like_any_newcomer() {
     assert!(fleet.reports(NEWCOMER).is_empty());
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_newcomer_lists_the_documents_before_it_is_admitted() {
+    let mut fleet = with_no_council(0);
+    fleet.join(NEWCOMER, INVITER);
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
+    fleet.run_for(Duration::from_secs(10));
+    let listed = fleet.inspect(NEWCOMER, |it| it.names().and(it.documents()).map(|all| all.len()));
+    assert_eq!((listed, fleet.state(NEWCOMER)), (Some(Ok(1)), Some(State::Joining)));
+}

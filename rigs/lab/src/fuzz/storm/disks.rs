@@ -1,6 +1,7 @@
 //! The moves that take a disk away, and how far they may go.
 
 use super::Storm;
+use crate::fleet::Fleet;
 use crate::host::{Backup, Order};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -108,6 +109,13 @@ impl Storm {
     /// As the manual says: the operator lets the peer catch up first, and acts only if its status asks for that.
     pub(super) fn restore_council(&mut self) {
         self.fleet.settle();
+        // No status can ask for it before the empty disks have a ledger, which takes longer on a thin link.
+        let have_ledgers =
+            |fleet: &mut Fleet| fleet.in_good_standing().into_iter().all(|peer| fleet.voters(peer).is_some());
+        if !(0..self.invited).any(|peer| self.fleet.needs_restoring(peer)) && !have_ledgers(&mut self.fleet) {
+            self.fleet.run_until(have_ledgers);
+            self.fleet.settle();
+        }
         if self.fleet.away().is_some_and(|away| self.fleet.needs_restoring(away)) {
             self.fleet.keep_away(None);
             self.fleet.settle();
@@ -121,7 +129,6 @@ impl Storm {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fleet::Fleet;
 
     #[test]
     fn the_majority_of_a_former_council_may_not_forget_in_either_order() {

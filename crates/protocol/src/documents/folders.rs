@@ -24,9 +24,14 @@ impl Parts {
 
     /// Whether it has just been joined, and its base or that of its seals is yet to come.
     pub fn is_arriving(&self, doc: DocId) -> bool {
-        let is_awaited = |doc| self.holding.arriving.contains(&doc) && self.catalog[doc].is_damaged();
+        let is_awaited = |doc| self.is_first_base_awaited(doc);
         self.holding.is_filling()
             && (is_awaited(doc) || self.catalog.find(&self.identity(doc).of_seals()).is_some_and(is_awaited))
+    }
+
+    /// Whether it has just been joined, and its own base is yet to come.
+    pub fn is_first_base_awaited(&self, doc: DocId) -> bool {
+        self.holding.arriving.contains(&doc) && self.catalog[doc].is_damaged()
     }
 
     /// The documents that cannot be read, but for those.

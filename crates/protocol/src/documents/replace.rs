@@ -62,7 +62,10 @@ pub fn replace_visible(
 ) {
     tell_of_detour(env, documents, doc, transition);
     let (effect, from) = (transition.effect(documents, doc), Copies::of(documents, doc));
+    // A document that is arriving cannot be read, and has shown no order that could change.
+    let is_arriving = documents.is_first_base_awaited(doc);
     let earlier = (effect == Effect::MayReorder).then(|| with_visible(env, documents, doc, first_ids));
+    let earlier = earlier.filter(|earlier| earlier.is_some() || !is_arriving);
 
     let mut replacing = Replacing { documents, doc, at_hand: None };
     replace(env, &mut replacing);

@@ -13,7 +13,7 @@ use crate::env::{DocEvent, Env};
 use crate::hidden;
 use crate::ledger::Ledger;
 use crate::names::Names;
-use crate::naming::{Identity, has_the_names, is_successor, parts_of};
+use crate::naming::{Identity, has_the_names, is_hidden, is_successor, parts_of};
 use crate::recovery::Recovery;
 use crate::reports::{Losses, Reports};
 use driftline_text::{Document, Splice, Version};
@@ -89,6 +89,10 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     void.extend(ids.spans().chain(stranded));
     let void = documents.renumberings.all_first(void);
     reports.losses.note_given_up(&mut env.store, &reports.receipts, doc, &void);
+    if let Some(stranded) = documents.stranded.get(doc).filter(|_| is_hidden(documents.identity(doc))) {
+        let own = stranded.ids.spans().filter(|&ids| documents.is_ours(ids)).collect();
+        reports.losses.note_hidden_given_up(&mut env.store, &documents.renumberings.all_first(own));
+    }
     drop_closed(env, documents, doc, &ids);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });
     env.effects.raise(DocEvent::Retracted);

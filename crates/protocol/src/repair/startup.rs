@@ -41,7 +41,8 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         // No neighbour can be asked for it by name, so this peer holds no checkpoint.
         documents.forget_progress(&mut env.store);
     }
-    for &doc in BTreeSet::from_iter(on_disk.into_iter().chain(orphans.docs())).difference(&listed) {
+    let nameless = &BTreeSet::from_iter(on_disk.into_iter().chain(orphans.docs())) - &listed;
+    for &doc in &nameless {
         // A document's changes mean nothing to others without its name.
         env.counts.bump("damage: nameless document");
         let text = readable_text(&mut env.store, doc, orphans.changes(doc));
@@ -82,6 +83,10 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         check_base(env, documents, doc);
     }
     load_records(env, documents, reports, &orphans);
+    if !nameless.is_empty() {
+        // Receipts name a document by its number, and it comes back under another.
+        reports.note_lost_receipts(env);
+    }
     loading.finish(&mut env.store)
 }
 

@@ -215,6 +215,12 @@ impl Losses {
         self.save(store);
     }
 
+    /// The same for its own changes to a hidden document, which have no receipts.
+    pub fn note_hidden_given_up(&mut self, store: &mut Store, ids: &First<Version>) {
+        self.given_up.merge(ids);
+        self.save(store);
+    }
+
     /// Whether the edit that was saved under these ids has been named as written off.
     pub(super) fn is_void(&self, ids: First<Span>) -> bool {
         self.void.touches(ids)

@@ -145,8 +145,8 @@ impl Reports {
             // An edit that another peer has carried is let go once its document has a base with it, which is before
             // the peer holds that checkpoint. Whatever else is in that cut was judged when the ledger brought it.
             let newest_base = documents.catalog.docs().map(|doc| documents.shown(doc)).max_by_key(|it| it.index);
-            unknown =
-                newest_base.iter().fold(unknown.without(&self.receipts.ids().0), |rest, it| rest.without(&it.cut));
+            unknown = unknown.without(&self.receipts.ids().0).without(&self.losses.given_up().0);
+            unknown = newest_base.iter().fold(unknown, |rest, it| rest.without(&it.cut));
         }
         if !unknown.is_empty() {
             self.note_lost_receipts(env);

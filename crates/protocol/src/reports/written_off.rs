@@ -29,7 +29,9 @@ impl Reports {
     ) {
         let passed = documents.progress.write_offs(documents.level(doc).index, at);
         let doubtful = Version::from_iter(passed.iter().flat_map(|write_off| write_off.ids.spans()));
-        if !doubtful.spans().any(|ids| documents.is_ours(ids)) || !documents.catalog[doc].exists() {
+        // One that is arriving has no copy that damage could have hit. Its loss is reported as that of a dropped folder is.
+        let has_had_a_copy = documents.catalog[doc].exists() && !documents.is_first_base_awaited(doc);
+        if !doubtful.spans().any(|ids| documents.is_ours(ids)) || !has_had_a_copy {
             return;
         }
         let taken = Version::from_iter(last_ids(base).map(|last| Span::new(last.stream, 0..last.counter + 1)));

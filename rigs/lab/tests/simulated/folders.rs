@@ -392,3 +392,19 @@ fn random_storms_with_folders_keep_every_promise() {
     assert!(tally.failures.is_empty(), "{tally}");
     assert!(tally.counts.contains_key("folder joined") && tally.counts.contains_key("folder dropped"), "{tally}");
 }
+
+#[test]
+fn a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    let backup = fleet.backup(BASE);
+    append(&mut fleet, camp, ICE, ", cold");
+    fleet.choose_folders(camp, Some(&[]));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE) && fleet.is_at_rest()));
+    fleet.choose_folders(camp, Some(&["ice"]));
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| Folders(it).arriving().contains(&ICE)).unwrap());
+    put_the_base_back(&mut fleet, &backup);
+    write_the_edit_off(&mut fleet);
+    let losses = fleet.losses(camp);
+    assert!(!losses.is_empty() && losses.iter().all(|loss| loss.what == Lost::Unknown), "{losses:?}");
+    fleet.assert_promises_kept();
+}

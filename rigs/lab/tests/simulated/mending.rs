@@ -1189,3 +1189,22 @@ fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_
     come_home(&mut fleet, voter);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_retry_is_known_after_damage_has_taken_its_documents_name() {
+    let mut plan = Plan { founders: 1, ..Plan::new(&[0, 1], "Day 1.") };
+    plan.documents.push(("ice".into(), "12 m".into()));
+    let (mut fleet, [base, ship]) = (Fleet::new(plan), [0, 1]);
+    fleet.settle();
+    // It is too new to have a row, which would be a sign of an old disk by itself.
+    fleet.join(ship, base);
+    fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(driftline_protocol::api::State::Member));
+    let ids = fleet.append_as(ship, "fog", " Fog.");
+    fleet.run_for(Duration::from_secs(1));
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
+    fleet.start(ship);
+    fleet.settle();
+    assert!(fleet.counts().contains_key("damage: nameless document"));
+    assert_eq!((fleet.append_as(ship, "fog", " Fog."), fleet.text(ship)), (ids, "Day 1. Fog.".into()));
+}

@@ -4,7 +4,7 @@ use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
-use driftline_protocol::api::{Cause, MovedBy, State};
+use driftline_protocol::api::{Cause, MovedBy, Rejection, Request, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
@@ -1019,5 +1019,27 @@ fn a_passage_moves_with_its_footing_whoever_typed_it_and_a_mended_typo_moves_not
     let told = [ship, mate].map(|peer| Vec::from_iter(fleet.reports(peer).iter().map(|it| (it.outcome, it.moved_by))));
     assert_eq!(told[0], [(Moved, Some(MovedBy::NeighbourGone))]);
     assert_eq!(told[1], [(Moved, Some(MovedBy::FootingGone)), (Exact, None), (Exact, None)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_give_up_of_carried_seals_is_no_sign_of_an_old_disk() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.create(base, "ice");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    remove_and_outrun(&mut fleet, &[ship, mate]);
+    fleet.isolate(&[ship]);
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    hear_from(&mut fleet, camp, &[ship]);
+    fleet.stop(ship);
+    fleet.heal();
+    fleet.agree(base, Order::GiveUp(Fleet::LOG.into()));
+    fleet.start(ship);
+    fleet.settle();
+    let recall = Request::Recall { doc: "ice".into(), id: "never sent".into() };
+    assert_eq!(fleet.ask(ship, &recall), Some(Err(Rejection::NoSuchEdit)));
     fleet.assert_promises_kept();
 }

@@ -51,7 +51,7 @@ Where it stumbled, and the guides were changed:
 - A visitor who may "change nothing" can pause the whole site's link. The guide now says so.
 - `history` knows no document that is in the trash, so it cannot say when a wipe by deletion began.
 
-What it found in the product, none of which loses anything:
+What it found in the product, none of which loses anything. c9b259cb mended all but the second and the last:
 
 - Dates wrapped on the Link tab.
 - A second `folders` within a second said that no peer had answered.

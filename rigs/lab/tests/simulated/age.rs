@@ -174,3 +174,32 @@ fn a_laptop_that_never_runs_for_long_still_compacts() {
     assert_eq!(fleet.inspect(LAPTOP, |it| it.health().markers), Some(0));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn the_quick_forms_of_aged_and_no_checkpoints_pass() {
+    for text in [
+        include_str!("../../../../scenarios/aged-quick.toml"),
+        include_str!("../../../../scenarios/no-checkpoints-quick.toml"),
+    ] {
+        let report = sim::run(&Scenario::parse(text).unwrap(), 1, &AtomicU64::new(0));
+        assert!(report.passed, "{report}");
+    }
+}
+
+#[test]
+fn only_many_seals_get_a_stream_of_their_own() {
+    let mut fleet = fleet_after(0, Thresholds { subscription_holes: 20, ..Thresholds::USUAL });
+    fleet.isolate(&[SHIP]);
+    fleet.run_for(Duration::from_secs(3600));
+    let streams_after = |edits| {
+        for _ in 0..edits {
+            fleet.splice(SHIP, 0..0, "Pack ice. ");
+            fleet.run_for(Duration::from_secs(5));
+        }
+        fleet.inspect(SHIP, |it| it.have().streams().filter(|it| it.author() == SHIP as u16).count()).unwrap()
+    };
+    assert_eq!([5, 20, 20].map(streams_after), [1, 2, 2]);
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}

@@ -138,8 +138,11 @@ impl Case<'_> {
     fn left_by_a_write_off(&self, original: &Original, author: usize) -> Option<String> {
         let agreed = self.evidence.fleet_record.agreed();
         let is_put_back = |claim| agreed.write_offs.get(claim).is_some_and(|it| it.cut.covers(original.ids));
-        let is_kept = agreed.write_offs.keys().any(is_put_back) && self.history.claims_of(original).all(is_put_back);
         let record = &self.evidence.records[author];
+        // One that was issued again for another reason has had a report with all its text, unless damage has taken that.
+        let has_no_earlier_report =
+            self.history.claims_of(original).all(is_put_back) || record.damage.unreportable.covers(original.ids);
+        let is_kept = agreed.write_offs.keys().any(is_put_back) && has_no_earlier_report;
         (is_kept && record.damage.is_any && !record.has_written_off).then(|| {
             let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
             inserted(original).chars().filter(|it| !deleted.contains(it)).collect()

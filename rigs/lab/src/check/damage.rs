@@ -14,6 +14,8 @@ pub struct Damage {
     pub may_lack_text: bool,
     /// The changes that could be read before, and not after. One that a later blow found readable again is not among them.
     pub spoilt: Version,
+    /// Those of them that the running peer showed at the last verdict. A stranded change is in no version of its own.
+    pub still_shown: Version,
     /// Those that can still be read, but the name of their document cannot.
     pub nameless: Version,
     /// The peer's own edits from before damage that may have taken reports, or what they are made from.
@@ -89,7 +91,8 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         let is_lost = |ids| (fates.destroyed.covers(ids) || is_out_of_reach(ids)) && !is_given_up(ids);
         for original in history.originals.iter().filter(|original| damage.is_any && is_lost(original.ids)) {
             let is_spoilt = damage.spoilt.covers(original.ids);
-            if is_spoilt && !look.losses.iter().any(|loss| damage.is_told_by(loss, doc, original.ids)) {
+            let is_gone = is_spoilt && !damage.still_shown.covers(original.ids);
+            if is_gone && !look.losses.iter().any(|loss| damage.is_told_by(loss, doc, original.ids)) {
                 return Err(format!("{name} lost {} in {doc} to damage, and reports no loss", show(original.ids)));
             }
             if !is_spoilt && damage.nameless.covers(original.ids) && !is_handed_back(original, history, damage, look) {

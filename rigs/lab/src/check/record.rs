@@ -356,6 +356,11 @@ impl Record {
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
     }
 
+    /// Of what damage has spoilt on its disk, it has run on with these, and so has not lost them.
+    pub fn still_shows(&mut self, ids: Version) {
+        self.damage.still_shown = ids;
+    }
+
     /// Whether damage has ever taken this change from its disk.
     pub fn was_spoilt(&self, ids: Span) -> bool {
         self.ever_spoilt.covers(ids)

@@ -185,6 +185,18 @@ impl Fleet {
         }
     }
 
+    /// Before a verdict: a peer that has run on may show another's change that damage had spoilt on its disk.
+    pub(super) fn note_what_outlived_damage(&mut self) {
+        for host in self.machines.iter_mut().map(|machine| &mut machine.host) {
+            let all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
+            let is_anothers_and_spoilt = |ids| host.record.was_spoilt(ids) && !host.record.saved_ids().touches(ids);
+            let spoilt = Vec::from_iter(all.filter(|&(_, ids)| is_anothers_and_spoilt(ids)));
+            let shown =
+                host.inspect(|it| spoilt.iter().filter(|(doc, ids)| it.shows(doc, *ids)).map(|it| it.1).collect());
+            host.record.still_shows(shown.unwrap_or_default());
+        }
+    }
+
     /// Those that follow a change of their own stream, to the same document, which damage has taken from this peer.
     fn changes_after_spoilt_ones(&self, peer: usize) -> Version {
         let (record, mut followers) = (&self.machines[peer].host.record, Version::default());

@@ -196,6 +196,7 @@ impl Fleet {
                     && (fleet.elapsed() > rested + OLD_DISKS_WAIT || fleet.do_all_answer())
             })
         };
+        self.note_what_outlived_damage();
         let (members, now, setup) = (self.in_good_standing(), self.now, self.setup.clone());
         let unclaimed = |inspector: &mut Inspector| {
             let claims = inspector.ledger()?.claims_after(Index(0));

@@ -1,5 +1,6 @@
 //! The ids that a link may still bring in a version that a [claim](super::claims) has killed.
 
+use super::low_priority::Place;
 use crate::change::Index;
 use driftline_text::{Span, Version};
 use std::sync::Arc;
@@ -11,6 +12,8 @@ pub struct LinkClaims {
     pub suspect: Vec<(Index, Arc<Version>)>,
     /// The neighbour has yet to be told that this peer has read the newest.
     pub is_untold: bool,
+    /// The low-priority queue may have changes up to here that this peer has since withdrawn.
+    pub retracted_at: Place,
 }
 
 impl LinkClaims {

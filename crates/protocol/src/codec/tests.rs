@@ -45,7 +45,29 @@ impl Authors {
         let count = if self.rng.random_ratio(1, 5000) { 33_000 } else { count.max(1) };
         let letter = |_| if self.rng.random_bool(0.1) { self.rng.random() } else { self.rng.random_range('\0'..'~') };
         let text = (0..count).map(letter).collect();
+        let text = if count > 1 && self.rng.random_bool(0.2) { self.seals().into() } else { text };
         Edit::Insert { id, anchor: self.rng.random_bool(0.95).then(|| self.place(id)), clock, text }
+    }
+
+    /// Lines of a companion, some with a digit changed.
+    fn seals(&mut self) -> String {
+        const LINES: [&str; 5] = [
+            r"@0QcfW\TQZPPPP8haD81710\cT^1371072Y\afmj]TPPPP8jU8g13j[bmUjTXPPPP8f^117301f:1g31H30  xphpahudxvf ",
+            r"M0]oU`T`lTPPPP8`b=8171f^SjWWYXPPPP8hX;4N10n>0UMP100h;0PD07f70gm7T=1cMR81\C60Ta760@60d1X8100  ",
+            r"L0]TVajd`RPPPP8Zk;8171R`URmYYSPPPP8\W?6710h;0]R1>00T90XD\100bA0L000 \né",
+            ":214240123000000 5548",
+            "                                        ",
+        ];
+        let mut text = String::new();
+        while text.is_empty() || self.rng.random_bool(0.3) {
+            let mut line = String::from(LINES[self.rng.random_range(0..LINES.len())]);
+            if self.rng.random_bool(0.3) {
+                let at = self.rng.random_range(0..line.len() - 2);
+                line.replace_range(at..=at, &self.rng.random_range(' '..='~').to_string());
+            }
+            text.extend([&line, "\n"]);
+        }
+        text
     }
 
     fn change(&mut self) -> (DocId, Change) {

@@ -172,3 +172,37 @@ pub fn read(line: &str) -> Option<Seal> {
         was_unique: head >= 16,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change::{Change, DocId};
+    use crate::codec::{ChangeEncoder, Coding};
+    use driftline_text::Edit;
+
+    /// `codec/coded/seal_lines.rs` must follow any change to the format, or links would spell every seal out.
+    #[test]
+    fn a_link_knows_a_seal_by_its_shape() {
+        let bytes = |demand: &Demand, line_end| {
+            let (mut encoder, stream) = (ChangeEncoder::new(Coding::Entropy), StreamId::grouped(0, 7, 0x1234_5678));
+            for at in (0..200).map(|it| 1000 * it) {
+                let run =
+                    |start, len| Run { ids: Span::new(stream, start..start + len), origin: Origin::Found, text: None };
+                let runs = (0..8).map(|it| run(at + 10 + 5 * it, 3)).collect();
+                let passage = Passage { left: Some(run(at, 1)), runs, right: Some(run(at + 1, 1)) };
+                let (edit, seen, context) = (Id { stream, counter: at + 50 }, Index(1), Default::default());
+                let seal =
+                    Seal { demand: demand.clone(), edit, seen, passage, context, is_answer: false, was_unique: true };
+                let text = (write(&seal) + line_end).into();
+                let insert = Edit::Insert { id: edit.plus(1), anchor: None, clock: 1, text };
+                encoder.push(DocId(0), "seals", &Change { basis: seen, edits: [insert].into() });
+            }
+            encoder.finish().len()
+        };
+        let side = Side { author: Some(PeerId(3)), text: "55".into(), is_partial: false };
+        for demand in [Demand::Words, Demand::Disputed(vec![side])] {
+            let (known, spelt) = (bytes(&demand, "\n"), bytes(&demand, "."));
+            assert!(4 * known < 3 * spelt, "{known} bytes, against {spelt}");
+        }
+    }
+}

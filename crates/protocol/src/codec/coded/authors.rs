@@ -30,8 +30,8 @@ pub struct Author {
     pub typed: Typed,
     /// Its last two moves, the later first.
     pub moves: [u8; 2],
-    /// Whether its last change skipped some counters, as in a backlog.
-    pub skipped: bool,
+    /// How its last two changes found their counters, the later first.
+    pub skips: [u8; 2],
 }
 
 #[derive(Clone, Default)]

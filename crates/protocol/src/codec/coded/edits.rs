@@ -5,6 +5,7 @@ use super::caret::NOWHERE;
 use super::context::CodingContext;
 use super::letters::{self, LONG_TEXT_BYTES, Typed};
 use super::places::{Landmark, Origins, PlaceKind};
+use super::seal_lines;
 use crate::change::TARGET_BYTES;
 use crate::codec::bytes::text_of;
 use crate::codec::{Malformed, require};
@@ -110,10 +111,7 @@ impl CodingContext {
         let clock = self.clock(coder, author, clock);
         let (text, count) = match kind {
             LONG_TEXT => self.long_text(coder, text)?,
-            PASSAGE => {
-                let count = coder.number(&mut self.edit_odds.text_len, text.chars().count() as u64);
-                (self.text(coder, &mut author.typed, text, count)?, count)
-            }
+            PASSAGE => self.passage(coder, author, text)?,
             _ => (self.text(coder, &mut author.typed, text, 1)?, 1),
         };
         author.clock = clock.checked_add(count).filter(|_| count > 0).ok_or(Malformed)?;
@@ -147,6 +145,26 @@ impl CodingContext {
             2 => own.wrapping_add(coder.number(&mut self.edit_odds.clock_from_own, known.wrapping_sub(own))),
             _ => self.edit_odds.clock_from_doc[arrived.min(1)].offset(coder, doc, known),
         }
+    }
+
+    /// Also gives the number of its characters.
+    fn passage(
+        &mut self,
+        coder: &mut impl Coder,
+        author: &mut Author,
+        known: &str,
+    ) -> Result<(CompactString, u64), Malformed> {
+        let doc = &mut self.docs[author.doc as usize - 1];
+        let odds = &mut self.edit_odds.are_seals[doc.had_seals.map_or(2, usize::from)];
+        if !*doc.had_seals.insert(coder.flag(odds, seal_lines::are_seals(known))) {
+            let count = coder.number(&mut self.edit_odds.text_len, known.chars().count() as u64);
+            return Ok((self.text(coder, &mut author.typed, known, count)?, count));
+        }
+        self.scratch.clear();
+        let origins = &mut Origins { author, landmarks: &mut doc.landmarks, streams: &mut self.streams };
+        self.seals.get_or_insert_default().code(coder, origins, &mut self.letters, known, &mut self.scratch)?;
+        self.allowance.spend(self.scratch.len() as u64, 1)?;
+        text_of(&self.scratch).map(|text| (text.into(), text.chars().count() as u64))
     }
 
     #[inline]

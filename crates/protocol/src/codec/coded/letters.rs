@@ -11,6 +11,7 @@ use driftline_text::coding::Coder;
 pub const LONG_TEXT_BYTES: usize = 32 << 10;
 
 const GUESS_BITS: u32 = 15;
+const DEEPEST: usize = 5;
 const SURE: u16 = 3;
 
 /// An author's last bytes, the newest lowest.
@@ -30,9 +31,9 @@ impl Typed {
 pub struct Letters {
     /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
     guesses: Box<[u16; 1 << GUESS_BITS]>,
-    /// By how sure each guess is, whether the two agree, and whether a word has just ended.
-    long_is_right: [[[[Odds; 2]; 2]; 5]; 5],
-    short_is_right: [[[Odds; 2]; 2]; 5],
+    /// By how sure each guess is, whether the two agree, and how far into a word it is.
+    long_is_right: [[[[Odds; DEEPEST + 1]; 2]; 5]; 5],
+    short_is_right: [[[Odds; DEEPEST + 1]; 2]; 5],
     spelt: Box<[Table<256>; 32]>,
 }
 
@@ -72,8 +73,7 @@ impl Letters {
     #[inline]
     fn byte(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: u8) -> u8 {
         let (long, short) = (self.guess(typed.0 & 0xff_ffff_ffff), self.guess(typed.0 & 0xff_ffff | 1 << 60));
-        let last = typed.0 as u8;
-        let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, usize::from(last > b'@'));
+        let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, word_depth(typed.0));
         let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][in_word];
         let short_odds = &mut self.short_is_right[short.trust][usize::from(long.trust > 0)][in_word];
         let byte = if long.trust > 0 && coder.flag(long_odds, known == long.byte) {
@@ -111,6 +111,12 @@ impl Letters {
             guess.check << 10 | u16::from(byte)
         };
     }
+}
+
+/// How many of the last bytes look like Latin letters.
+#[inline(always)]
+fn word_depth(typed: u64) -> usize {
+    ((!typed & 0x4040_4040_4040_4040).trailing_zeros() as usize / 8).min(DEEPEST)
 }
 
 /// Which odds spell the next byte: a set for each Latin letter before it, and for each place in a longer code point.

@@ -11,6 +11,8 @@ mod edits;
 mod letters;
 mod odds;
 mod places;
+mod seal_lines;
+mod seals;
 mod streams;
 
 pub use context::CodingContext;
@@ -22,7 +24,7 @@ use crate::naming::MAX_IDENTITY_BYTES;
 use authors::{Author, NextAuthor};
 use caret::Caret;
 use compact_str::CompactString;
-use context::Doc;
+use context::{AS_EXPECTED, Doc, NEAR_EXPECTED, NEAR_OWN, SHORT_GAPS};
 use driftline_text::Id;
 use edits::{ARRIVED, TYPE_ELSEWHERE};
 use letters::Typed;
@@ -106,7 +108,7 @@ impl CodingContext {
             caret: Caret::default(),
             typed: Typed::default(),
             moves: [ARRIVED; 2],
-            skipped: false,
+            skips: [0; 2],
         };
         Ok((author, name))
     }
@@ -118,10 +120,23 @@ impl CodingContext {
         let (expected, odds) = (stream.map_or(author.next.counter, |stream| stream.next), &mut self.odds);
         let (counter, basis, count) =
             known.map_or((0, 0, 0), |change| (change.edits[0].id().counter, change.basis.0, change.edits.len() as u64));
-        let situation = if author.moves[0] == ARRIVED { 2 } else { usize::from(author.skipped) };
-        author.skipped = coder.flag(&mut odds.skips[situation], counter != expected);
-        author.next.counter =
-            if author.skipped { odds.counter[situation].offset(coder, author.next.counter, counter) } else { expected };
+        let own = author.next.counter;
+        let how = match counter.wrapping_sub(own) {
+            _ if counter == expected => AS_EXPECTED,
+            gap if gap < SHORT_GAPS as u64 => 1 + gap as usize,
+            _ if counter.abs_diff(expected) < counter.abs_diff(own) => NEAR_EXPECTED,
+            _ => NEAR_OWN,
+        };
+        let (is_new, [last, before_last]) = (author.moves[0] == ARRIVED, author.skips);
+        let skips = if is_new { &mut odds.first_skip } else { &mut odds.skips[last as usize][before_last as usize] };
+        let (how, far) = (skips.choice(coder, how), &mut odds.counter[usize::from(is_new)]);
+        author.skips = [how as u8, last];
+        author.next.counter = match how {
+            AS_EXPECTED => expected,
+            NEAR_EXPECTED => far.offset(coder, expected, counter),
+            NEAR_OWN => far.offset(coder, own, counter),
+            _ => own.wrapping_add(how as u64 - 1),
+        };
         let is_behind = usize::from(author.basis != self.last_basis);
         if coder.flag(&mut odds.is_usual[is_behind], (basis, count) == (author.basis, 1)) {
             return 1;

@@ -307,7 +307,7 @@ impl Network {
     }
 
     /// On a metered link, whatever `send` sends or routes may wait until then for a packet to ride on. With
-    /// [`Time::NEVER`] it leaves with the next keepalive at the latest.
+    /// [`Time::NEVER`] it leaves with the next keepalive at the latest. On another link it waits only for a moment, if that is busy.
     pub fn unhurried<T>(&mut self, until: Time, send: impl FnOnce(&mut Network) -> T) -> T {
         let outer = std::mem::replace(&mut self.neighbours.may_wait_until, until);
         let sent = send(self);

@@ -1,4 +1,4 @@
-//! Holding messages back on a metered link, so that they share a packet.
+//! Holding messages back on a metered or busy link, so that they share a packet.
 //!
 //! A packet's headers cost as much as fifty keystrokes, and its acknowledgement as much again. So a message may be given a
 //! time until which it can wait. All that waits leaves with the next packet, whatever that is sent for, and the keepalive

@@ -119,6 +119,11 @@ impl Liveness {
         self.mean_gap_micros < BUSY_GAP_MICROS && !self.is_metered
     }
 
+    /// Packets have been coming without a lull, and still are.
+    pub fn is_steady(&self) -> bool {
+        self.mean_gap_micros < SHORTEST_SILENCE_MICROS && !self.is_bursty() && !self.is_overdue()
+    }
+
     /// Whether a timer is running for an acknowledgement.
     pub fn is_expecting(&self) -> bool {
         self.awaited_since != Time::NEVER

@@ -45,6 +45,8 @@ use std::time::Duration;
 /// An acknowledgement of its own costs as much as some twenty edits, so it waits for a packet to ride on.
 const ACK_DELAY: Duration = Duration::from_millis(400);
 const LOCAL_ACK_DELAY: Duration = Duration::from_millis(200);
+/// On a steady link, a packet leaves anyway within this long of the last that came.
+const STEADY_HOLD: Duration = Duration::from_millis(600);
 /// A socket's buffer has to hold what a neighbour on the same network sends in one go.
 const LOCAL_WINDOW_BYTES: u64 = 128 << 10;
 /// A fifth of a second of the link's rate is worth queueing, within these bounds.
@@ -295,10 +297,11 @@ impl Session {
         offset <= self.outbox.stream(Channel::Live).fresh_offset()
     }
 
-    /// On a metered link the message [may wait](hold) until then.
+    /// On a metered link the message [may wait](hold) until then, and on another busy one for a moment.
     pub fn send_by(&mut self, until: Time, lane: Lane, message: &[u8], traffic: &mut Traffic) {
         let framed_bytes = self.outbox.push(lane, message);
-        if self.is_metered {
+        if self.is_metered || !self.local && self.liveness.is_steady() {
+            let until = if self.is_metered { until } else { until.min(self.heard_at() + STEADY_HOLD) };
             let queued_bytes = self.outbox.queued_bytes();
             self.hold.add(until, [queued_bytes - framed_bytes, queued_bytes]);
         } else {

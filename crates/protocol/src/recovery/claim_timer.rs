@@ -63,7 +63,9 @@ impl ClaimTimer {
 
     /// Someone has claimed some of what is stranded here.
     pub(super) fn note_claim(&mut self, now: Time) {
-        self.claims_read = Some((self.claims_read.map_or(now, |(first, _)| first), now));
+        // After a longer pause the return was interrupted, and the gaps start short again.
+        let recent = self.claims_read.filter(|&(_, last)| now - last <= 2 * LONGEST_GAP);
+        self.claims_read = Some((recent.map_or(now, |(first, _)| first), now));
     }
 
     /// Nothing is stranded any longer.
@@ -128,5 +130,21 @@ impl ClaimTimer {
         self.due_at = Some(gathered + wait + deference).filter(|&at| at > now);
         self.stage = if self.due_at.is_some() { ClaimStage::Waiting { since, wait } } else { ClaimStage::Idle };
         self.due_at.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    #[test]
+    fn time_out_of_contact_does_not_space_claims_out() {
+        let (mut timer, rng) = (ClaimTimer::default(), &mut SmallRng::seed_from_u64(0));
+        let back = Time::default() + Duration::from_secs(600);
+        [Time::default(), back].into_iter().for_each(|at| timer.note_claim(at));
+        let claimable = Claimable { spans: 1, is_author: true, is_watched: false };
+        assert!(!timer.is_due(back, claimable, ParentLocation::Elsewhere, rng));
+        assert!(timer.deadline() <= back + Duration::from_millis(AUTHORS_WAIT_MILLIS.end));
     }
 }

@@ -123,7 +123,12 @@ fn two_members_at_one_site_sync_through_a_removed_peer() {
 }
 
 #[test]
-#[should_panic = "they write apart"]
-fn known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer() {
-    assert!(syncs_along(&mut at_sea(0, &[2, 2, 3], &[3]), &[2, 3, 4], 0), "they write apart");
+fn members_at_two_sites_sync_through_one_removed_peer() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut fleet = at_sea(seed, &[2, 2 + 2 * (seed as usize % 2), 3], &[3]);
+        (0..3).for_each(|round| assert!(syncs_along(&mut fleet, &[2, 3, 4], round), "seed {seed} in round {round}"));
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    });
 }

@@ -43,8 +43,10 @@ const STANDS_ASIDE: Duration = Duration::from_secs(45);
 const LACKS_FOLDERS: Duration = Duration::from_secs(10);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
-/// How long it stays with one of two such parents at its site that do not reach each other.
+/// How long it stays with one of two such parents that do not reach each other. Between sites, each move costs a greeting.
 const GUEST_TURN: Duration = Duration::from_secs(60);
+const REMOTE_GUEST_TURN: Duration = Duration::from_secs(120);
+const METERED_GUEST_TURN: Duration = Duration::from_secs(900);
 /// For a doubtful parent, a peer waits this fraction of the time that transfers have taken it since one last got through.
 const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
 /// If the parent is silent while others answer, neither a transfer nor its old round trip is worth a longer wait than this,
@@ -239,13 +241,22 @@ impl Offers {
         )
     }
 
-    /// A guest may be the only way between two trees at its site. It then visits them in turn, and carries their edits.
+    /// A guest may be the only way between two trees. It then visits them in turn, and carries their edits.
     fn is_its_turn(&self, now: Time, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
-        now - self.attached_at > GUEST_TURN
+        let (Some(parent), Some(member)) = (place.parent, place.topology.member(key)) else { return false };
+        let turn = if parent.session.is_local() && place.topology.is_mate(member) {
+            GUEST_TURN
+        } else if parent.session.is_backlogged() {
+            // A thin link may need more than a turn.
+            return false;
+        } else if place.topology.is_metered_link(key) && !place.topology.is_mate(member) {
+            METERED_GUEST_TURN
+        } else {
+            REMOTE_GUEST_TURN
+        };
+        now - self.attached_at > turn
             && offer.lineage.tree.root != place.lineage().tree.root
             && offer.epoch >= self.parent_epoch.max(place.topology.epoch())
-            && place.parent.is_some_and(|parent| parent.session.is_local())
-            && place.topology.member(key).is_some_and(|member| place.topology.is_mate(member))
     }
 
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {

@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Found by: a tester of the core
-- Test: `two_members_at_one_site_sync_through_a_removed_peer` and `known_issue_members_at_two_sites_do_not_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`
+- Test: `two_members_at_one_site_sync_through_a_removed_peer` and `members_at_two_sites_sync_through_one_removed_peer` in `rigs/lab/tests/simulated/chains.rs`
 
 **How it showed.** A removed laptop stood between two members that did not reach each other, with no council in reach. One of them exchanged nothing for 30 minutes. Nothing is lost.
 
@@ -14,7 +14,10 @@ That ends by itself when the trees meet, which a second link would not.
 
 **Cost.** Edits take minutes that way, and the guest opens a local link every minute or two while it lasts.
 
-**What is left.** It does not move between sites. Each move there would cost a greeting over a satellite, and could keep cutting off a host whose link is too thin to finish one in a turn.
+**Between sites** each move costs a greeting over a satellite, so a turn there lasts two minutes, or fifteen if the new link would be metered. A guest stays while its link has bytes waiting or a transfer under way, so a thin one is not cut off.
+That part has had no independent reading, and has not run on real peers.
+
+**What is left.** Edits take up to two turns, and the guest's own shipmates do not see its typing while it is away.
 
 **Independent reading.** On real peers, with packets dropped between the two members, while all three typed and deleted at random. In four runs, two with kills, the texts met within two minutes of their time after the typing. An older program's did not in ten.
 Nothing was lost, doubled, out of order or out of sight. In the run where they were traced, all ten edits reported `moved` had lost their neighbour to a member, and without deletes all were `exact`.

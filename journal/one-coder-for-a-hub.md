@@ -41,6 +41,22 @@ In 20 s of `one-hub.toml`, 21 of 26 links stayed on the coder, and bytes rose fr
 **No gain was seen on real peers.** `one-hub.toml` was run twice on that machine, and the fleet could not keep up: the median edit took 2 to 3 s. With faster links it did no better. The links were behind, so they deferred, and
 left the coder. The hub took 57 and 59 µs an edit. So the halving has not been measured, and **a hub whose links are behind gains nothing**.
 
+## A second look
+
+`one-hub.toml` was run for 25 s on real peers, once with each program, on a machine with three times as many runnable threads as cores. Both fleets fell seconds behind, and had only 10 s to settle.
+The hub of d614c6e3 took 58 µs an edit, and that of d8b544b4 took 66. So **the halving is missed**, and there is still no figure from an idle machine.
+
+By `perf`, coding for the children was only about a third of that. The rest is spread thinly: the queues of deferred changes, looking ids up, and reading journals again. So sharing the coder cannot halve a hub whose links are behind.
+
+**Coding each link's changes only when its batch leaves** should have turned cache misses into hits, with no change to the wire. It was tried on 26 coders and a recorded `peak-short`, with so many changes to a turn:
+
+| Changes at a time | 1 | 8 | 30 | 200 | 780 |
+|---|--:|--:|--:|--:|--:|
+| ns for each change and link | 834 | 766 | 762 | 753 | 766 |
+
+So the guess at the top of this page was wrong, at least on a processor with 300 MB of cache: the time does not go on misses.
+The shared coder stayed out for another reason too. It would begin afresh in the surge of `peak-short`, which already [takes too many bytes](coding-seals.md).
+
 ## What is left
 
 - A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture.

@@ -20,6 +20,8 @@ const RECENT_USAGE: &str = "usage-recent.json";
 const RECENT_EVERY: Duration = Duration::from_secs(1);
 const ALL_EVERY: Duration = Duration::from_secs(600);
 const UNMETERED_SLOWER: u32 = 5;
+/// A restart would forget a pause that could not be written, and spend again.
+const RULES_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// What a laptop knew of one site means nothing at the next.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +40,7 @@ pub(crate) struct Files {
     all: (u64, Instant),
     /// After a failure.
     not_before: Instant,
+    rules_not_before: Instant,
 }
 
 impl Files {
@@ -56,6 +59,7 @@ impl Files {
             recent: (0, now),
             all: (0, now),
             not_before: now,
+            rules_not_before: now,
         };
         if bill.revision > 1 || !folder.path().join(USAGE).exists() {
             files.close(bill);
@@ -65,6 +69,9 @@ impl Files {
 
     /// Writes what is due. What fails is tried again, since the rules hold whether or not there is room for them.
     pub fn save(&mut self, now: Instant, wall: Wall, bill: &Bill, is_metered: bool) {
+        if now >= self.rules_not_before {
+            self.save_rules(now, bill);
+        }
         if now >= self.not_before
             && let Err(error) = self.try_save(now, wall, bill, if is_metered { 1 } else { UNMETERED_SLOWER })
         {
@@ -73,12 +80,20 @@ impl Files {
         }
     }
 
-    fn try_save(&mut self, now: Instant, wall: Wall, bill: &Bill, slower: u32) -> Result<()> {
+    fn save_rules(&mut self, now: Instant, bill: &Bill) {
         if (&self.rules.0, self.rules.1) != (&bill.rules, bill.declares_metered) {
             let rules = (bill.rules.clone(), bill.declares_metered);
-            self.folder.write_with_spare(LINK_RULES, &self.json(&rules))?;
-            self.rules = rules;
+            match self.folder.write_with_spare(LINK_RULES, &self.json(&rules)) {
+                Ok(()) => self.rules = rules,
+                Err(error) => {
+                    tracing::warn!("{error:#}; a restart would forget the link's newest rules");
+                    self.rules_not_before = now + RULES_AGAIN_AFTER;
+                }
+            }
         }
+    }
+
+    fn try_save(&mut self, now: Instant, wall: Wall, bill: &Bill, slower: u32) -> Result<()> {
         let is_due =
             |(revision, at): (u64, Instant), every: Duration| revision != bill.revision && now >= at + every * slower;
         if is_due(self.all, ALL_EVERY) {
@@ -98,6 +113,7 @@ impl Files {
     }
 
     pub fn close(&mut self, bill: &Bill) {
+        self.save_rules(Instant::now(), bill);
         if self.all.0 != bill.revision {
             self.save_all(Instant::now(), bill).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }

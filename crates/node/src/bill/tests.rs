@@ -88,3 +88,19 @@ fn it_outlasts_a_kill_but_not_a_move_to_another_site() {
     let summary = |(_, bill): (Files, Bill)| (bill.month_bytes(wall(10, 0)), bill.budget());
     assert_eq!([summary(start("hut")), summary(start("ship"))], [(300, Some(1000)), (0, None)]);
 }
+
+#[test]
+fn a_rule_that_could_not_be_written_is_written_at_a_clean_stop() {
+    let home = tempfile::tempdir().unwrap();
+    let folder = Folder::new(&home.path().join("peer"));
+    folder.create(&Settings::new("ada", "hut")).unwrap();
+    let [mut bill, mut next] = [(); 2].map(|()| Bill::new(&Key([1; 32]), time(0)));
+    let (mut files, obstacle) = (Files::open(&folder, "hut", &mut bill), folder.path().join(crate::folder::LINK_RULES));
+    std::fs::create_dir(&obstacle).unwrap();
+    bill.obey(time(0), wall(0, 0), Order::Budget(Some(1000)));
+    files.save(Instant::now(), wall(0, 0), &bill, true);
+    std::fs::remove_dir(&obstacle).unwrap();
+    files.close(&bill);
+    Files::open(&folder, "hut", &mut next);
+    assert_eq!(next.budget(), Some(1000));
+}

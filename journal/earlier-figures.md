@@ -128,3 +128,7 @@ previews, and three days of edits are replayed. [The journal](long-absences.md) 
 Returning and joining take four or five round trips, and then one document's bytes. With no fast site, the tree is at least
 two relays deep on either side of its root: four hops of 0.7 s. Under `mesh`'s load a relay can feed only two sites, which makes eight hops.
 [The journal](fitting-the-tree.md#results-and-floors) has those floors, and `rough`'s.
+
+## Automerge in the text engine's churn
+
+It made 32k to 40k local edits a second, and 443, 48 and 4 remote ones at 10 KB, 100 KB and 1 MB.

@@ -115,6 +115,8 @@ promises: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises
 	$(TARGET)/release/driftline-promises run $(TARGET)/release/driftline --seeds 200 --jobs $$(nproc) \
 		--report $(TARGET)/promises.json --keep $(TARGET)/promises
+	$(TARGET)/release/driftline-promises run $(TARGET)/release/driftline --folders --seeds 60 --jobs $$(nproc) \
+		--report $(TARGET)/promises-with-folders.json --keep $(TARGET)/promises
 	rigs/promises/planted/catch
 
 # These seeds begin with an old disk, a crash at each step of a rejoin, and a fault of every peer at once.

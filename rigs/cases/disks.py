@@ -533,17 +533,47 @@ def restored_in_place(skip_equal_files=TRIGGER):
 
 SNAPSHOT = r"""
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/epoll.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
+/* A fork has only one thread. So the others wait in a signal handler, where the copy takes them up again. */
+static struct thread { ucontext_t context; void *pointer; _Alignas(16) char stack[8192]; } threads[64];
+static _Atomic int waiting, may_go_on;
+static void wait_for_the_copy(int signal) {
+    volatile int is_counted = 0;
+    threads[waiting].pointer = __builtin_thread_pointer();
+    getcontext(&threads[waiting].context);
+    if (!is_counted++) waiting++;
+    while (!may_go_on) sched_yield();
+}
+static int take_up(void *context) { return setcontext(context); }
+static void copy_with_threads(void) {
+    sigaction(SIGUSR2, &(struct sigaction){.sa_handler = wait_for_the_copy, .sa_flags = SA_RESTART}, 0);
+    DIR *tasks = opendir("/proc/self/task");
+    for (struct dirent *task; (task = readdir(tasks));) {
+        int id = atoi(task->d_name), before = waiting;
+        if (id && id != getpid() && !tgkill(getpid(), id, SIGUSR2))
+            while (waiting == before) sched_yield();
+    }
+    closedir(tasks);
+    int as_a_thread = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SETTLS;
+    if (!syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0))
+        for (struct thread *it = threads; it < threads + waiting; it++)
+            clone(take_up, it->stack + sizeof it->stack, as_a_thread, &it->context, 0, it->pointer);
+    may_go_on = 1;
+}
 /* Once the file $SNAPSHOT appears, makes a copy of the process, memory and all. Both stop. */
 int epoll_wait(int fd, struct epoll_event *events, int most, int timeout) {
     int (*real)(int, struct epoll_event *, int, int) = dlsym(RTLD_NEXT, "epoll_wait");
     if (gettid() == getpid() && !unlink(getenv("SNAPSHOT"))) {
-        fork();
-        raise(SIGSTOP);
+        copy_with_threads();
+        kill(getpid(), SIGSTOP);
         timeout = 0;
     }
     return real(fd, events, most, timeout);

@@ -23,7 +23,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import conflicts, mirror, names, restores, retries  # More stories.
+import ageing, bills, camps, conflicts, guests, mirror, names, restores, retries  # More stories.
 import judge
 from fleet import PROGRAM, Fleet, SetUp
 from stories import STORIES

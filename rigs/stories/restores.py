@@ -115,3 +115,34 @@ def restored_twice(fleet):
         fleet.note("restored-twice", wrong=wrong, flagged=flagged)
         unnoticed = {doc: [text, good[doc]] for doc, text in wrong.items() if not flagged[doc]}
         claim(fleet, "D5", "doubled-unnoticed", unnoticed, {})
+
+
+@story
+def erasure(fleet):
+    """A secret is deleted and its history erased, while a ship that has read it is away. No peer keeps it."""
+    peers = ada, bo, _, di, sam, tim = fleet.found()
+    rng, doc, secret, fleet.load = fleet.rng, "radio", "hunter2", 1
+    fleet.create(doc, "Channel 16.\n", ada)
+    append(rng.choice([di, sam]), doc, secret)
+    fleet.until("it spreads", lambda: all(secret in must(it, path(doc))["text"] for it in peers))
+    if rng.random() < 0.5:
+        fleet.cleanup_passes(ada)
+    di.back_up()
+    fleet.split([sam, tim])
+    append(tim, doc, "Channel 12.\n")
+    must(ada, path(doc) + "/edits", {"id": new_id(ada), "patches": [[12, len(secret), ""]]})
+    must(ada, path(doc) + "/versions", method="DELETE")
+    mishaps(fleet, peers, 2, network=False)
+    if rng.random() < 0.6:
+        fleet.remove(bo, [sam, tim])
+        fleet.cleanup_passes(bo)
+    if rng.random() < 0.5:
+        di.lose_disk("old")
+        di.start()
+    fleet.heal()
+    mishaps(fleet, peers, 2, network=False)
+    fleet.settle()
+    append(bo, doc, "Channel 6.\n")
+    fleet.settle()
+    for peer in peers:
+        claim(fleet, "D6", "secret-is-kept", [peer.name for it in texts(peer, doc) if secret in it], [])

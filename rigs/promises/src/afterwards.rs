@@ -1,7 +1,7 @@
 //! What needs no load, tried on the fleet that has been through the faults: export and import, a socket, the doors, and tickets.
 
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, api::Api, wait_until};
-use crate::layout::{DOCS, FOUNDERS, LATECOMER, doc_path};
+use crate::layout::{DOCS, FOUNDERS, LATECOMER};
 use crate::record::{DocNo, Event, Text};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
@@ -33,7 +33,7 @@ fn compare_export(fleet: &Fleet, peer: &Peer) -> Result<()> {
     peer.call(&["export", &folder.to_string_lossy()])?;
     let list: Vec<Value> = peer.api.get("/v1/docs").unwrap_or_default();
     for (doc, (name, _)) in DOCS.into_iter().enumerate() {
-        if !in_the_end(fleet, || peer.api.get::<Text>(&doc_path(doc)).is_ok_and(|got| got.fresh)) {
+        if !in_the_end(fleet, || peer.api.get::<Text>(&peer.doc_path(doc)).is_ok_and(|got| got.fresh)) {
             fleet.record.broke("comes-back", format!("{name} is not fresh on {}", peer.name()));
         }
         let text = text_of(peer, doc).unwrap_or_default();
@@ -46,7 +46,7 @@ fn compare_export(fleet: &Fleet, peer: &Peer) -> Result<()> {
 }
 
 fn text_of(peer: &Peer, doc: DocNo) -> Option<String> {
-    Some(peer.api.get::<Text>(&doc_path(doc)).ok()?.text)
+    Some(peer.api.get::<Text>(&peer.doc_path(doc)).ok()?.text)
 }
 
 /// Each edit goes to the start of the text that the one before it left. The other peer is asked to tell of the last.
@@ -71,7 +71,7 @@ fn type_without_waiting(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> 
 /// The export is from before those edits, and before another document is emptied.
 fn undo_by_import(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> {
     let (folder, len) = (peer.folder.with_extension("export"), text_of(peer, 2).unwrap_or_default().chars().count());
-    let _ = peer.api.post(&(doc_path(2) + "/edits"), &json!({"id": "mistake", "patches": [[0, len, "oops"]]}));
+    let _ = peer.api.post(&(peer.doc_path(2) + "/edits"), &json!({"id": "mistake", "patches": [[0, len, "oops"]]}));
     peer.call(&["import", &folder.to_string_lossy(), "--replace"])?;
     let is_back = |doc: DocNo| text_of(other, doc) == fs::read_to_string(folder.join(DOCS[doc].0)).ok();
     if !in_the_end(fleet, || (0..DOCS.len()).all(is_back)) {

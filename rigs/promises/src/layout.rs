@@ -42,6 +42,8 @@ pub const PEERS: [(&str, usize); 12] = [
 
 pub const FOUNDERS: Range<PeerNo> = 0..9;
 pub const CREW: [PeerNo; 3] = [6, 7, 8];
+/// In a run with folders, these hold only some.
+pub const CAMPS: [PeerNo; 3] = [5, 7, 8];
 /// Joins in mid-run, and is no operator.
 pub const NEWCOMER: PeerNo = 9;
 /// Those who may ever read a document.
@@ -71,8 +73,20 @@ pub fn name(peer: PeerNo) -> &'static str {
     PEERS[peer].0
 }
 
-pub fn doc_path(doc: DocNo) -> String {
-    format!("/v1/docs/{}", escape(DOCS[doc].0))
+/// `/` stands for no folder.
+pub fn folder_of(name: &str) -> &str {
+    name.split_once('/').map_or("/", |(folder, _)| folder)
+}
+
+pub fn without_folder(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(_, rest)| rest)
+}
+
+/// The record knows a document by that, wherever it has been moved since.
+pub fn to_first_name(name: &mut String) {
+    if let Some((first, _)) = DOCS.iter().find(|(first, _)| without_folder(first) == without_folder(name)) {
+        *name = first.to_string();
+    }
 }
 
 pub fn escape(text: &str) -> String {

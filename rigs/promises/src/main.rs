@@ -62,6 +62,9 @@ struct Runs {
     /// And until this many edits are saved
     #[arg(long, default_value_t = 5200)]
     edits: usize,
+    /// Have three peers add and drop folders, and anyone move documents between them
+    #[arg(long)]
+    folders: bool,
     /// How much faster the peers' clocks run
     #[arg(long, default_value_t = 20.0)]
     clock_scale: f64,
@@ -119,6 +122,7 @@ fn run_all(runs: Runs) -> Result<bool> {
         program: fleet::Program::find(&runs.program, runs.clock_scale)?,
         duration: Duration::from_secs(runs.seconds),
         edits: runs.edits,
+        has_folders: runs.folders,
         scratch: runs.scratch,
         keep: runs.keep,
     };

@@ -213,6 +213,9 @@ pub enum Event {
         asked: Moment,
         found: Vec<Found>,
         damaged: Vec<String>,
+        /// What a peer that holds only some folders left out of its list, just before or after.
+        #[serde(default)]
+        unlisted: Vec<DocNo>,
     },
     Reached {
         peer: PeerNo,
@@ -254,6 +257,12 @@ pub enum Event {
     /// From now on, the policy may remove these.
     LeftToPolicy {
         peers: Vec<PeerNo>,
+    },
+    /// It was `asked` to hold these folders, or all, and has now agreed.
+    Chose {
+        peer: PeerNo,
+        asked: Moment,
+        folders: Option<Vec<String>>,
     },
 
     Fault {

@@ -2,10 +2,10 @@
 
 use crate::afterwards;
 use crate::clients::{self, Clients, Watcher};
-use crate::faults::{Absence, MISHAPS, Nemesis, STORIES, in_mid_flush};
+use crate::faults::{Absence, MISHAPS, Nemesis, STORIES, folders, in_mid_flush};
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
 use crate::judge::{self, Verdict};
-use crate::layout::{DOCS, INVITED, LIGHT_DOCS, doc_path};
+use crate::layout::{DOCS, INVITED, LIGHT_DOCS};
 use crate::record::{self, Event, PeerNo, Record};
 use anyhow::{Result, anyhow};
 use rand::rngs::SmallRng;
@@ -13,8 +13,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -28,6 +28,7 @@ pub struct Plan {
     /// New stories begin until both are reached.
     pub duration: Duration,
     pub edits: usize,
+    pub has_folders: bool,
     pub scratch: PathBuf,
     pub keep: PathBuf,
 }
@@ -37,6 +38,7 @@ pub fn run(plan: &Plan, seed: u64) -> Result<(Verdict, Option<PathBuf>)> {
     let root = tempfile::Builder::new().prefix("driftline-promises-").tempdir_in(&plan.scratch)?;
     let record = Arc::new(Record::default());
     let mut fleet = Fleet::new(&root.path().canonicalize()?, &plan.program, seed, record.clone())?;
+    fleet.peers.iter_mut().for_each(|peer| peer.has_folders = plan.has_folders);
     if let Err(error) = fleet.found().and_then(|()| play(plan, &fleet, seed)) {
         record.broke("runs-at-all", format!("{error:#}"));
     }
@@ -62,7 +64,7 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
         for peer in [0, 1 + doc] {
             fleet.peers[peer]
                 .api
-                .put(&doc_path(doc), &json!({}))
+                .put(&fleet.peers[peer].doc_path(doc), &json!({}))
                 .map_err(|why| anyhow!("creating a document: {why}"))?;
         }
     }
@@ -113,8 +115,14 @@ fn cause_faults<'a>(
         let has_edits = clients.saved.load(Relaxed) >= plan.edits || began.elapsed() > plan.duration * 4;
         began.elapsed() > plan.duration && has_edits
     };
+    let (is_telling, until_told) = mpsc::channel();
     thread::scope(|scope| {
+        if plan.has_folders {
+            let shuffler = Nemesis { fleet, rng: SmallRng::from_rng(rng), is_heavy: is_heavy(seed) };
+            scope.spawn(|| folders::shuffle(shuffler, until_told));
+        }
         let stories = scope.spawn(move || {
+            let _is_telling = is_telling;
             let mut story = STORIES[seed as usize % STORIES.len()];
             teller.linger(20.0..40.0);
             while !is_over() {
@@ -152,7 +160,7 @@ fn settle(fleet: &Fleet) -> bool {
     let (limit, away) = (fleet.seconds(PROGRESS_LIMIT_SECONDS), *fleet.away.lock().unwrap());
     let calm = Duration::from_secs(1).max(fleet.seconds(if away.is_some() { 2.0 * CHECKPOINT_SECONDS } else { 0.0 }));
     wait_until(limit, || {
-        unrest = find_unrest(fleet, away);
+        unrest = find_unrest(fleet, away).or_else(|| Some(("held-as-chosen", folders::put_back(fleet)?)));
         if unrest.is_some() {
             last_unrest = Instant::now();
         }

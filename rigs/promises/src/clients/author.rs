@@ -135,7 +135,7 @@ impl<'a> Author<'a> {
                 self.clients.saved.fetch_add(1, Relaxed);
                 self.saved.get_or_insert(edit);
             }
-            Err(code) if code == "base-too-old" || code == "out-of-range" => {
+            Err(code) if ["base-too-old", "out-of-range", "not-held"].contains(&&*code) => {
                 self.record.note(Event::Rejected { id, code });
             }
             Err(why) => {

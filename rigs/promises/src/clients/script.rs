@@ -3,7 +3,6 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
-use crate::layout::doc_path;
 use crate::padding::unpad;
 use crate::record::{DocNo, Event, Record, Text};
 use std::thread::sleep;
@@ -23,7 +22,7 @@ pub fn work(mut author: Author, peer: &Peer, choose_doc: fn(&mut Author) -> DocN
         let mut is_answered = false;
         if let Some(edit) = author.pending() {
             let (kind, body) = request(edit);
-            let path = doc_path(edit.doc) + if kind == "edit" { "/edits" } else { "/append" };
+            let path = peer.doc_path(edit.doc) + if kind == "edit" { "/edits" } else { "/append" };
             author.hear(peer.api.post(&path, &body));
             is_answered = author.pending().is_none();
         }
@@ -36,7 +35,7 @@ pub fn work(mut author: Author, peer: &Peer, choose_doc: fn(&mut Author) -> DocN
 
 pub fn read(peer: &Peer, doc: DocNo, record: &Record) -> Option<Text> {
     let asked = record.now();
-    let mut got: Text = peer.api.get(&doc_path(doc)).ok()?;
+    let mut got: Text = peer.api.get(&peer.doc_path(doc)).ok()?;
     got.text = unpad(doc, &got.text);
     record.note(Event::Read { peer: peer.number, doc, asked, is_live: false, got: got.clone() });
     Some(got)

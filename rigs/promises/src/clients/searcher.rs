@@ -2,11 +2,12 @@
 
 use super::Clients;
 use crate::fleet::Peer;
-use crate::layout::escape;
-use crate::record::{Event, Record};
+use crate::layout::{DOCS, escape};
+use crate::record::{DocNo, Event, Found, Record};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use serde_json::Value;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
@@ -27,16 +28,26 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
 
 /// Returns None if the peer did not answer.
 pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
-    let before = peer.status()?;
+    let (before, mut unlisted) = (peer.status()?, find_unlisted(peer)?);
     let asked = record.now();
-    let found = peer.api.get(&format!("/v1/search?q={}", escape(query))).ok()?;
+    let mut found: Vec<Found> = peer.api.get(&format!("/v1/search?q={}", escape(query))).ok()?;
+    peer.to_first_names(found.iter_mut().map(|found| &mut found.name));
+    unlisted.extend(find_unlisted(peer)?);
     let after = peer.status()?;
     if before.state == "joining" && after.state == "joining" {
         record.broke("catches-up-first", format!("{} answered a search while joining", peer.name()));
     }
     let damaged = [before.damaged, after.damaged].concat();
-    record.note(Event::Searched { peer: peer.number, query: query.into(), asked, found, damaged });
+    record.note(Event::Searched { peer: peer.number, query: query.into(), asked, found, damaged, unlisted });
     Some(())
+}
+
+fn find_unlisted(peer: &Peer) -> Option<Vec<DocNo>> {
+    if !peer.is_a_camp() {
+        return Some(Vec::new());
+    }
+    let list: Vec<Value> = peer.api.get("/v1/docs").ok()?;
+    Some((0..DOCS.len()).filter(|&doc| list.iter().all(|listed| listed["identity"] != peer.doc(doc))).collect())
 }
 
 /// Names in another case; and of each text a word, that word reversed, five words, that word twice around one of a name,

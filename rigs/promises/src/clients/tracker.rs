@@ -2,12 +2,13 @@
 
 use super::Clients;
 use crate::fleet::Peer;
-use crate::layout::{LIVE_DOCS, doc_path};
+use crate::layout::LIVE_DOCS;
 use crate::padding::unpad_count;
-use crate::record::{Authors, DocNo, Event, Record};
+use crate::record::{Authors, DocNo, Event, Reach, Record};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use serde_json::Value;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
@@ -23,8 +24,12 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
         let before = record.now().saturating_sub(rng.random_range(0..back));
         let author = rng.random_bool(0.6).then_some(peer.number);
         let Some((edit, ids)) = record.last_saved(author, 0..before) else { continue };
-        let asked = record.now();
-        if let Ok(got) = peer.api.get(&format!("{}/reach?ids={ids}", doc_path(edit.doc))) {
+        // A camp rightly shows nothing of a document that it has dropped, or is fetching again.
+        let is_served = || !peer.is_a_camp() || peer.api.get::<Value>(&peer.doc_path(edit.doc)).is_ok();
+        let (was_served, asked) = (is_served(), record.now());
+        if let Ok(got) = peer.api.get::<Reach>(&format!("{}/reach?ids={ids}", peer.doc_path(edit.doc)))
+            && (got.shown || was_served && is_served())
+        {
             record.note(Event::Reached { peer: peer.number, id: edit.id, asked, got });
         }
     }
@@ -32,7 +37,7 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
 
 /// Returns None if the peer did not answer.
 pub fn authors(peer: &Peer, doc: DocNo, record: &Record) -> Option<()> {
-    let mut got: Authors = peer.api.get(&format!("{}/authors", doc_path(doc))).ok()?;
+    let mut got: Authors = peer.api.get(&format!("{}/authors", peer.doc_path(doc))).ok()?;
     got.runs.iter_mut().for_each(|(_, len)| *len = unpad_count(doc, *len));
     record.note(Event::Authors { peer: peer.number, doc, got });
     Some(())

@@ -3,8 +3,8 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
-use crate::layout::{DOCS, HEAVY_DOC, LIVE_DOCS};
-use crate::record::{self, Event, Moment, Patch, Reach, Text};
+use crate::layout::{HEAVY_DOC, LIVE_DOCS};
+use crate::record::{self, DocNo, Event, Moment, Patch, Reach, Text};
 use anyhow::{Context, Result, bail};
 use rand::Rng;
 use serde_json::{Value, from_value, json};
@@ -21,6 +21,8 @@ struct Session<'s, 'a> {
     opened: Moment,
     /// Each document's text and version.
     copies: [Option<(Vec<char>, String)>; LIVE_DOCS.end],
+    /// Those that the peer did not hold when it was last asked.
+    not_held: Vec<DocNo>,
     is_waiting: bool,
     /// The pending edit's id, if it is new, and whether its change has come.
     new_edit: Option<(String, bool)>,
@@ -46,15 +48,16 @@ impl<'s, 'a> Session<'s, 'a> {
     fn open(author: &'s mut Author<'a>, peer: &'s Peer) -> Result<Self> {
         let socket = peer.api.socket()?;
         let opened = author.record.now();
-        let (copies, is_waiting, new_edit, last_saved, awaited) = Default::default();
-        let mut session = Session { author, peer, socket, opened, copies, is_waiting, new_edit, last_saved, awaited };
+        let (copies, not_held, is_waiting, new_edit, last_saved, awaited) = Default::default();
+        let mut session =
+            Session { author, peer, socket, opened, copies, not_held, is_waiting, new_edit, last_saved, awaited };
         for doc in LIVE_DOCS {
             let open = session.author.rng.random_bool(0.6);
-            session.send(&json!({"type": "watch", "doc": DOCS[doc].0, "open": open}))?;
+            session.send(&json!({"type": "watch", "doc": peer.doc(doc), "open": open}))?;
         }
         // An open document catches up by other ways. Its changes are too large to follow, so only scripts read it.
         if session.author.clients.is_heavy && session.author.rng.random() {
-            session.send(&json!({"type": "watch", "doc": DOCS[HEAVY_DOC].0}))?;
+            session.send(&json!({"type": "watch", "doc": peer.doc(HEAVY_DOC)}))?;
         }
         Ok(session)
     }
@@ -69,7 +72,7 @@ impl<'s, 'a> Session<'s, 'a> {
         let Some((edit, ids)) = self.author.record.last_saved(None, 0..now) else { return Ok(()) };
         let tag = self.awaited.len();
         self.awaited.push((edit.id, now));
-        self.send(&json!({"type": "await", "doc": DOCS[edit.doc].0, "ids": ids, "tag": tag}))
+        self.send(&json!({"type": "await", "doc": self.peer.doc(edit.doc), "ids": ids, "tag": tag}))
     }
 
     fn note_shown(&self, id: String, asked: Moment, reach: &str) {
@@ -87,11 +90,14 @@ impl<'s, 'a> Session<'s, 'a> {
                     if is_new && self.author.rng.random_ratio(1, 8) {
                         self.await_newest()?;
                     }
+                } else if let Some(doc) = self.not_held.pop() {
+                    sleep(BACK_OFF);
+                    self.send(&json!({"type": "watch", "doc": self.peer.doc(doc)}))?;
                 }
             }
             if let Some(edit) = self.author.pending().filter(|_| !self.is_waiting) {
                 let (kind, mut message) = request(edit);
-                (message["type"], message["doc"]) = (kind.into(), DOCS[edit.doc].0.into());
+                (message["type"], message["doc"]) = (kind.into(), self.peer.doc(edit.doc).into());
                 self.is_waiting = true;
                 self.send(&message)?;
             }
@@ -109,7 +115,7 @@ impl<'s, 'a> Session<'s, 'a> {
 
     fn take(&mut self, mut message: Value) -> Result<()> {
         let (peer, record) = (self.peer.number, self.author.record);
-        let doc = LIVE_DOCS.into_iter().find(|&doc| message["doc"] == DOCS[doc].0);
+        let doc = LIVE_DOCS.into_iter().find(|&doc| message["doc"] == self.peer.doc(doc));
         match (message["type"].as_str().unwrap_or_default(), doc) {
             ("text", Some(doc)) => {
                 let got: Text = from_value(message)?;
@@ -146,6 +152,9 @@ impl<'s, 'a> Session<'s, 'a> {
             ("shown", _) => {
                 let (id, asked) = self.awaited[from_value::<usize>(message["tag"].take())?].clone();
                 self.note_shown(id, asked, "this-peer");
+            }
+            ("error", _) if message["id"].is_null() && message["code"] == "not-held" && self.peer.is_a_camp() => {
+                self.not_held.splice(..0, doc);
             }
             ("error", _) => {
                 let code = message["code"].as_str().unwrap_or_default();

@@ -40,6 +40,8 @@ impl<'a> Watcher<'a> {
             let may_have_settled = |last: &Status| self.has_provisional_reports && last.checkpoint != got.checkpoint;
             if last.is_none_or(|last| last.reports != got.reports || may_have_settled(&last)) {
                 let mut reports: Vec<Report> = api.get("/v1/reports").ok()?;
+                reports.retain(|report| !self.peer.has_folders || report.doc != "/names");
+                self.peer.to_first_names(reports.iter_mut().map(|report| &mut report.doc));
                 reports.iter_mut().filter(|report| report.doc == DOCS[HEAVY_DOC].0).for_each(unpad_report);
                 self.has_provisional_reports = reports.iter().any(|report| report.provisional);
                 self.record.note(Event::Reports { peer, reports });

@@ -2,7 +2,7 @@
 
 use super::{Nemesis, removals};
 use crate::fleet::api::Api;
-use crate::layout::{DOCS, LATECOMER, NEWCOMER, STRANGER, doc_path};
+use crate::layout::{DOCS, LATECOMER, NEWCOMER, STRANGER};
 use crate::record::Exit;
 use anyhow::Result;
 use rand::Rng;
@@ -36,7 +36,7 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
     for (intruder, fault) in [(stranger, "knock/stranger"), (latecomer, "knock/used-ticket")] {
         let Some(status) = intruder.status() else { continue };
         nemesis.count(fault, &[intruder.number]);
-        let mut paths = (0..DOCS.len()).map(doc_path).chain(["/v1/search?q=md".into()]);
+        let mut paths = (0..DOCS.len()).map(|doc| intruder.doc_path(doc)).chain(["/v1/search?q=md".into()]);
         let has_read = paths.any(|path| intruder.api.get::<Value>(&path).is_ok());
         if has_read || status.state != "joining" {
             fleet.record.broke("strangers-out", format!("{} got in: {status:?}", intruder.name()));

@@ -2,7 +2,7 @@
 
 use super::{Nemesis, removals};
 use crate::fleet::{Backup, Peer};
-use crate::layout::{DOCS, doc_path};
+use crate::layout::DOCS;
 use crate::record::{Event, Exit};
 use anyhow::Result;
 use rand::Rng;
@@ -31,7 +31,7 @@ impl Nemesis<'_> {
             peer.status().is_some_and(|status| status.problem.is_some())
         });
         // Its user makes again whatever the backup lacks.
-        (0..DOCS.len()).for_each(|doc| drop(peer.api.put(&doc_path(doc), &json!({}))));
+        (0..DOCS.len()).for_each(|doc| drop(peer.api.put(&peer.doc_path(doc), &json!({}))));
         if self.rng.random() {
             self.linger(0.0..40.0);
             self.strike(peer)?;

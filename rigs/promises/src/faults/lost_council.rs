@@ -35,7 +35,7 @@ pub fn restored(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.count("council-lost", lost);
     nemesis.demand_delivery(&left);
 
-    left.retain(|peer| FOUNDERS.contains(peer));
+    left.retain(|&peer| FOUNDERS.contains(&peer) && !fleet.peers[peer].is_a_camp());
     let operator = nemesis.choose(&left);
     nemesis.demand_wait(operator, "cleanup", lost);
     let is_restored = || {

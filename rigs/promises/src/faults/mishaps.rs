@@ -2,7 +2,7 @@
 
 use super::Nemesis;
 use crate::fleet::{Peer, wait_until};
-use crate::layout::{CREW, HEAVY_DOC, LIGHT_DOCS, PEERS, doc_path};
+use crate::layout::{CREW, HEAVY_DOC, LIGHT_DOCS, PEERS};
 use crate::record::Record;
 use anyhow::Result;
 use rand::Rng;
@@ -88,7 +88,7 @@ fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
 
 fn demand_reads(record: &Record, peer: &Peer, ailment: &str) {
     for doc in [LIGHT_DOCS.end - 1, HEAVY_DOC] {
-        if let Some(code) = peer.api.get::<Value>(&doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
+        if let Some(code) = peer.api.get::<Value>(&peer.doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
             record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
         }
     }

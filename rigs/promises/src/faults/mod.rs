@@ -4,6 +4,7 @@
 mod absence;
 mod crews;
 mod disks;
+pub mod folders;
 mod intruders;
 mod lone_voter;
 mod lost_council;
@@ -15,7 +16,7 @@ pub use absence::Absence;
 pub use mishaps::in_mid_flush;
 
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
-use crate::layout::{FOUNDERS, doc_path, name};
+use crate::layout::{FOUNDERS, name};
 use crate::record::{Event, PeerNo};
 use anyhow::Result;
 use rand::Rng;
@@ -135,6 +136,10 @@ impl<'a> Nemesis<'a> {
     fn operator_outside(&mut self, group: &[PeerNo]) -> &'a Peer {
         let mut operators = self.fleet.members();
         operators.retain(|peer| FOUNDERS.contains(peer) && !group.contains(peer));
+        // Only a peer that holds every folder can vote, or restore the council.
+        if operators.iter().any(|&peer| !self.fleet.peers[peer].is_a_camp()) {
+            operators.retain(|&peer| !self.fleet.peers[peer].is_a_camp());
+        }
         self.choose(&operators)
     }
 
@@ -170,11 +175,16 @@ impl<'a> Nemesis<'a> {
     /// Members that reach each other must go on saving and delivering, with or without a council or a fast site.
     fn demand_delivery(&self, side: &[PeerNo]) {
         let (fleet, since) = (self.fleet, self.fleet.record.now());
+        // A camp may drop the edit's folder at any moment.
+        let side = &Vec::from_iter(side.iter().copied().filter(|&peer| !fleet.peers[peer].is_a_camp()));
+        if side.is_empty() {
+            return;
+        }
         let (mut edit, mut waiting) = (None, side.to_vec());
         let has_spread = wait_until(fleet.seconds(PROGRESS_LIMIT_SECONDS), || {
             edit = edit.take().or_else(|| fleet.record.last_saved(Some(side[0]), since..fleet.record.now()));
             let Some((edit, ids)) = &edit else { return false };
-            let path = format!("{}/reach?ids={ids}", doc_path(edit.doc));
+            let path = format!("{}/reach?ids={ids}", fleet.peers[side[0]].doc_path(edit.doc));
             waiting.retain(|&peer| !fleet.peers[peer].api.get::<Value>(&path).is_ok_and(|got| got["shown"] == true));
             waiting.is_empty()
         });

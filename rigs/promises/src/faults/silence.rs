@@ -2,7 +2,7 @@
 
 use super::Nemesis;
 use crate::fleet::{Peer, number_of, wait_until};
-use crate::layout::{PEERS, doc_path};
+use crate::layout::PEERS;
 use crate::record::{Event, PeerNo, Text};
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -36,7 +36,8 @@ pub fn nobody_asks(nemesis: &mut Nemesis) -> Result<()> {
     if group.iter().all(|&peer| PEERS[peer].1 == PEERS[group[0]].1) {
         nemesis.count("silent-members/stale", &group);
         nemesis.demand("silence-shows", "a site that is cut off calls its text fresh", || {
-            group.iter().all(|&peer| !fleet.peers[peer].api.get::<Text>(&doc_path(0)).is_ok_and(|got| got.fresh))
+            let is_fresh = |peer: &Peer| peer.api.get::<Text>(&peer.doc_path(0)).is_ok_and(|got| got.fresh);
+            !group.iter().any(|&peer| is_fresh(&fleet.peers[peer]))
         });
     }
     Ok(())

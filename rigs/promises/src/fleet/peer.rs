@@ -3,8 +3,8 @@
 use super::api::Api;
 use super::harm::{Aim, Damage, Harm, read_files};
 use super::torn::Written;
-use crate::layout::{self, PEERS, SITES};
-use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
+use crate::layout::{self, CAMPS, DOCS, PEERS, SITES};
+use crate::record::{DocNo, Epoch, Event, Moment, PeerNo, Record, Status};
 use anyhow::{Context, Result, ensure};
 use driftline_powercut::Watch;
 use rand::rngs::SmallRng;
@@ -53,6 +53,8 @@ pub struct Peer {
     pub disk: RwLock<usize>,
     /// Held by the fault that is at work on its machine.
     pub machine: Mutex<()>,
+    /// The run draws folders, so documents move, and clients name them by identity.
+    pub has_folders: bool,
     listen: SocketAddr,
     front: SocketAddr,
     program: Program,
@@ -81,12 +83,30 @@ impl Peer {
         fs::remove_dir(folder.join("data"))?;
         fs::write(folder.with_extension("so"), BAD_DISK)?;
         let api = Api::new(listen, folder.join("api-token"));
-        let (disk, machine, process) = Default::default();
-        Ok(Peer { number, api, folder, disk, machine, listen, front, program, watch, process, record })
+        let (disk, machine, has_folders, process) = Default::default();
+        Ok(Peer { number, api, folder, disk, machine, has_folders, listen, front, program, watch, process, record })
     }
 
     pub fn name(&self) -> &'static str {
         layout::name(self.number)
+    }
+
+    pub fn is_a_camp(&self) -> bool {
+        self.has_folders && CAMPS.contains(&self.number)
+    }
+
+    /// What its clients call that document.
+    pub fn doc(&self, doc: DocNo) -> String {
+        format!("{}{}", DOCS[doc].0, if self.has_folders { "\u{1f}0" } else { "" })
+    }
+
+    pub fn doc_path(&self, doc: DocNo) -> String {
+        format!("/v1/docs/{}", layout::escape(&self.doc(doc)))
+    }
+
+    /// For names that it has given, which are to go into the record.
+    pub fn to_first_names<'n>(&self, names: impl IntoIterator<Item = &'n mut String>) {
+        names.into_iter().filter(|_| self.has_folders).for_each(layout::to_first_name);
     }
 
     pub fn log(&self) -> PathBuf {
@@ -318,7 +338,9 @@ impl Peer {
     }
 
     pub fn status(&self) -> Option<Status> {
-        self.api.get("/v1/status?members=false").ok()
+        let mut status: Status = self.api.get("/v1/status?members=false").ok()?;
+        self.to_first_names(&mut status.damaged);
+        Some(status)
     }
 
     pub fn history(&self) -> Option<Vec<Epoch>> {

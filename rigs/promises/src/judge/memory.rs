@@ -174,7 +174,7 @@ impl Replay<'_, '_> {
     /// A search for one character must find it if a read would have to show it, and shows nothing that a read may not.
     fn look_at_search(&self, at: Moment, verdict: &mut Verdict) {
         let facts = self.facts;
-        let Event::Searched { peer, query, asked, found, damaged } = facts.events[at] else { return };
+        let Event::Searched { peer, query, asked, found, damaged, unlisted } = facts.events[at] else { return };
         let memory = &self.peers[*peer];
         let is_recovering = facts.is_recovering(*peer, *asked);
         let mut flaws = Vec::new();
@@ -198,6 +198,7 @@ impl Replay<'_, '_> {
                 && !facts.may_be_withdrawn(origin, *peer, at)
                 && (!is_recovering || origin.edit.peer == *peer)
                 && !damaged.iter().any(|name| name == doc)
+                && !unlisted.contains(&origin.edit.doc)
             {
                 verdict.tally("searches that had to find", 1);
                 let is_found = found.iter().flat_map(|found| &found.hits).any(|hit| hit.text == *query);

@@ -6,6 +6,7 @@ mod absence;
 mod bounds;
 mod exact;
 mod facts;
+mod folders;
 mod markers;
 mod memory;
 mod notices;
@@ -87,6 +88,7 @@ pub fn judge(entries: &[Entry]) -> Verdict {
     views::check(&facts, &mut verdict);
     let orphans = memory::check(&facts, &mut verdict);
     order::check(&facts, &orphans, &mut verdict);
+    folders::check(&facts, &mut verdict);
     markers::check(&facts, &mut verdict);
     reach::check(&facts, &mut verdict);
     notices::check(&facts, &mut verdict);

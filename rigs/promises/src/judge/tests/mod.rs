@@ -430,3 +430,21 @@ fn a_change_of_order_needs_a_true_notice_from_that_peer() {
     story().then(notice(1, ["y", "x"])).settles().breaks(&["order-told"]);
     story().then(notice(2, ["x", "y"])).settles().breaks(&["order-told"]);
 }
+
+#[test]
+fn only_a_dropped_folder_is_not_held_and_it_comes_back_whole() {
+    let chooses = |story: Story, folder: &str| {
+        let asked = story.now();
+        story.then(json!({"is": "chose", "peer": 0, "asked": asked, "folders": [folder]}))
+    };
+    let is_refused = |story: Story| {
+        let mut story = story.saves(0, "e1", "", "a");
+        story.0.pop();
+        story.then(json!({"is": "rejected", "id": "e1", "code": "not-held"}))
+    };
+    let back = || chooses(chooses(Story::new(), "plans"), "/");
+    is_refused(Story::new()).breaks(&["held-as-chosen"]);
+    is_refused(chooses(Story::new(), "plans")).breaks(&[]);
+    is_refused(back()).breaks(&["held-as-chosen"]);
+    back().shows(0, "").breaks(&["nothing-lost"]);
+}

@@ -7,7 +7,7 @@
 //! It is kept twice. If an addition is lost even so, the later ones go too, and the cuts that rest on them read as damaged.
 
 use crate::codec::{decode_version, encode_version};
-use crate::store::{Damaged, Kind, Store};
+use crate::store::{Damaged, DecodedArchive, Kind, Store};
 use driftline_text::{StreamId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -95,8 +95,21 @@ pub fn add(store: &mut Store, ids: &Version) {
 }
 
 fn addition(store: &mut Store, generation: u32) -> Result<Version, Damaged> {
+    let decoded = store.archive.decoded.clone();
     let bytes = store.try_read(Kind::Archive.slot(generation))?.ok_or(Damaged)?;
-    decode_version(&bytes, &Version::default()).map_err(|_| Damaged)
+    let known = decoded.find(&bytes).cloned();
+    known.map_or_else(|| decode_version(&bytes, &Version::default()).map_err(|_| Damaged), Ok)
+}
+
+/// The additions on this disk, for peers that start from copies of it. They share what they can with `like`.
+pub fn decode(store: &mut Store, like: &Version) -> DecodedArchive {
+    let numbers = store.numbers(Kind::Archive);
+    let decode_one = |number| {
+        let mut ids = addition(store, number).ok()?;
+        ids.share(like);
+        Some((blake3::hash(&store.try_read(Kind::Archive.slot(number)).ok()??), ids))
+    };
+    DecodedArchive(numbers.into_iter().filter_map(decode_one).collect())
 }
 
 #[cfg(test)]

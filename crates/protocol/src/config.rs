@@ -3,6 +3,7 @@
 use crate::change::Index;
 use crate::identity::{Invitation, Key, PeerId, Profile, Secret};
 use crate::selection::Selection;
+use crate::store::DecodedArchive;
 use std::time::Duration;
 
 /// What a driver tells its peer at each start.
@@ -36,6 +37,10 @@ pub struct Config {
     // Off, since only a checker reads them. Turn it on to have a run judged edit by edit, as the simulator and
     // `--witness` do. Its cost in time was not measured. See journal/real-mode.md.
     pub is_observed: bool,
+    /// Old streams that it may share with other peers in this process.
+    // Empty, since a process has one peer. The simulator saves 16 MB and half a second for each peer of a fleet that is
+    // three years old. See journal/the-target.md.
+    pub decoded_archive: DecodedArchive,
     /// [`Thresholds::USUAL`], except in tests.
     pub thresholds: Thresholds,
 }
@@ -185,6 +190,7 @@ impl Config {
             clock_scale: 1,
             memory_budget_bytes,
             is_observed: false,
+            decoded_archive: DecodedArchive::default(),
             thresholds: Thresholds::USUAL,
         }
     }

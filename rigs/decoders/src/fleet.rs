@@ -5,6 +5,7 @@ use driftline_protocol::config::{Config, Limits, Thresholds};
 use driftline_protocol::identity::{Invitation, Key, PeerId, Profile, Secret};
 use driftline_protocol::ledger::Rights;
 use driftline_protocol::ledger::{Founder, Ledger, Motion, Policy};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Job, Peer, found};
@@ -130,8 +131,16 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
     let (disk, members) =
         (MemoryDisk::new(), (0..3).map(|number| Founder { profile: profile(number), operator: true }).collect());
     let documents = vec![("log".into(), "wind 40 kn".into()), ("cargo".into(), "fuel".into())];
-    let founding =
-        Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall: WALL, storage_id: 0, past: None };
+    let founding = Founding {
+        fleet: 1,
+        members,
+        policy: Policy::NEVER_REMOVE,
+        documents,
+        folders: Selection::ALL,
+        wall: WALL,
+        storage_id: 0,
+        past: None,
+    };
     found(Box::new(disk.clone()), founding).expect("the disk is sound");
     let mut peers = [0, 1, 2].map(|number| Machine::new(number, disk.fork()).start());
     let mut ledgers = vec![peers[0].ledger()];

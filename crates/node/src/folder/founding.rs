@@ -9,6 +9,7 @@ use crate::random;
 use crate::transport::Secret;
 use anyhow::{Context, Result};
 use driftline_protocol::ledger::{Founder, Policy};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::{Founding, found};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -32,7 +33,19 @@ pub fn found_fleet(
         members.push(Founder { profile, operator: *operator });
     }
     let fleet = u64::from_le_bytes(random());
-    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0, past: None })?;
+    found_in(
+        &folders,
+        Founding {
+            fleet,
+            members,
+            policy,
+            documents,
+            folders: Selection::ALL,
+            wall: system_wall(),
+            storage_id: 0,
+            past: None,
+        },
+    )?;
     unfinished.into_iter().try_for_each(|folder| folder.finish())
 }
 

@@ -6,6 +6,7 @@ use crate::council::Council;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Founder, Ledger, LedgerPast, Policy, live_through};
+use crate::selection::Selection;
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Edit, Id, Span, Version};
@@ -21,6 +22,8 @@ pub struct Founding {
     pub policy: Policy,
     /// Names and texts. They are written in this order, in one stream of the first member.
     pub documents: Vec<(String, String)>,
+    /// Those that this first disk is to hold.
+    pub folders: Selection,
     /// When it is founded.
     pub wall: Wall,
     /// The disk's, as [`Config::storage_id`] will give it.
@@ -48,12 +51,16 @@ impl Founding {
             .map_or_else(|| Version::from_iter([Span { start: self.first_id(), len }]), |it| it.cut.clone())
     }
 
-    /// Each document's name and text, with the edits that wrote that. An empty text has a delete of nothing.
+    /// Each held document's name and text, with the edits that wrote that. An empty text has a delete of nothing.
     pub fn first_texts(&self) -> impl Iterator<Item = Result<(&str, Document, Vec<Edit>), DiskError>> {
-        let mut next = self.first_id();
-        self.documents.iter().enumerate().map(move |(number, (name, text))| {
-            let whole = [Span { start: next, len: ids_of(text) }];
-            next = whole[0].end();
+        let wholes = self.documents.iter().scan(self.first_id(), |next, (_, text)| {
+            let whole = Span { start: *next, len: ids_of(text) };
+            *next = whole.end();
+            Some([whole])
+        });
+        let held =
+            self.documents.iter().enumerate().zip(wholes).filter(|((_, (name, _)), _)| self.folders.covers(name));
+        held.map(move |((number, (name, text)), whole)| {
             let (mut document, mut edits, mut characters) = (Document::new(), Vec::new(), text.chars());
             for ids in self.past_writing().map_or(&whole[..], |past| &past.text_ids[number]) {
                 let edit = match String::from_iter(characters.by_ref().take(ids.len as usize)).as_str() {
@@ -86,10 +93,11 @@ fn ids_of(text: &str) -> u64 {
     text.chars().count().max(1) as u64
 }
 
-/// Writes a first ledger and the documents. Nothing in it belongs to one peer, so every member may start from a copy.
+/// Writes a first ledger and the documents. Nothing in it belongs to one peer, so all who hold those folders may start from a copy.
 pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     let Founding { fleet, wall, storage_id, .. } = founding;
-    let (config, ledger) = (Config::new(founding.members[0].profile.clone()), founding.ledger());
+    let config = Config { folders: founding.folders.clone(), ..Config::new(founding.members[0].profile.clone()) };
+    let ledger = founding.ledger();
     let mut store = Store::open(disk)?;
     Council::install(&mut store, &ledger, storage_id);
     let env = &mut Env::new(store, &config, fleet, Time::default(), wall);

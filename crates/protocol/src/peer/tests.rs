@@ -42,7 +42,16 @@ impl Site {
         );
         found(
             Box::new(disk.clone()),
-            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0, past: None },
+            Founding {
+                fleet: 1,
+                members,
+                policy: Policy::NEVER_REMOVE,
+                documents,
+                folders: crate::selection::Selection::ALL,
+                wall,
+                storage_id: 0,
+                past: None,
+            },
         )
         .unwrap();
         let disks = [(); 3].map(|()| disk.fork());
@@ -117,8 +126,16 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
     let (members, documents) =
         (vec![Founder { profile: profile(0), operator: true }], vec![("log".into(), "ice".into())]);
-    let founding =
-        Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0, past: None };
+    let founding = Founding {
+        fleet: 1,
+        members,
+        policy: Policy::NEVER_REMOVE,
+        documents,
+        folders: crate::selection::Selection::ALL,
+        wall,
+        storage_id: 0,
+        past: None,
+    };
     found(Box::new(disk.clone()), founding).unwrap();
     let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
     let first = open().read(slot).unwrap();

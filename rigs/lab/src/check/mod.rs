@@ -129,10 +129,15 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
 pub fn judge_scenario(
     fleet_record: &FleetRecord,
     records: &[Record],
-    looks: &[Option<LastLook>],
+    looks: &mut [Option<LastLook>],
     course: Course,
     report: &mut Report,
 ) -> driftline_text::Version {
+    // What two peers hold is compared for each document, which is quick only where they share it.
+    looks.iter_mut().flatten().reduce(|last, look| {
+        look.have.share(&last.have);
+        look
+    });
     let ends = course.timeline.ends;
     let all_in_contact = course.paths.is_calm(ends, Duration::ZERO);
     judge(

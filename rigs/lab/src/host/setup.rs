@@ -1,6 +1,7 @@
 //! What all the machines of one simulated fleet share: who is who, and the disk that they were founded with.
 
 use super::blob_pool::BlobPool;
+use super::old_streams::OldStreams;
 use crate::chance::generator;
 use crate::check::FleetRecord;
 use crate::past;
@@ -52,6 +53,7 @@ pub struct FleetSetup {
     pub(super) seed: u64,
     pub(super) first_disk: MemoryDisk,
     pub(super) blob_pool: Arc<BlobPool>,
+    pub(super) old_streams: Option<OldStreams>,
 }
 
 impl FleetSetup {
@@ -81,10 +83,29 @@ impl FleetSetup {
         let members: Vec<_> =
             profiles[..founders].iter().map(|profile| Founder { profile: profile.clone(), operator: true }).collect();
         let past = past::draw(seed, past, &members, secret_in(seed, 0), &documents);
-        let founding = Founding { fleet: seed, members, policy, documents, wall: FOUNDED, storage_id: 0, past };
+        let founding = Founding {
+            fleet: seed,
+            members,
+            policy,
+            documents,
+            folders: Selection::ALL,
+            wall: FOUNDED,
+            storage_id: 0,
+            past,
+        };
         let (first_disk, fleet_record) = (MemoryDisk::new(), FleetRecord::new(&founding));
         found(Box::new(first_disk.clone()), founding).expect("a new disk works");
-        FleetSetup { profiles, folders, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
+        let old_streams = OldStreams::of(&first_disk, &fleet_record.first_cut);
+        FleetSetup {
+            profiles,
+            folders,
+            founders,
+            fleet_record,
+            seed,
+            first_disk,
+            blob_pool: Arc::default(),
+            old_streams,
+        }
     }
 
     pub fn peer_of(key: &Key) -> usize {

@@ -3,7 +3,7 @@
 use super::host_runner::HostRunner;
 use super::look;
 use super::machine::Machine;
-use super::record_file::{Entry, Page};
+use super::record_file::{Entry, Held, Page};
 use super::recorder::Recorder;
 use super::setup::HostSetup;
 use super::side_channel::Message;
@@ -72,7 +72,12 @@ impl<'a> PeerRunner<'a> {
             tokio::time::timeout(look::PATIENCE, self.last_look()).await.context("hangs")?
         };
         match looked.await {
-            Ok(look) => self.recorder.write(Entry::Look(Box::new(look))),
+            Ok(mut look) => {
+                let before = &self.setup.scenario.past;
+                look.removals.drain(..look.removals.len().min(before.returns + before.retired));
+                let held = Held::new(std::mem::take(&mut look.have), self.setup.first_cut());
+                self.recorder.write(Entry::Look(Box::new(look), held));
+            }
             Err(error) => self.recorder.fail(self.host.clock.now(), format!("{error:#}")),
         }
         self.recorder.flush();
@@ -269,7 +274,8 @@ impl<'a> PeerRunner<'a> {
 
     async fn entrust(&mut self) -> Result<()> {
         if let Some(client) = self.machine.client() {
-            self.recorder.write(Entry::Entrusted(look::holdings(client).await?.0));
+            let held = Held::new(look::holdings(client).await?.0, self.setup.first_cut());
+            self.recorder.write(Entry::Entrusted(held));
         }
         Ok(())
     }

@@ -109,7 +109,7 @@ pub enum Entry {
     ObservationBytesRead(u64),
     /// One more of the cues that concern it.
     Obeyed,
-    Entrusted(Version),
+    Entrusted(Held),
     BackedUp(usize),
     LostDisk {
         backup: Option<usize>,
@@ -134,7 +134,29 @@ pub enum Entry {
         in_contact: usize,
     },
     MemoryMultiple(f64),
-    Look(Box<LastLook>),
+    /// What it has is taken out of the look.
+    Look(Box<LastLook>, Held),
+}
+
+/// The ids that a peer holds. An old fleet is founded with megabytes of them, so those are named and not listed.
+#[derive(Serialize, Deserialize)]
+pub struct Held {
+    has_first_cut: bool,
+    others: Version,
+}
+
+impl Held {
+    pub fn new(ids: Version, first_cut: &Version) -> Held {
+        let has_first_cut = ids.includes(first_cut);
+        Held { has_first_cut, others: if has_first_cut { ids.without(first_cut) } else { ids } }
+    }
+
+    pub fn ids(mut self, first_cut: &Version) -> Version {
+        if self.has_first_cut {
+            self.others.merge(first_cut);
+        }
+        self.others
+    }
 }
 
 pub type Page<'a> = &'a [u8];

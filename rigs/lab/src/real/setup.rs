@@ -16,13 +16,16 @@ use driftline_node::transport::Secret;
 use driftline_node::{Folder, Settings};
 use driftline_protocol::Founding;
 use driftline_protocol::ledger::{Founder, Policy};
+use driftline_protocol::selection::Selection;
 use driftline_protocol::time::Wall;
+use driftline_text::Version;
 use rand::Rng;
 use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 /// A pipe, a socket or two, an observation file, and the descriptors of a thread's event loop.
 const FILES_PER_PEER: usize = 9;
@@ -52,6 +55,7 @@ pub struct HostSetup<'a> {
     pub fronts: Vec<SocketAddr>,
     pub program: PathBuf,
     pub places: Places,
+    first_cut: OnceLock<Version>,
 }
 
 impl HostSetup<'_> {
@@ -87,18 +91,43 @@ impl HostSetup<'_> {
             opened.with_context(|| format!("cannot listen on {address}"))?;
         }
         let (paths, load) = (Paths::new(&timeline), Load::new(scenario, &timeline));
-        Ok(HostSetup { scenario, timeline, paths, load, hosts, listens, emulator, fronts, program, places })
+        Ok(HostSetup {
+            scenario,
+            timeline,
+            paths,
+            load,
+            hosts,
+            listens,
+            emulator,
+            fronts,
+            program,
+            places,
+            first_cut: OnceLock::new(),
+        })
     }
 
-    /// Gives each founding member here its folder.
+    /// Gives each founding member here its folder, with only the documents that it is to hold.
     pub fn found_fleet(&self) -> Result<()> {
-        let mut folders = Vec::new();
+        let mut alike = BTreeMap::<_, Vec<Folder>>::new();
         for (&peer, _) in self.listens.range(..self.founders()) {
             let folder = Folder::new(&self.folder(peer));
             folder.create_with(&self.settings(peer), secret(self.scenario.seed, peer))?;
-            folders.push(folder);
+            alike.entry(self.load.folders.names(peer)).or_default().push(folder);
         }
-        found_in(&folders, founding(self.scenario, &self.timeline.layout, &self.load))
+        let whole = self.founding();
+        self.first_cut.get_or_init(|| whole.cut());
+        alike.into_par_iter().try_for_each(|(held, peers)| {
+            found_in(&peers, Founding { folders: held.map_or(Selection::ALL, Selection::of_folders), ..whole.clone() })
+        })
+    }
+
+    /// The ids that the fleet is founded with.
+    pub fn first_cut(&self) -> &Version {
+        self.first_cut.get_or_init(|| self.founding().cut())
+    }
+
+    fn founding(&self) -> Founding {
+        founding(self.scenario, &self.timeline.layout, &self.load)
     }
 
     /// Of one of this host's peers.
@@ -159,6 +188,7 @@ pub fn founding(scenario: &Scenario, layout: &Layout, load: &Load) -> Founding {
         members,
         policy: Policy::NEVER_REMOVE,
         documents,
+        folders: Selection::ALL,
         wall: Wall::default(),
         storage_id: 0,
     }

@@ -156,9 +156,9 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
     let take_apart = |(Machine { host, user, .. }, look): (Machine, _)| {
         (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_unshown()))))
     };
-    let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
+    let (records, (mut looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
     let course = check::Course { timeline, paths, grace: check::GRACE };
-    let excused = check::judge_scenario(&world.setup.fleet_record, &records, &looks, course, &mut report);
+    let excused = check::judge_scenario(&world.setup.fleet_record, &records, &mut looks, course, &mut report);
     let pairs = probes.into_iter().flatten().filter(|probe| !excused.covers(probe.ids)).map(|probe| probe.pair);
     delay::judge(&Vec::from_iter(pairs), timeline, paths, &mut report);
     report.note("audits", records.iter().map(check::Record::audit_count).sum::<usize>());

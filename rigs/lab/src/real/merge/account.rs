@@ -67,12 +67,12 @@ impl Account {
                     record.read_stable(Time::NEVER, &fleet_record.newest_up_to(checkpoint))
                 }
                 Entry::IsRemoved(is_removed) => record.is_removed = is_removed,
-                Entry::Entrusted(ids) => record.entrust(&ids),
+                Entry::Entrusted(held) => record.entrust(&held.ids(&fleet_record.first_cut)),
                 Entry::BackedUp(number) => _ = backups.insert(number, record.backup()),
                 Entry::LostDisk { backup } => {
                     record.lose_disk(backup.and_then(|number| backups.remove(&number)).unwrap_or_default());
                 }
-                Entry::Look(last) => look = Some(*last),
+                Entry::Look(last, held) => look = Some(LastLook { have: held.ids(&fleet_record.first_cut), ..*last }),
 
                 Entry::WritesLost(writes) => seen.writes_lost += writes,
                 Entry::Sampled(pairs) => seen.sampled += pairs,

@@ -13,7 +13,6 @@ use super::clock::Clock;
 use super::hosts::host_of;
 use super::record_file::{self, Opening, Record};
 use super::setup;
-use crate::check::LastLook;
 use crate::check::{self, FleetRecord};
 use crate::delay;
 use crate::load::Load;
@@ -52,9 +51,6 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
             let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
             account.destroy(&files[host].with_file_name(setup::observation_name(name)), fleet_record, at)?;
         }
-        if let Some(LastLook { removals, .. }) = &mut account.look {
-            removals.drain(..removals.len().min(scenario.past.returns + scenario.past.retired));
-        }
         Ok(account)
     };
     let mut accounts: Vec<Account> = (0..layout.peers.len()).into_par_iter().map(account).collect::<Result<_>>()?;
@@ -81,10 +77,10 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     report.note("hosts", hosts);
 
     let (checked, seen): (Vec<_>, Vec<_>) = accounts.into_iter().map(|it| ((it.record, it.look), it.seen)).unzip();
-    let (records, looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
+    let (records, mut looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
     // A sped-up clock does not make disks or processes any faster.
     let course = check::Course { timeline, paths, grace: check::GRACE.mul_f64(scenario.clock_scale.max(1.0)) };
-    let excused = check::judge_scenario(fleet_record, &records, &looks, course, &mut report);
+    let excused = check::judge_scenario(fleet_record, &records, &mut looks, course, &mut report);
     let awaited = seen.iter().flat_map(|seen| &seen.awaited);
     let sampled: usize = seen.iter().map(|seen| seen.sampled).sum();
     report.note("pairs_lost_in_the_post", sampled.saturating_sub(awaited.clone().count()));

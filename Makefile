@@ -72,6 +72,14 @@ figures: toolchain page
 	cargo build --release --locked -p driftline -p driftline-lab
 	rigs/figures.py $(TARGET)/release/driftline-lab $(WITH)
 
+# Yjs and Driftline side by side, in eight minutes: see docs/yjs.md. It needs Linux with user namespaces, `ip`, and 12 GB of memory.
+.PHONY: yjs
+yjs: toolchain page
+	cd benches/yjs && npm ci
+	cargo build --release --locked -p driftline -p driftline-lab -p driftline-yjs
+	unshare --map-root-user --net sh -c 'ip link set lo up && \
+		$(TARGET)/release/driftline-yjs $(or $(SCENARIO),benches/yjs/fleet.toml) --reports $(TARGET)/yjs $(WITH)'
+
 # Ten minutes of coverage-guided fuzzing for each group of decoders: see rigs/decoders.
 fuzz-decoders: toolchain
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked

@@ -1,14 +1,34 @@
-// One user. A document is connected while it is open or being edited. Otherwise its last state is kept, as a browser's
-// storage would keep it, so no edit ever waits for the network.
+// One user, with one WebSocket. A document is synced while it is open or being edited. Otherwise its last state is kept,
+// as a browser's storage would keep it, so no edit ever waits for the network.
 
+import { setTimeout as sleep } from 'node:timers/promises'
+import { HocuspocusProvider, HocuspocusProviderWebsocket } from '@hocuspocus/provider'
 import WebSocket from 'ws'
-import { WebsocketProvider } from 'y-websocket'
 import * as Y from 'yjs'
-import { now } from './link.js'
+import { beginMeasuring, clientId, firstCopy, hear, strain, tell, textHash } from './common.js'
 
-/** As wide as the random 32-bit ids that Yjs picks. */
-const clientId = (peer) => 0x9000_0000 + peer * 7919
 const LINGER_MS = 2000
+const REDIAL_MS = 1000
+/** Or the kernel would try a link that is down less and less often. */
+const HANDSHAKE_MS = 8000
+
+const { peer, url, localAddress, open, cues, start, end } = await hear()
+const now = () => performance.timeOrigin + performance.now() - start
+const [copies, stored, shown] = [new Map(), new Map(), []]
+
+const websocketProvider = new HocuspocusProviderWebsocket({
+  url,
+  maxDelay: REDIAL_MS,
+  WebSocketPolyfill: class extends WebSocket {
+    constructor(url) {
+      super(url, { localAddress })
+      const giveUp = setTimeout(() => this.terminate(), HANDSHAKE_MS)
+      this.on('error', () => {}).on('open', () => clearTimeout(giveUp))
+    }
+  },
+})
+// Presence is off in the documents. In this room of its own, it keeps the connection alive.
+new HocuspocusProvider({ websocketProvider, name: `peer ${peer}` }).attach()
 
 class Copy {
   open = false
@@ -17,40 +37,23 @@ class Copy {
   /** For each run of edits, where its cursor is. */
   cursors = new Map()
 
-  constructor(peer, number) {
-    const { port, presence, first, shown } = peer.world
-    this.doc = new Y.Doc()
+  constructor(number) {
+    this.doc = firstCopy(number)
     this.text = this.doc.getText()
-    Y.applyUpdate(this.doc, first[number])
     this.firstState = Y.encodeStateVector(this.doc)
-    if (peer.stored.has(number)) Y.applyUpdate(this.doc, peer.stored.get(number))
-    this.doc.clientID = clientId(peer.number)
+    if (stored.has(number)) Y.applyUpdate(this.doc, stored.get(number))
+    this.doc.clientID = clientId(peer)
+    this.doc.on('afterTransaction', () => this.check())
+    this.provider = new HocuspocusProvider({ websocketProvider, name: String(number), document: this.doc, awareness: null })
+    this.provider.attach()
+  }
 
-    const createConnection = () => (this.stream = peer.link.connect(port))
-    this.provider = new WebsocketProvider(`ws://127.0.0.1:${port}`, String(number), this.doc, {
-      connect: peer.running,
-      disableBc: true,
-      WebSocketPolyfill: class extends WebSocket {
-        constructor(url) {
-          super(url, { createConnection })
-        }
-      },
+  check() {
+    this.watches = this.watches.filter(({ pair, author, clock }) => {
+      const isShown = Y.getState(this.doc.store, clientId(author)) >= clock
+      if (isShown) shown.push([pair, now()])
+      return !isShown
     })
-    if (!presence) {
-      this.provider.awareness.setLocalState(null)
-      // With no presence to echo, it would take 30 quiet seconds for a dead connection.
-      clearInterval(this.provider._checkInterval)
-    }
-
-    this.check = () => {
-      if (this.watches.length === 0) return
-      this.watches = this.watches.filter(({ pair, author, clock }) => {
-        const isShown = Y.getState(this.doc.store, clientId(author)) >= clock
-        if (isShown) shown.push([pair, now() - peer.world.start])
-        return !isShown
-      })
-    }
-    this.doc.on('afterTransaction', this.check)
   }
 
   edit({ run, position, deleted, text, append }) {
@@ -68,46 +71,41 @@ class Copy {
 
   isDone() {
     const isUsed = this.open || this.watches.length > 0 || now() < this.usedAt + LINGER_MS
-    return !isUsed && this.provider.synced && this.stream.isDelivered()
+    return !isUsed && this.provider.synced && !this.provider.hasUnsyncedChanges
   }
 }
 
-export class Peer {
-  running = true
-  copies = new Map()
-  stored = new Map()
+const copyOf = (number) => copies.get(number) ?? copies.set(number, new Copy(number)).get(number)
 
-  constructor(number, link, world) {
-    Object.assign(this, { number, link, world })
-  }
-
-  copy(number) {
-    if (!this.copies.has(number)) this.copies.set(number, new Copy(this, number))
-    return this.copies.get(number)
-  }
-
-  follow(cue) {
-    if (cue.do === 'running') {
-      this.running = cue.running
-      for (const { provider } of this.copies.values()) cue.running ? provider.connect() : provider.disconnect()
-      return
-    }
-    const copy = this.copy(cue.doc)
-    if (cue.do === 'open') copy.open = cue.open
-    if (cue.do === 'edit') copy.edit(cue)
-    if (cue.do === 'watch') {
-      copy.watches.push(cue)
-      copy.check()
-    }
-  }
-
-  putAwayWhatIsDone() {
-    for (const [number, copy] of this.copies) {
-      if (!copy.isDone()) continue
-      this.stored.set(number, Y.encodeStateAsUpdate(copy.doc, copy.firstState))
-      copy.provider.destroy()
-      copy.doc.destroy()
-      this.copies.delete(number)
-    }
+function follow(cue) {
+  if (cue.do === 'running') return cue.running ? websocketProvider.connect() : websocketProvider.disconnect()
+  const copy = copyOf(cue.doc)
+  if (cue.do === 'open') copy.open = cue.open
+  if (cue.do === 'edit') copy.edit(cue)
+  if (cue.do === 'watch') {
+    copy.watches.push(cue)
+    copy.check()
   }
 }
+
+function putAwayWhatIsDone() {
+  for (const [number, copy] of copies) {
+    if (!copy.isDone()) continue
+    stored.set(number, Y.encodeStateAsUpdate(copy.doc, copy.firstState))
+    copy.provider.destroy()
+    copy.doc.destroy()
+    copies.delete(number)
+  }
+}
+
+for (const number of open) copyOf(number).open = true
+setInterval(putAwayWhatIsDone, 500)
+await sleep(-now())
+const wasReady = [...copies.values()].every((copy) => copy.provider.synced)
+beginMeasuring()
+for (const [at, cue] of cues) {
+  if (at > now()) await sleep(at - now())
+  follow(cue)
+}
+await sleep(end - now())
+tell({ wasReady, shown, strain: strain(), texts: [...copies].map(([number, copy]) => [number, textHash(copy.doc)]) })

@@ -1,20 +1,25 @@
-// The stock server, with every document already in memory, and no disk.
+// Hocuspocus, with every document already in memory, and no disk.
 
-import { getYDoc, setupWSConnection } from '@y/websocket-server/utils'
-import { WebSocketServer } from 'ws'
+import { Server } from '@hocuspocus/server'
 import * as Y from 'yjs'
-import { firstUpdates, hear, strain, tell, textHash } from './common.js'
+import { beginMeasuring, clientId, firstCopy, hear, strain, tell, textHash } from './common.js'
 
-const docs = firstUpdates(process.argv[2]).map((update, number) => {
-  const doc = getYDoc(String(number))
-  Y.applyUpdate(doc, update)
-  return doc
+const { address, documents, batchMs } = await hear()
+const server = new Server({
+  address,
+  port: 0,
+  quiet: true,
+  flushDelay: batchMs,
+  maxPendingDocuments: Infinity,
+  maxUnauthenticatedQueueMessages: Infinity,
+  onLoadDocument: async ({ documentName }) => (isNaN(documentName) ? undefined : firstCopy(documentName)),
 })
+const hocuspocus = await server.listen()
+const keepLoaded = async (_, number) => (await hocuspocus.openDirectConnection(String(number))).document
+const docs = await Promise.all(Array.from({ length: documents }, keepLoaded))
+beginMeasuring()
+tell(server.address.port)
 
-const server = new WebSocketServer({ host: '127.0.0.1', port: 0, backlog: 4096 }, () => tell(server.address().port))
-server.on('connection', (socket, request) => setupWSConnection(socket.on('error', () => {}), request))
-
-await hear()
-const measured = strain()
-const live = docs.reduce((sum, doc) => sum + doc.getText().length, 0)
-tell({ texts: docs.map(textHash), strain: { ...measured, live_bytes: live } })
+const typed = await hear()
+const lacks = ([author, doc, characters]) => Y.getState(docs[doc].store, clientId(author)) !== characters
+tell({ strain: strain(), texts: docs.map(textHash), lacking: typed.filter(lacks).length })

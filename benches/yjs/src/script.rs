@@ -1,4 +1,4 @@
-//! A scenario spelt out for each site, so that the JavaScript side has only to follow the clock.
+//! A scenario spelt out for each peer, so that the JavaScript side has only to follow the clock.
 
 use anyhow::{Result, bail};
 use driftline_lab::chance::generator;
@@ -12,34 +12,17 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 
 #[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Site {
-    up_kbit: f64,
-    down_kbit: f64,
-    rtt_ms: f64,
-    loss: f64,
-    /// In milliseconds from the start. The earliest are before it.
-    cues: Vec<(f64, Cue)>,
-}
-
-#[derive(Serialize)]
 #[serde(tag = "do", rename_all = "camelCase")]
-enum Cue {
-    Link {
-        up: bool,
-    },
+pub enum Cue {
     Running {
-        peer: usize,
         running: bool,
     },
     Open {
-        peer: usize,
         doc: usize,
         open: bool,
     },
     /// `position` counts only at the start of a run and for a range. Otherwise the cursor has moved with the text.
     Edit {
-        peer: usize,
         doc: usize,
         run: usize,
         position: usize,
@@ -47,9 +30,8 @@ enum Cue {
         text: String,
         append: bool,
     },
-    /// The pair is shown once `peer` has `author`'s first `clock` characters of the document.
+    /// The pair is shown once this peer has `author`'s first `clock` characters of the document.
     Watch {
-        peer: usize,
         doc: usize,
         pair: usize,
         author: usize,
@@ -58,37 +40,35 @@ enum Cue {
 }
 
 pub struct Script {
-    pub sites: Vec<Site>,
+    /// For each peer, in milliseconds from the start.
+    pub cues: Vec<Vec<(f64, Cue)>>,
     pub pairs: Vec<Pair>,
     pub edits: u64,
+    /// An author, a document, and how many characters the one inserts into the other.
+    pub typed: Vec<(usize, usize, usize)>,
 }
 
 pub fn millis(at: Time) -> f64 {
     (at - START).as_secs_f64() * 1e3
 }
 
-/// With `hold_all`, every peer has every document open. Only inserts are sampled, since Yjs does not number deletes.
-pub fn write(timeline: &Timeline, load: &Load, paths: &Paths, hold_all: bool) -> Result<Script> {
-    let layout = &timeline.layout;
-    let mut cues: Vec<Vec<(f64, Cue)>> = layout.sites.iter().map(|_| Vec::new()).collect();
-    let mut tell = |peer: usize, at: f64, cue| cues[layout.peers[peer].site].push((at, cue));
-    for peer in 0..layout.peers.len() {
-        let first: Vec<usize> =
-            if hold_all { (0..load.initial_sizes.len()).collect() } else { load.opens.at(peer, START).collect() };
-        first.into_iter().for_each(|doc| tell(peer, f64::MIN, Cue::Open { peer, doc, open: true }));
-        for change in load.opens.changes(peer).iter().filter(|_| !hold_all) {
-            tell(peer, millis(change.at), Cue::Open { peer, doc: change.closes, open: false });
-            tell(peer, millis(change.at), Cue::Open { peer, doc: change.opens, open: true });
+/// If it `holds_all`, no peer ever closes a document. Only inserts are sampled, since Yjs does not number deletes.
+pub fn write(timeline: &Timeline, load: &Load, paths: &Paths, holds_all: bool) -> Result<Script> {
+    let mut cues = Vec::from_iter(timeline.layout.peers.iter().map(|_| Vec::new()));
+    let mut tell = |peer: usize, at: Time, cue| cues[peer].push((millis(at), cue));
+    for peer in (0..timeline.layout.peers.len()).filter(|_| !holds_all) {
+        for change in load.opens.changes(peer) {
+            tell(peer, change.at, Cue::Open { doc: change.closes, open: false });
+            tell(peer, change.at, Cue::Open { doc: change.opens, open: true });
         }
     }
     for cue in &timeline.cues {
-        let (peer, what) = match cue.action {
-            Action::Link { site, up } => (layout.sites[site].peers[0], Cue::Link { up }),
-            Action::Stop { peer, .. } | Action::Pause { peer } => (peer, Cue::Running { peer, running: false }),
-            Action::Start { peer } | Action::Resume { peer } => (peer, Cue::Running { peer, running: true }),
+        match cue.action {
+            Action::Link { .. } | Action::SetLink { .. } => {}
+            Action::Stop { peer, .. } | Action::Pause { peer } => tell(peer, cue.at, Cue::Running { running: false }),
+            Action::Start { peer } | Action::Resume { peer } => tell(peer, cue.at, Cue::Running { running: true }),
             ref other => bail!("there is nothing like {other:?} for Yjs"),
-        };
-        tell(peer, millis(cue.at), what);
+        }
     }
 
     let (sampler, mut rng) = (Sampler::new(timeline, paths, load), generator(0, "pairs", 0));
@@ -104,22 +84,18 @@ pub fn write(timeline: &Timeline, load: &Load, paths: &Paths, hold_all: bool) ->
         }
         let (position, deleted, text) = (patch.position, patch.deleted, patch.inserted.to_string());
         let clock = *clocks.entry((author, doc)).and_modify(|clock| *clock += text.len()).or_insert(text.len());
-        tell(author, millis(at), Cue::Edit { peer: author, doc, run, position, deleted, text, append: is_append });
+        tell(author, at, Cue::Edit { doc, run, position, deleted, text, append: is_append });
         edits += 1;
         for mut pair in sampler.sample(&mut rng, author, doc, at).into_iter().filter(|_| deleted == 0) {
-            pair.among_all &= hold_all;
+            pair.among_all &= holds_all;
             if pair.among_open || pair.among_all {
-                let (peer, counts_from) = (pair.receiver, paths.next_path(author, pair.receiver, at).unwrap_or(at));
-                tell(peer, millis(counts_from), Cue::Watch { peer, doc, pair: pairs.len(), author, clock });
+                let counts_from = paths.next_path(author, pair.receiver, at).unwrap_or(at);
+                tell(pair.receiver, counts_from, Cue::Watch { doc, pair: pairs.len(), author, clock });
                 pairs.push(pair);
             }
         }
     }
-
-    let site = |(site, mut cues): (&driftline_lab::scenario::Site, Vec<(f64, Cue)>)| {
-        cues.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (group, rtt_ms) = (&site.group, site.group.rtt.as_secs_f64() * 1e3);
-        Site { up_kbit: group.up_kbit, down_kbit: group.down_kbit, rtt_ms, loss: group.loss, cues }
-    };
-    Ok(Script { sites: layout.sites.iter().zip(cues).map(site).collect(), pairs, edits })
+    cues.iter_mut().for_each(|cues| cues.sort_by(|a, b| a.0.total_cmp(&b.0)));
+    let typed = clocks.into_iter().map(|((author, doc), characters)| (author, doc, characters)).collect();
+    Ok(Script { cues, pairs, edits, typed })
 }

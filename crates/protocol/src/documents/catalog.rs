@@ -175,7 +175,7 @@ impl Metadata {
 /// The part of [`Metadata`] that is kept on disk.
 #[derive(Serialize, Deserialize)]
 pub struct StoredMetadata {
-    name: Arc<str>,
+    pub(super) name: Arc<str>,
     base: BaseInfo,
     is_incomplete: bool,
     was_unreadable: bool,

@@ -3,6 +3,7 @@
 //! A folder is joined in one commit, from a neighbour's list of its documents. Each of those becomes incomplete, as if its
 //! base were damaged, so the repair of damage fetches them, goes on after any interruption, and lets nobody go by them meanwhile.
 
+use super::catalog::StoredMetadata;
 use super::holding::Holding;
 use super::journal;
 use super::replacements::{do_without_base, drop_closed};
@@ -12,7 +13,7 @@ use crate::chronicle::Note;
 use crate::env::Env;
 use crate::naming::{Identity, sealed_by};
 use crate::selection::Selection;
-use crate::store::Store;
+use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::Version;
 
@@ -115,6 +116,17 @@ pub fn note_arrivals(store: &mut Store, documents: &mut Documents) {
             holding.save(store);
         }
     }
+}
+
+/// [`drop_all_but`], for a disk that has only been founded. It keeps no record of what goes.
+pub fn narrow(store: &mut Store, kept: &Selection) {
+    for number in store.numbers(Kind::Metadata) {
+        let stored = store.try_load::<StoredMetadata>(Kind::Metadata.slot(number)).ok().flatten();
+        if stored.is_some_and(|it| !kept.covers(&it.name)) {
+            [Kind::Metadata, Kind::Base].into_iter().for_each(|kind| store.delete(kind.slot(number)));
+        }
+    }
+    Holding { selection: kept.clone(), ..Holding::default() }.save(store);
 }
 
 /// Takes all but what is `kept` off the disk.

@@ -104,6 +104,13 @@ impl Claimed {
         Claimed { index, age, claim: claim.into() }
     }
 
+    /// [`Claim::ids`], in the codec's form. It is read in place, where unpacking three years of claims takes 30 ms.
+    pub fn packed_ids(&self) -> &[u8] {
+        let (_by, _nonce, _read, ids): (PeerId, u64, Index, _) =
+            postcard::from_bytes(&self.claim.0).expect("we packed it ourselves");
+        ids
+    }
+
     pub fn unpack(&self) -> Claim {
         self.claim.clone().into()
     }
@@ -135,5 +142,6 @@ mod tests {
         assert_eq!(ledger.ask_claim(1, ids.clone()), Some(Ok(())));
         assert!(ledger.claims[0].claim.0.len() < 20_000);
         assert_eq!(ledger.claims[0].unpack().ids, ids);
+        assert_eq!(ledger.claims[0].packed_ids(), crate::codec::encode_version(&ids, &Version::default()));
     }
 }

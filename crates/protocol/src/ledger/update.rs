@@ -199,7 +199,7 @@ fn digest_of_omitted(ledger: &Ledger, rest: &Rest) -> [u8; 8] {
     let omitted = (
         Vec::from_iter(lines.map(|line| (line.changed, &line.profile))),
         Vec::from_iter(decisions.filter(|(peer, _)| rest.decisions.binary_search_by_key(*peer, |it| it.0).is_err())),
-        Vec::from_iter(claims.map(|claimed| (claimed.index, claimed.age, claimed.unpack().ids))),
+        Vec::from_iter(claims.map(|claimed| (claimed.index, claimed.age, claimed.packed_ids()))),
         rest.voters.is_none().then_some(&ledger.voters),
         rest.settings.is_none().then_some(&ledger.settings),
     );

@@ -3,6 +3,7 @@
 use super::replica::Replica;
 use crate::config::Config;
 use crate::council::Council;
+use crate::documents::folders;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Founder, Ledger, LedgerPast, Policy, live_through};
@@ -113,4 +114,12 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     replica.advance_cleanup(env, &ledger);
     env.store.want_flush();
     env.store.commit()
+}
+
+/// Leaves only these folders on a copy of a first disk. What stays keeps its bytes, so simulated disks go on sharing those.
+pub fn narrow(disk: Box<dyn Disk>, kept: &Selection) -> Result<(), DiskError> {
+    let mut store = Store::open(disk)?;
+    folders::narrow(&mut store, kept);
+    store.want_flush();
+    store.commit()
 }

@@ -3,6 +3,7 @@
 use super::write_off::{WriteOff, void_in};
 use driftline_protocol::Founding;
 use driftline_protocol::change::Index;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::Checkpoint;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Span, Version};
@@ -23,6 +24,7 @@ pub struct FleetRecord {
     pub first_checkpoint: Index,
     pub first_epoch: u64,
     pub first_cut: Arc<Version>,
+    pub first_voters: Vec<PeerId>,
     agreed: Mutex<Agreed>,
     /// For each document and checkpoint, when any peer first discarded its markers.
     discards: Vec<Mutex<Discards>>,
@@ -60,6 +62,7 @@ impl FleetRecord {
             first_checkpoint: ledger.newest().index,
             first_epoch: ledger.epoch(),
             first_cut: ledger.newest().cut.clone(),
+            first_voters: ledger.voters().to_vec(),
             agreed: Mutex::default(),
             discards: (0..SHARDS).map(|_| Mutex::default()).collect(),
         }

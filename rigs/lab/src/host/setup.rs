@@ -7,12 +7,12 @@ use crate::check::FleetRecord;
 use crate::past;
 use crate::scenario::Past;
 use driftline_protocol::config::Config;
-use driftline_protocol::identity::{Invitation, Key, Profile, Secret};
+use driftline_protocol::identity::{Invitation, Key, PeerId, Profile, Secret};
 use driftline_protocol::ledger::{Founder, Member, Policy, Roster};
 use driftline_protocol::selection::Selection;
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::Wall;
-use driftline_protocol::{Founding, found};
+use driftline_protocol::{Founding, found, narrow};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, LazyLock};
@@ -105,6 +105,14 @@ impl FleetSetup {
             first_disk,
             blob_pool: Arc::default(),
             old_streams,
+        }
+    }
+
+    /// Leaves on a founder's disk only the folders that it has chosen, unless it is a voter, which holds them all.
+    /// Otherwise it would drop the rest once it has started, and keep a record of each document.
+    pub fn narrow(&self, peer: usize, disk: &MemoryDisk) {
+        if !self.folders[peer].is_all() && !self.fleet_record.first_voters.contains(&PeerId(peer as u16)) {
+            narrow(Box::new(disk.clone()), &self.folders[peer]).expect("a new disk works");
         }
     }
 

@@ -15,6 +15,7 @@ use driftline_node::folder::found_in;
 use driftline_node::transport::Secret;
 use driftline_node::{Folder, Settings};
 use driftline_protocol::Founding;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::selection::Selection;
 use driftline_protocol::time::Wall;
@@ -108,13 +109,14 @@ impl HostSetup<'_> {
 
     /// Gives each founding member here its folder, with only the documents that it is to hold.
     pub fn found_fleet(&self) -> Result<()> {
-        let mut alike = BTreeMap::<_, Vec<Folder>>::new();
+        let (whole, mut alike) = (self.founding(), BTreeMap::<_, Vec<Folder>>::new());
+        let voters = whole.ledger().voters().to_vec();
         for (&peer, _) in self.listens.range(..self.founders()) {
             let folder = Folder::new(&self.folder(peer));
             folder.create_with(&self.settings(peer), secret(self.scenario.seed, peer))?;
-            alike.entry(self.load.folders.names(peer)).or_default().push(folder);
+            let held = self.load.folders.names(peer).filter(|_| !voters.contains(&PeerId(peer as u16)));
+            alike.entry(held).or_default().push(folder);
         }
-        let whole = self.founding();
         self.first_cut.get_or_init(|| whole.cut());
         alike.into_par_iter().try_for_each(|(held, peers)| {
             found_in(&peers, Founding { folders: held.map_or(Selection::ALL, Selection::of_folders), ..whole.clone() })

@@ -61,6 +61,7 @@ impl<'w> Site<'w> {
             let (mut host, mut user) = (Host::new(&world.setup, peer), User::new(world, peer));
             world.scenario.sync.into_iter().for_each(|(least, most)| host.set_sync_time(least, most));
             if layout.peers[peer].joins.is_none() {
+                world.setup.narrow(peer, &host.disk);
                 host.start(START);
                 user.reopen(START, START, &mut host);
             }

@@ -44,7 +44,7 @@ impl Tunnel {
         let (name, subnet) = (format!("links{number}"), 2 * number);
         let device = open_device(&name).context("cannot make a TUN device; `make yjs` shows how to run this")?;
         for arguments in [
-            format!("link set {name} up mtu {} txqueuelen 100000", MAX_PAYLOAD_BYTES + HEADER_BYTES),
+            format!("link set {name} up mtu {} txqueuelen 10000", MAX_PAYLOAD_BYTES + HEADER_BYTES),
             format!("route add local 10.{subnet}.0.0/16 dev lo"),
             format!("route add 10.{}.0.0/16 dev {name} congctl {congestion_control}", subnet + 1),
         ] {

@@ -3,7 +3,8 @@
 //! A table remembers which byte last followed each run of five, and of three. Only when both guesses are wrong is the
 //! byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
-use super::odds::{Odds, Table};
+use super::odds::{Odds, symbol};
+use super::sparse::Sparse;
 use crate::codec::{Malformed, require};
 use driftline_text::coding::Coder;
 
@@ -27,25 +28,14 @@ impl Typed {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Letters {
     /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
-    guesses: Box<[u16; 1 << GUESS_BITS]>,
+    guesses: Sparse<u16, { 1 << GUESS_BITS }>,
     /// By how sure each guess is, whether the two agree, and how far into a word it is.
     long_is_right: [[[[Odds; DEEPEST + 1]; 2]; 5]; 5],
     short_is_right: [[[Odds; DEEPEST + 1]; 2]; 5],
-    spelt: Box<[Table<256>; 32]>,
-}
-
-impl Default for Letters {
-    fn default() -> Letters {
-        Letters {
-            guesses: Box::new([0; _]),
-            long_is_right: Default::default(),
-            short_is_right: Default::default(),
-            spelt: Default::default(),
-        }
-    }
+    spelt: Sparse<Odds, { 32 << u8::BITS }>,
 }
 
 /// One context's entry in the table.
@@ -81,7 +71,8 @@ impl Letters {
         } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
             short.byte
         } else {
-            self.spelt[class(typed.0)].symbol(coder, known.into()) as u8
+            let first = class(typed.0) << u8::BITS;
+            symbol(u8::BITS, known.into(), |node, bit| coder.flag(self.spelt.get_mut(first + node), bit)) as u8
         };
         self.learn(long, byte);
         self.learn(short, byte);
@@ -93,7 +84,7 @@ impl Letters {
     fn guess(&self, context: u64) -> Guess {
         let hash = (context + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let (at, check) = ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63);
-        let entry = self.guesses[at];
+        let entry = self.guesses.get(at);
         let trust = if entry >> 10 == check { 1 + usize::from(entry >> 8 & SURE) } else { 0 };
         Guess { at, check, byte: entry as u8, trust }
     }
@@ -101,7 +92,7 @@ impl Letters {
     /// A guess that has been right survives a few misses, and so does a stranger's entry.
     #[inline(always)]
     fn learn(&mut self, guess: Guess, byte: u8) {
-        let entry = &mut self.guesses[guess.at];
+        let entry = self.guesses.get_mut(guess.at);
         let sureness = *entry >> 8 & SURE;
         *entry = if guess.trust > 0 && guess.byte == byte {
             *entry + (u16::from(sureness < SURE) << 8)

@@ -13,6 +13,7 @@ mod odds;
 mod places;
 mod seal_lines;
 mod seals;
+mod sparse;
 mod streams;
 
 pub use context::CodingContext;

@@ -4,7 +4,9 @@ use super::odds::{Odds, Table};
 use crate::codec::{Malformed, require};
 use driftline_text::StreamId;
 use driftline_text::coding::Coder;
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 
 /// When they are all taken, slots are reused in turn. A forgotten stream only costs its full name again.
 const SLOTS: usize = 2048;
@@ -21,7 +23,8 @@ pub struct KnownStream {
 #[derive(Clone, Default)]
 pub struct StreamTable {
     pub slots: Vec<KnownStream>,
-    slot_of: FxHashMap<StreamId, u16>,
+    /// Hashed by their streams. A map that kept those too would take six times as much.
+    taken: HashTable<u16>,
     mentioned: usize,
     is_new: Odds,
     slot: Table<SLOTS>,
@@ -30,24 +33,33 @@ pub struct StreamTable {
 impl StreamTable {
     /// Gives its slot.
     pub fn code(&mut self, coder: &mut impl Coder, known: Option<StreamId>) -> Result<usize, Malformed> {
-        let slot = known.and_then(|id| self.slot_of.get(&id).copied());
+        let slot = known.and_then(|id| self.slot_of(id));
         if !coder.flag(&mut self.is_new, slot.is_none()) {
             let slot = self.slot.symbol(coder, slot.unwrap_or(0).into());
             return require(slot < self.slots.len()).map(|()| slot);
         }
         let stream = KnownStream { id: StreamId(coder.bits(known.map_or(0, |id| id.0), 64)), next: 0, doc: 0 };
         let slot = self.mentioned % SLOTS;
-        require(self.slot_of.insert(stream.id, slot as u16).is_none())?;
+        require(self.slot_of(stream.id).is_none())?;
         self.mentioned += 1;
         match self.slots.get_mut(slot) {
-            Some(old) => drop(self.slot_of.remove(&std::mem::replace(old, stream).id)),
+            Some(old) => {
+                let forgotten = FxBuildHasher.hash_one(std::mem::replace(old, stream).id);
+                self.taken.find_entry(forgotten, |&it| usize::from(it) == slot).expect("every slot is listed").remove();
+            }
             None => push_sparingly(&mut self.slots, stream),
         }
+        let hash = |&slot: &u16| FxBuildHasher.hash_one(self.slots[usize::from(slot)].id);
+        self.taken.insert_unique(hash(&(slot as u16)), slot as u16, hash);
         Ok(slot)
     }
 
     pub fn get(&self, id: StreamId) -> Option<&KnownStream> {
-        self.slot_of.get(&id).map(|&slot| &self.slots[usize::from(slot)])
+        self.slot_of(id).map(|slot| &self.slots[usize::from(slot)])
+    }
+
+    fn slot_of(&self, id: StreamId) -> Option<u16> {
+        self.taken.find(FxBuildHasher.hash_one(id), |&slot| self.slots[usize::from(slot)].id == id).copied()
     }
 
     /// The stream, unless its slot has been reused.

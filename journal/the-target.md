@@ -10,3 +10,32 @@ An idle machine might hold 1,200 peers, on a file system where a sync costs noth
 
 **The question that only more machines can answer:** do 1,500 real peers, with real syncs, keep `delay_p99` within 6 s and every peer within 128 MiB, and do they keep every edit when machines are partitioned and lose power at the peak?
 A machine that we can borrow has 8 GiB of disk on which a power loss acts. That holds about 100 peers, so it takes 16 machines, and we gave each four cores.
+
+## What the lab needed
+
+A tenth of the fleet took 42 MB for each simulated peer, so the whole would have taken about 50 GB.
+
+| Problem | Change | What it gained |
+|---|---|---|
+| Each simulated peer decoded and kept its own 1.6 million old streams. | The driver lends one decoded copy (`Config::decoded_archive`), found by the hash of the stored bytes. Each peer's heap is still charged for its own. Below 250,000 streams nothing is lent, so the fuzzer takes a real peer's path. | 16 MB and half a second for each peer. The whole still passed 22 GB before its set-up was over, and was stopped. |
+| Each began with all 10,000 documents and dropped 9,000, of which it kept a record. | A simulated first disk is cut down to its folders before the start. | 18.4 GB at the end of the set-up. |
+| The same on real disks: 165 MB for each peer. | A first disk is written for each choice of folders. | 44 MB. |
+| A real peer's last look listed its 1.6 million streams in the record. | The record names the first cut, if the peer has all of it. | 275 MB of records, where there would have been some 20 GB (reasoned). |
+| For each document the checker compared what each peer holds, stream by stream. | Equal holdings share their memory first. | That took a seventh of a run of 32 peers. 1,500 are now merged and checked in a minute of processor time. |
+| In the product: the digest that comes with a ledger for a peer that was long away unpacked every claim. | It hashes their packed bytes. | It was 93% of a profile of the set-up, and about 30 ms for each such child of a hub. |
+
+Simulated disks could have been founded as real ones are. But documents are then numbered differently on each, so their blobs differ, and 750 sites would keep 10 GB between them (reasoned).
+
+## A hub's memory for each child
+
+`many-ships`, whole and simulated at d8b544b4, had a `delay_p99` of 1.74 s, and failed with a `memory_multiple` of 5.02: one hub rested at 55 MiB, and 50 would pass.
+A profile of the heap of a real hub, with 93 children and the target's documents, found 94 MB after half a minute of load. Old streams were 19 MB of it, and the links' coders 39 MB.
+
+| For each child | Before | Change |
+|---|--:|---|
+| Guesses at letters, and odds for spelling them, for what the child sends | 96 KB | A map of the entries in use, until a fifth are. A child that has typed a few thousand letters on one link costs as much as before. |
+| The index of the streams that the link has named | up to 35 KB | Two-byte slots, hashed by the stream in the slot: 6 KB. |
+| The same tables for what it is sent, and all other odds | 170 KB | None. |
+| The link's number for each of the fleet's documents | 57 KB | None. |
+
+Neither change alters a byte on the wire. A table that begins small and doubles would be simpler, but does, and with that the history of every seed.

@@ -45,6 +45,8 @@ class Copy {
     this.doc.clientID = clientId(peer)
     this.doc.on('afterTransaction', () => this.check())
     this.provider = new HocuspocusProvider({ websocketProvider, name: String(number), document: this.doc, awareness: null })
+    // If it was put away a moment ago, the server's answer to that closes it again.
+    this.provider.on('close', () => setTimeout(() => this.provider.authenticate()))
     this.provider.attach()
   }
 

@@ -7,7 +7,8 @@
 //! It is kept twice. If an addition is lost even so, the later ones go too, and the cuts that rest on them read as damaged.
 
 use crate::codec::{decode_version, encode_version};
-use crate::store::{Damaged, DecodedArchive, Kind, Store};
+use crate::config::DecodedArchive;
+use crate::store::{Damaged, Kind, Store};
 use driftline_text::{StreamId, Version};
 use serde::{Deserialize, Serialize};
 

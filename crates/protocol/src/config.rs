@@ -3,7 +3,8 @@
 use crate::change::Index;
 use crate::identity::{Invitation, Key, PeerId, Profile, Secret};
 use crate::selection::Selection;
-use crate::store::DecodedArchive;
+use driftline_text::Version;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What a driver tells its peer at each start.
@@ -43,6 +44,18 @@ pub struct Config {
     pub decoded_archive: DecodedArchive,
     /// [`Thresholds::USUAL`], except in tests.
     pub thresholds: Thresholds,
+}
+
+/// Additions to an archive that have been decoded already, each under the hash of its bytes. Peers in one process that
+/// are given the same keep their old streams once between them. It changes no answer.
+#[derive(Clone, Debug, Default)]
+pub struct DecodedArchive(pub(crate) Arc<[(blake3::Hash, Version)]>);
+
+impl DecodedArchive {
+    pub(crate) fn find(&self, bytes: &[u8]) -> Option<&Version> {
+        let hash = (!self.0.is_empty()).then(|| blake3::hash(bytes))?;
+        self.0.iter().find(|(known, _)| *known == hash).map(|(_, ids)| ids)
+    }
 }
 
 /// Sizes at which a peer changes tack. But for its `limits`, they decide only what things cost.

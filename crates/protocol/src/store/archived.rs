@@ -1,20 +1,7 @@
 //! What a store remembers for [`archive`](crate::archive), so that whoever is lent the store can read a cut.
 
-use crate::config::Thresholds;
+use crate::config::{DecodedArchive, Thresholds};
 use driftline_text::Version;
-use std::sync::Arc;
-
-/// Additions to an archive that have been decoded already, each under the hash of its bytes. Peers in one process that
-/// are given the same keep their old streams once between them. It changes no answer.
-#[derive(Clone, Debug, Default)]
-pub struct DecodedArchive(pub(crate) Arc<[(blake3::Hash, Version)]>);
-
-impl DecodedArchive {
-    pub(crate) fn find(&self, bytes: &[u8]) -> Option<&Version> {
-        let hash = (!self.0.is_empty()).then(|| blake3::hash(bytes))?;
-        self.0.iter().find(|(known, _)| *known == hash).map(|(_, ids)| ids)
-    }
-}
 
 /// The archive, as its slots have it.
 pub(crate) struct Archived {

@@ -29,7 +29,6 @@ mod syncs;
 #[cfg(test)]
 mod tests;
 
-pub use archived::DecodedArchive;
 pub use blobs::show_damage;
 pub(crate) use contents::{Cursor, Part, encode};
 pub use contents::{DOUBT, Damaged, FORMAT};

@@ -1,9 +1,9 @@
 //! The old streams of a fleet that is founded with a long past, kept once for all its peers.
 
 use crate::heap::Account;
-use driftline_protocol::config::Config;
+use driftline_protocol::config::{Config, DecodedArchive};
 use driftline_protocol::decode_archive;
-use driftline_protocol::store::{DecodedArchive, MemoryDisk, Store};
+use driftline_protocol::store::{MemoryDisk, Store};
 use driftline_text::Version;
 
 /// With fewer, each peer decodes its own, as a real one does. So the fuzzer and the tests that weigh a peer share nothing.

@@ -48,12 +48,12 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
     Account::default().charge(work)
 }
 
-/// Makes the allocator keep freed pages. Hundreds of peers free and ask again all the time, and the kernel would spend
+/// Makes the allocator keep freed pages so long. Hundreds of peers free and ask again all the time, and the kernel would spend
 /// a tenth of a run on clearing those pages.
-pub fn keep_freed_pages() {
+pub fn keep_freed_pages(seconds: u16) {
     const PURGE_DELAY_MILLIS: libmimalloc_sys::mi_option_t = 15;
     // SAFETY: it stores one number, which may be changed at any time.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MILLIS, 60_000) }
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MILLIS, 1000 * std::ffi::c_long::from(seconds)) }
 }
 
 #[inline]

@@ -108,7 +108,7 @@ fn publish(figures: &impl serde::Serialize, path: Option<PathBuf>) -> Result<()>
 }
 
 fn main() -> ExitCode {
-    driftline_lab::heap::keep_freed_pages();
+    driftline_lab::heap::keep_freed_pages(60);
     match execute(Arguments::parse().command) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,

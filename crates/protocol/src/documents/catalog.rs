@@ -242,6 +242,10 @@ impl Catalog {
     }
 
     fn push(&mut self, env: &mut Env, identity: Identity) {
+        if self.all.len() == self.all.capacity() {
+            // Doubling would waste 2 MB at 10,000 documents.
+            self.all.reserve_exact(self.all.len() / 8 + 4);
+        }
         self.all.push(Metadata {
             identity,
             condition: Condition::Absent,

@@ -34,6 +34,9 @@ use std::time::{Duration, Instant};
 /// Before the scenario starts, the fleet has this long to find its links and elect a council.
 const SET_UP: Duration = Duration::from_secs(60);
 
+/// A run of more is short of memory rather than time.
+const MANY_PEERS: usize = 1000;
+
 const POINTS_IN_SERIES: u32 = 240;
 const MIRRORED_RUNS: f64 = 20_000.0;
 
@@ -127,6 +130,9 @@ impl World {
 pub fn run(scenario: &Scenario, threads: usize, progress: &AtomicU64) -> Report {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started");
     let (began, world) = (Instant::now(), World::new(scenario));
+    if world.timeline.layout.peers.len() > MANY_PEERS {
+        crate::heap::keep_freed_pages(1);
+    }
     let numbers = 0..world.timeline.layout.sites.len();
     let mut sites: Vec<Site> = pool.install(|| numbers.into_par_iter().map(|site| Site::new(&world, site)).collect());
     scheduler::run(&mut sites, START + SET_UP, threads, &AtomicU64::new(0));

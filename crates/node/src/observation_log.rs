@@ -55,8 +55,7 @@ impl Writer {
     }
 
     pub fn observe(&self, observation: &Observation) {
-        // There is one of these for nearly every change that arrives, and an `await` tells the same.
-        if matches!(observation, Observation::Grew { .. } | Observation::Looked { .. }) {
+        if matches!(observation, Observation::Looked { .. }) {
             return;
         }
         let mut observation = observation.clone();

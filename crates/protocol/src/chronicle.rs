@@ -233,6 +233,11 @@ impl Chronicler {
         }
     }
 
+    /// Reads the memory that [`Chronicler::note_change`] needs.
+    pub fn prefetch(&self, doc: DocId) {
+        std::hint::black_box(self.bursts.get(doc.0 as usize).copied());
+    }
+
     /// For each change that is journalled.
     pub fn note_change(&mut self, now: Time, doc: DocId, identity: &Identity, change: &Change) {
         if !self.follows(identity) {

@@ -135,6 +135,8 @@ pub struct Effects {
     edit_events: VecDeque<EditEvent>,
     jobs: VecDeque<Job>,
     is_observed: bool,
+    /// The checker is outside the process, and asks what is shown instead.
+    pub leaves_out_growth: bool,
     /// Spares the checker an [`Observation::Grew`] for each of many changes in a row to one document.
     last_grown: Option<DocId>,
 }
@@ -154,7 +156,7 @@ impl Effects {
 
     /// Tells the checker that this document may show more than it did.
     pub fn observe_growth(&mut self, doc: DocId, identity: &Identity) {
-        if self.is_observed && self.last_grown.replace(doc) != Some(doc) {
+        if self.is_observed && !self.leaves_out_growth && self.last_grown.replace(doc) != Some(doc) {
             self.observe(|| Observation::Grew { doc: identity.text() });
         }
     }

@@ -9,8 +9,7 @@ pub fn push_doomed_text(document: &mut Document, edit: &Edit, text: &mut String)
     for &target in targets {
         document.for_each_present(target, |document, place, run| {
             if run.is_live() {
-                let position = document.sequence.position(place);
-                *text += &document.sequence.slice(position, run.live());
+                *text += document.sequence.text_at(place, run.len);
             }
         });
     }

@@ -68,7 +68,8 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     };
     let guard = Guard::new(token, &settings)?;
     let asked = guard.stop.clone();
-    let stop = Box::pin(async move {
+    // A task of its own, so that the engine need not poll each signal in every turn.
+    let stop = tokio::spawn(async move {
         tokio::select! {
             () = stop => {}
             () = asked.notified() => {}
@@ -94,7 +95,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     tokio::spawn(http::serve(listener, http::router(handle, guard, run.adjustable_clock), Limits::USUAL));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
-    let outcome = tokio::spawn(engine.run(stop)).await;
+    let outcome = tokio::spawn(engine.run(async { drop(stop.await) })).await;
     folder.withdraw_announcement();
     tokio::time::sleep(TIME_TO_ANSWER).await;
     outcome.context("this is a bug in Driftline; all that was saved is safe, so start it again")??;

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 /// A round writes all of the parity twice, so a usual flush should fit into one.
-pub const MOST_WAITING_PAGES: usize = 3072;
+pub const MOST_WAITING_PAGES: usize = 1280;
 const PAGES_PER_WRITE: usize = 16;
 /// A smaller table is read through at every start, which takes a few milliseconds.
 pub const LEAST_PAGES_TO_TRUST: usize = 2048;

@@ -5,6 +5,7 @@
 //! the peer rests for a while, as if its disk were full.
 
 use crate::disk;
+use crate::folder::Folder;
 use driftline_protocol::Space;
 use driftline_protocol::store::{DiskError, Room};
 use driftline_protocol::time::Time;
@@ -29,7 +30,7 @@ pub struct Rationing {
 
 impl Rationing {
     /// Call it before each poll. It fails when the peer is to rest.
-    pub fn review(&mut self, mut space: Space, data: &Path, now: Time) -> Result<(), DiskError> {
+    pub fn review(&mut self, mut space: Space, folder: &Folder, now: Time) -> Result<(), DiskError> {
         let bytes = space.disk_bytes();
         let is_far_from_spent = match self.room {
             Room::Free(free) => free > 2 * disk::LAST_KEPT_BYTES,
@@ -38,6 +39,7 @@ impl Rationing {
         if is_far_from_spent && self.disk_bytes.is_some_and(|before| bytes.abs_diff(before) < STEP_BYTES) {
             return Ok(());
         }
+        let data = &folder.data();
         (self.room, self.disk_bytes) = (disk::room(data, || space.journal_bytes()), Some(bytes));
         space.set_room(self.room);
         let Some(free_bytes) = (self.room == Room::Spent).then(|| disk::free_bytes(data)).flatten() else {

@@ -6,11 +6,11 @@ use crate::since_1970;
 use bytes::Bytes;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Reach, Request};
-use driftline_protocol::naming::{MAX_IDENTITY_BYTES, pinned};
+use driftline_protocol::naming::{MAX_IDENTITY_BYTES, unpinned};
 use driftline_protocol::store::Mark;
 use driftline_text::Span;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -24,6 +24,8 @@ const STATE_PERIOD: Duration = Duration::from_millis(500);
 const AWAITS_SHARE: u32 = 20;
 /// How often those are looked for too that the peer does not hold, since a base or a preview may show them.
 const ALL_AWAITS_PERIOD: Duration = Duration::from_millis(100);
+/// That waits so long for a turn that comes anyway, since a turn of its own costs far more than the look.
+const ALL_AWAITS_SLACK: Duration = Duration::from_millis(150);
 
 /// Names one client's subscription to one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,8 +77,8 @@ struct Subscriber {
     outbox: Outbox,
     /// By what the client called each document, which is what its messages go on calling it.
     watches: HashMap<Arc<str>, Watch>,
-    /// The identity of each watch, with its key there.
-    by_identity: BTreeSet<(Arc<str>, Arc<str>)>,
+    /// By the identity as the peer's outputs have it: each watch's key there, and whether it wants runs.
+    by_identity: BTreeMap<Arc<str>, Vec<(Arc<str>, bool)>>,
     awaits: Vec<(Arc<str>, Span, u64)>,
     /// What the last look has found for it, and what earlier ones found, in order, that waits for the disk.
     found: Vec<News>,
@@ -110,15 +112,12 @@ struct Watch {
 }
 
 impl Watch {
+    fn unpinned(&self) -> &str {
+        unpinned(&self.identity).unwrap_or(&self.identity)
+    }
+
     fn unwatch(self) -> Request {
         Request::Unwatch { doc: self.identity, open: self.options.open }
-    }
-}
-
-impl Subscriber {
-    /// What it calls the document with this identity, if it watches that. `first` is the identity with an empty name.
-    fn names_for<'a>(&'a self, first: &'a (Arc<str>, Arc<str>)) -> impl Iterator<Item = &'a Arc<str>> {
-        self.by_identity.range(first..).take_while(|it| it.0 == first.0).map(|(_, doc)| doc)
     }
 }
 
@@ -179,12 +178,12 @@ impl Subscribers {
         identity: Arc<str>,
         options: WatchOptions,
     ) -> Option<Request> {
-        let mut watch = Watch { identity: identity.clone(), options, last_saved: Vec::new(), told: None };
+        let mut watch = Watch { identity, options, last_saved: Vec::new(), told: None };
         let replaced = self.take(id, doc.clone());
         let Some(subscriber) = self.all.get_mut(&id) else { return Some(watch.unwatch()) };
         watch.last_saved.extend(replaced.iter().flat_map(|watch| &watch.last_saved));
-        subscriber.watches.insert(doc.clone(), watch);
-        subscriber.by_identity.insert((identity, doc));
+        subscriber.by_identity.entry(watch.unpinned().into()).or_default().push((doc.clone(), options.runs));
+        subscriber.watches.insert(doc, watch);
         self.states.not_before = None;
         replaced.map(Watch::unwatch)
     }
@@ -196,10 +195,13 @@ impl Subscribers {
     fn take(&mut self, id: SubscriberId, doc: Arc<str>) -> Option<Watch> {
         let subscriber = self.all.get_mut(&id)?;
         subscriber.held.retain(|(_, news)| !matches!(news, News::State(FromPeer::State { doc: of, .. }) if *of == doc));
-        subscriber
-            .watches
-            .remove(&doc)
-            .inspect(|watch| _ = subscriber.by_identity.remove(&(watch.identity.clone(), doc)))
+        let watch = subscriber.watches.remove(&doc)?;
+        let names = subscriber.by_identity.get_mut(watch.unpinned()).expect("each watch is listed there");
+        names.retain(|(name, _)| *name != doc);
+        if names.is_empty() {
+            subscriber.by_identity.remove(watch.unpinned());
+        }
+        Some(watch)
     }
 
     /// That of the document which it watches under this name.
@@ -254,11 +256,13 @@ impl Subscribers {
 
     /// `change` makes the message, from what a watcher calls the document and whether it wants the ids of the characters.
     pub fn tell_watchers(&self, identity: &str, change: impl Fn(Arc<str>, bool) -> FromPeer) {
-        let (first, mut encoded) = ((pinned(identity).into(), Arc::default()), FxHashMap::default());
+        // Nearly all watchers use one name, so it is enough to keep the last message of each form.
+        let mut encoded = [None, None];
         for subscriber in self.all.values() {
-            for doc in subscriber.names_for(&first) {
-                let runs = subscriber.watches[doc].options.runs;
-                let text = encoded.entry((doc, runs)).or_insert_with(|| encode(&change(doc.clone(), runs)));
+            for (doc, runs) in subscriber.by_identity.get(identity).into_iter().flatten() {
+                let last = &mut encoded[usize::from(*runs)];
+                last.take_if(|(of, _)| *of != doc);
+                let (_, text) = last.get_or_insert_with(|| (doc, encode(&change(doc.clone(), *runs))));
                 subscriber.outbox.push(text.clone());
             }
         }
@@ -266,8 +270,7 @@ impl Subscribers {
 
     /// Closes the sockets that watch a document which is given up. Their clients get its successor when they come back.
     pub fn dismiss_watchers(&self, identity: &str) {
-        let first = (pinned(identity).into(), Arc::default());
-        let watchers = self.all.values().filter(|subscriber| subscriber.names_for(&first).next().is_some());
+        let watchers = self.all.values().filter(|subscriber| subscriber.by_identity.contains_key(identity));
         watchers.for_each(|subscriber| subscriber.outbox.room.close());
     }
 
@@ -307,7 +310,8 @@ impl Subscribers {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        [&self.states, &self.awaits, &self.all_awaits].into_iter().filter_map(|job| job.deadline(now)).min()
+        let all_awaits = self.all_awaits.deadline(now).map(|deadline| deadline + ALL_AWAITS_SLACK);
+        [self.states.deadline(now), self.awaits.deadline(now), all_awaits].into_iter().flatten().min()
     }
 
     fn find_states(&mut self, peer: &Inspector) {

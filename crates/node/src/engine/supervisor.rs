@@ -129,7 +129,7 @@ impl Supervisor {
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
             Mode::Working(peer) => {
-                self.rationing.review(peer.space(), &self.folder.data(), clock.now())?;
+                self.rationing.review(peer.space(), &self.folder, clock.now())?;
                 peer.poll_by(|| clock.now(), clock.wall(), out)
             }
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {

@@ -60,7 +60,7 @@ impl JournalWriter {
         }
         let before = out.len();
         let (start, number) = (record.span.start, slot_of(record.span.start.stream));
-        let at = self.tips.iter().position(|tip| slot_of(tip.next.stream) == number);
+        let at = self.tips.iter().rposition(|tip| slot_of(tip.next.stream) == number);
         let earlier = at.map(|at| self.tips.swap_remove(at));
         if earlier.is_some_and(|tip| tip.basis == record.basis && tip.next_with(start.counter as u8) == Some(start)) {
             out.extend([SLOTS + number, start.counter as u8]);
@@ -71,6 +71,11 @@ impl JournalWriter {
         }
         self.tips.push(Tip::after(record));
         self.written_bytes += out.len() - before;
+    }
+
+    /// Reads the memory that the next write needs, and changes nothing.
+    pub fn prefetch(&self) {
+        std::hint::black_box(self.tips.last().map(|tip| tip.basis));
     }
 
     /// It can be read whatever is lost before it, and nothing after it can be mistaken for its stream's.

@@ -20,6 +20,7 @@ use driftline_text::{
     Document, Edit, Error, Footings, Id, Intent, Span, Splice, Version, delete_again, stretches_around,
 };
 use smallvec::SmallVec;
+use std::hint::black_box;
 use std::ops::Range;
 
 /// A change is applied whole, and later ones to its document wait until it has crossed each link.
@@ -71,6 +72,23 @@ pub struct Authored {
 #[cfg(test)]
 pub fn forget_readers(documents: &mut Documents) {
     documents.parts.progress.readers = Default::default();
+}
+
+/// Reads the memory that changes to these documents will need, and changes nothing.
+///
+/// A batch touches dozens of documents, each in several places, and by then none of those is in the processor's cache.
+/// In these short loops the misses overlap, where [`Documents::receive`] would wait for each in turn.
+pub fn prefetch(env: &Env, documents: &Documents, docs: impl Iterator<Item = DocId> + Clone) {
+    let all = docs.clone().map(|doc| &documents.catalog[doc]);
+    for meta in all.clone() {
+        black_box((meta.identity.len(), meta.own_level(), meta.journal.bytes, meta.revision, meta.condition()));
+    }
+    for meta in all {
+        black_box((meta.identity.as_bytes().first().copied(), meta.journal.tips.last().copied()));
+        meta.journal.writer.prefetch();
+    }
+    docs.clone().for_each(|doc| env.chronicler.prefetch(doc));
+    env.store.prefetch(docs.map(|doc| Kind::Journal.slot(doc.0)));
 }
 
 impl Documents {

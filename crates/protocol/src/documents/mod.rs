@@ -78,7 +78,7 @@ mod visible;
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 #[cfg(test)]
 pub use changes::forget_readers;
-pub use changes::{Arrival, Patches};
+pub use changes::{Arrival, Patches, prefetch};
 pub use chapters::open_chapter;
 pub use copies::{check_base, check_segment, load_root, with_segments};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};

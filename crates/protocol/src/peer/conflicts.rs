@@ -83,6 +83,7 @@ impl Conflicts<'_, '_> {
     }
 
     /// How many there are. It loads only a few documents, so after a great many have changed it takes a few calls to be exact.
+    /// Of those that are being typed in, it looks again at only one a second.
     pub fn count(&mut self) -> usize {
         let (docs, Inspector(peer, _)) = (self.sealed_docs(), &mut *self.0);
         peer.replica.seals.reader.count(&mut peer.env, &mut peer.replica.documents, &docs)

@@ -107,8 +107,9 @@ pub struct Peer {
 
 impl Peer {
     /// Shows `sink` each observation before the commit that it belongs to, for a process that may be killed in between.
+    /// From now on there is no [`Observation::Grew`].
     pub fn observe_with(&mut self, sink: ObservationSink) {
-        self.observation_sink = Some(sink);
+        (self.observation_sink, self.env.effects.leaves_out_growth) = (Some(sink), true);
     }
 
     /// If the packet waited for a busy driver, `now` should be when it arrived, even if that was before the last poll.

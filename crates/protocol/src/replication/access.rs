@@ -14,7 +14,7 @@ use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
-use crate::documents::{Arrival, Documents, folders};
+use crate::documents::{Arrival, Documents, folders, prefetch};
 use crate::env::{DocEvent, Env};
 use crate::identity::{Key, PeerId};
 use crate::ledger::Checkpoint;
@@ -117,6 +117,11 @@ impl DocAccess<'_> {
 
     pub(super) fn note_edited(&mut self, doc: DocId, at: Wall) {
         self.documents.note_edited(self.env, doc, at);
+    }
+
+    /// Call it before a batch is received.
+    pub(super) fn prefetch(&self, batch: &[(DocId, Change)]) {
+        prefetch(self.env, self.documents, batch.iter().map(|&(doc, _)| doc));
     }
 
     /// A change that is new here is offered to the other links.

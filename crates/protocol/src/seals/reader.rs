@@ -12,12 +12,19 @@ use crate::naming::sealed_by;
 use crate::time::Time;
 use driftline_text::{Id, Splice};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// How many conflicts are remembered after they have gone.
 const MOST_REMEMBERED: usize = 256;
 const MOST_LOADED_TO_COUNT: usize = 32;
 /// So many can be counted at every call.
 const FEW_SEALS: usize = 20;
+/// A document that was edited within so many seconds is *busy*: it is likely to have changed again by the next call.
+const BUSY_SECONDS: u64 = 120;
+/// Busy documents are counted again at this pace, all together, once the credit is spent. Otherwise an open page, which
+/// asks every few seconds, would have a peer in a large fleet load them over and over.
+const RECOUNT_PACE: Duration = Duration::from_secs(1);
+const RECOUNT_CREDIT: Duration = Duration::from_secs(60);
 
 /// What it takes to settle a conflict.
 pub struct Settlement {
@@ -41,6 +48,20 @@ struct Counted {
     rests_until: Time,
 }
 
+impl Counted {
+    fn of(env: &mut Env, documents: &mut Documents, doc: DocId) -> Counted {
+        let published = Published::read(env, documents, doc);
+        let (_, seals) = published.counting(documents, doc);
+        let count = match seals.is_empty() {
+            true => 0,
+            false => look_at(env, documents, doc, |text| conflicts::find(text, &seals).len()).unwrap_or(0),
+        };
+        let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
+        let rests_until = env.now + rest_after(documents, doc, seals.len().saturating_sub(FEW_SEALS));
+        Counted { revisions, count, rests_until }
+    }
+}
+
 /// Remembers what it has found, so that only a document which has seals and has changed is loaded.
 #[derive(Default)]
 pub struct Reader {
@@ -49,6 +70,8 @@ pub struct Reader {
     gone: VecDeque<(ConflictId, DocId, [Option<Id>; 2])>,
     counted: BTreeMap<DocId, Counted>,
     last_counted: Option<DocId>,
+    /// Runs ahead of the clock with each busy document that is counted again.
+    recounts_paid: Time,
 }
 
 /// The documents that may have seals.
@@ -111,17 +134,22 @@ impl Reader {
                 .get(&doc)
                 .is_none_or(|it| it.revisions != revisions(documents, doc) && it.rests_until <= env.now)
         };
-        for &doc in Vec::from_iter(next.iter().chain(done).filter(is_due).take(MOST_LOADED_TO_COUNT)) {
-            let published = Published::read(env, documents, doc);
-            let (_, seals) = published.counting(documents, doc);
-            let count = match seals.is_empty() {
-                true => 0,
-                false => look_at(env, documents, doc, |text| conflicts::find(text, &seals).len()).unwrap_or(0),
-            };
-            let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
-            let rests_until = env.now + rest_after(documents, doc, seals.len().saturating_sub(FEW_SEALS));
-            self.counted.insert(doc, Counted { revisions, count, rests_until });
+        let is_busy = |doc: &DocId| {
+            let edited = documents.catalog[*doc].edited;
+            self.counted.contains_key(doc) && edited.unix_seconds.abs_diff(env.wall.unix_seconds) < BUSY_SECONDS
+        };
+        let (mut busy, others): (Vec<_>, Vec<_>) = next.iter().chain(done).filter(is_due).copied().partition(is_busy);
+        for doc in others.into_iter().take(MOST_LOADED_TO_COUNT) {
+            self.counted.insert(doc, Counted::of(env, documents, doc));
             self.last_counted = Some(doc);
+        }
+        busy.sort_by_key(|doc| self.counted[doc].rests_until);
+        for doc in busy.into_iter().take(MOST_LOADED_TO_COUNT) {
+            if self.recounts_paid > env.now + RECOUNT_CREDIT {
+                break;
+            }
+            self.recounts_paid = self.recounts_paid.max(env.now) + RECOUNT_PACE;
+            self.counted.insert(doc, Counted::of(env, documents, doc));
         }
         let count = |doc: &DocId| match self.found.get(doc).filter(|_| self.is_current(documents, *doc)) {
             Some(found) => found.conflicts.len(),
@@ -146,6 +174,7 @@ impl Reader {
             };
             let ids = BTreeSet::from_iter(conflicts.iter().map(|(conflict, _)| conflict.id));
             let revisions = revisions(documents, doc).filter(|_| seals.len() == published.seals.len());
+            self.counted.entry(doc).and_modify(|it| (it.revisions, it.count) = (revisions, conflicts.len()));
             let earlier =
                 self.found.insert(doc, Found { revisions, conflicts }).into_iter().flat_map(|it| it.conflicts);
             let gone = earlier.filter(|(it, _)| !ids.contains(&it.id));

@@ -104,6 +104,10 @@ impl Contents {
         }
     }
 
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        Vec::from_iter(keys.filter_map(|key| self.in_memory(key))).into_iter().for_each(Entries::prefetch);
+    }
+
     pub fn replace(&mut self, key: u64, entries: Entries) {
         self.unflushed_bytes += entries.bytes().len() as u64;
         self.unflushed.insert(key, SlotChange::Replaced(entries));

@@ -54,6 +54,10 @@ impl Entries {
         self.blocks.push((self.bytes.len(), holds));
     }
 
+    pub(super) fn prefetch(&self) {
+        std::hint::black_box((self.bytes.last().copied(), self.blocks.last().copied()));
+    }
+
     pub(super) fn block(&self, number: usize) -> Option<(Holds, &[u8])> {
         let &(end, holds) = self.blocks.get(number)?;
         Some((holds, &self.bytes[number.checked_sub(1).map_or(0, |before| self.blocks[before].0)..end]))

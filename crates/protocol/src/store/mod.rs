@@ -156,6 +156,11 @@ impl Store {
         self.write(Write::AppendPacked, slot, bytes);
     }
 
+    /// Reads the memory that appends to these slots need, and changes nothing.
+    pub(crate) fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        self.contents.prefetch(slots.map(|slot| slot.key()));
+    }
+
     /// Removes a slot, if it exists.
     pub(crate) fn delete(&mut self, slot: Slot) {
         self.write(Write::Delete, slot, &[]);

@@ -144,6 +144,13 @@ impl Sequence {
         slice
     }
 
+    /// So many characters of the live run at `place`.
+    pub fn text_at(&self, place: Place, len: u64) -> &str {
+        let mut text = self.leaves[place.leaf].text.as_str();
+        utf8::take(&mut text, place.before as u64 + place.offset);
+        utf8::take(&mut text, len)
+    }
+
     /// Visits the ids of the visible characters in `range`, from left to right.
     pub fn for_each_span_in(&self, range: std::ops::Range<usize>, mut visit: impl FnMut(crate::Span)) {
         if range.is_empty() || range.start >= self.len() {

@@ -13,6 +13,7 @@ mod pages;
 mod parity;
 mod parity_file;
 mod protected;
+mod recent_pages;
 mod remains;
 mod room;
 mod scratch;

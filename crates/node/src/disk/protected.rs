@@ -8,6 +8,7 @@
 use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
 use super::parity::{Parity, STRIPES, xor};
 use super::parity_file::{ParityFile, Side};
+use super::recent_pages::RecentPages;
 use redb::{BackendError, StorageBackend};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,7 +17,7 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io, thread};
 
 /// A round writes all of the parity twice, so a usual flush should fit into one.
-pub const MOST_WAITING_PAGES: usize = 1280;
+pub const MOST_WAITING_PAGES: usize = 3072;
 const PAGES_PER_WRITE: usize = 16;
 /// A smaller table is read through at every start, which takes a few milliseconds.
 pub const LEAST_PAGES_TO_TRUST: usize = 2048;
@@ -35,6 +36,7 @@ struct Files {
     waiting: BTreeMap<usize, Box<Page>>,
     /// The pages that were zeros at the last sync, and have been written since.
     filled: Vec<usize>,
+    recent: RecentPages,
     /// The next page that the scrub reads.
     scrubbed: usize,
     has_failed: bool,
@@ -44,8 +46,8 @@ impl ProtectedFile {
     /// `parity` is that of the pages as they are.
     pub fn new(pages: Pages, mut parity: Parity, parity_file: ParityFile) -> io::Result<ProtectedFile> {
         (parity.label.is_closed, parity.label.modified) = (false, 0);
-        let (waiting, filled) = Default::default();
-        let files = Files { pages, parity, parity_file, waiting, filled, scrubbed: 0, has_failed: false };
+        let (waiting, filled, recent) = Default::default();
+        let files = Files { pages, parity, parity_file, waiting, filled, recent, scrubbed: 0, has_failed: false };
         let file = ProtectedFile(Arc::new(Mutex::new(files)));
         file.sync_pages().and_then(|()| file.renew_parity()).map(|()| file)
     }
@@ -194,6 +196,19 @@ impl Files {
         Ok(())
     }
 
+    fn read_one(&mut self, number: usize, page: &mut Page) -> io::Result<()> {
+        if let Some(recent) = self.recent.get(number) {
+            *page = *recent;
+            return Ok(());
+        }
+        self.read_into(number, std::slice::from_mut(page))?;
+        // Every page but the first is unsettled before it changes.
+        if number > 0 && self.parity.sum(number).is_some() {
+            self.recent.keep(number, page);
+        }
+        Ok(())
+    }
+
     /// The XOR of this page and the other settled ones of its stripe.
     fn stripe_with(&self, number: usize, page: &Page) -> Option<Page> {
         let (mut found, stripe) = (*page, (number % STRIPES..self.parity.pages()).step_by(STRIPES));
@@ -218,6 +233,7 @@ impl Files {
     }
 
     fn unsettle(&mut self, number: usize) -> io::Result<()> {
+        self.recent.forget(number);
         let old = if self.parity.sum(number).is_some_and(|sum| sum != 0) { self.read(number, 1)?[0] } else { ZEROS };
         self.parity.take_out(number, &old);
         Ok(())
@@ -278,6 +294,7 @@ impl StorageBackend for ProtectedFile {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
         match out.as_chunks_mut() {
+            ([page], []) if start == 0 => files.read_one(first, page)?,
             (pages, []) if start == 0 => files.read_into(first, pages)?,
             _ => out.copy_from_slice(&files.read(first, count)?.as_flattened()[start..start + out.len()]),
         }

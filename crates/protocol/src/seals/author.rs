@@ -11,7 +11,7 @@ use super::seal::{Demand, Seal};
 use super::sealing::{Sealed, Sealing};
 use super::text::Text;
 use crate::api::{Passage, Rejection, Revision};
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::documents::{Documents, Patches};
 use crate::env::Env;
 use crate::first::First;
@@ -21,11 +21,15 @@ use crate::store::{Kind, Slot, Store};
 use crate::time::Time;
 use driftline_text::{Span, Splice};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// If a document has more, the older ones are published.
 const MOST_PENDING: usize = 200;
 /// The characters within so many of an edit are listed for it, at most. Any others take longer to find.
 const WIDEST_MARGIN: usize = 160;
+/// With pending seals in more documents than this, as in an import, a pass through them all is followed by a rest.
+const MANY_DOCUMENTS: usize = 256;
+const REST_FOR_EACH_DOCUMENT: Duration = Duration::from_micros(20);
 
 /// What a client says of its edit.
 #[derive(Clone, Copy)]
@@ -80,13 +84,25 @@ pub struct Author {
     /// The other seals of those documents, as they were at the last edit here.
     published: BTreeMap<DocId, Published>,
     pub kept: OwnWordings,
+    /// Those among the pending that have changed since [`Author::advance`] last ran. They never wait for a pass.
+    touched: BTreeSet<DocId>,
+    pass: Pass,
+}
+
+/// The last pass through all documents that have pending seals.
+#[derive(Default)]
+struct Pass {
+    /// How far the ledger was read, and the contact with the council. A change to either ends the rest.
+    situation: Option<(Index, Contact)>,
+    rests_until: Time,
+    next_due: Time,
 }
 
 impl Author {
     pub fn open(env: &mut Env) -> Author {
         let docs = env.store.numbers(Kind::Seals).into_iter().map(DocId);
         let pending = docs.map(|doc| (doc, Pending::load(&mut env.store, doc, env.now))).collect();
-        Author { pending, published: BTreeMap::new(), kept: OwnWordings::open(&mut env.store) }
+        Author { pending, kept: OwnWordings::open(&mut env.store), ..Author::default() }
     }
 
     /// Seals this peer's unsent edits that have no seal, as none of the first release's has. They are all late.
@@ -108,6 +124,10 @@ impl Author {
     }
 
     pub fn deadline(&self) -> Time {
+        if self.pending.len() > MANY_DOCUMENTS { self.pass.next_due } else { self.first_due() }
+    }
+
+    fn first_due(&self) -> Time {
         self.pending.values().flat_map(|pending| &pending.seals).map(Own::deadline).min().unwrap_or(Time::NEVER)
     }
 
@@ -121,6 +141,7 @@ impl Author {
     ) -> Result<(Revision, Span), Rejection> {
         let Editor { env, documents, recovery } = editor;
         let pending = self.pending.entry(doc).or_default();
+        self.touched.insert(doc);
         // Those of a document that had no view may have yet to follow others' changes.
         if pending.revision != Some(documents.catalog[doc].revision) {
             let now = env.now;
@@ -190,6 +211,7 @@ impl Author {
     /// The document has a new `change`, or else a new base.
     pub fn note(&mut self, documents: &Documents, doc: DocId, change: Option<&Change>) {
         let Some(pending) = self.pending.get_mut(&doc) else { return };
+        self.touched.insert(doc);
         match (
             change.map(Change::span).filter(|&ids| !documents.progress.newest().cut.covers(ids)),
             &mut pending.typists,
@@ -207,7 +229,7 @@ impl Author {
         contact: impl Fn(DocId) -> Contact,
         is_crew: impl Fn(PeerId) -> bool,
     ) {
-        self.pending.retain(|&doc, pending| {
+        let mut advance = |doc: DocId, pending: &mut Pending, editor: &mut Editor| {
             let Editor { env, documents, .. } = editor;
             let (now, count) = (env.now, pending.seals.len());
             if !documents.catalog.is_listed(doc) {
@@ -254,8 +276,27 @@ impl Author {
             }
             publish(editor, doc, BTreeSet::new(), &late);
             !pending.seals.is_empty()
-        });
-        self.published.retain(|doc, _| self.pending.contains_key(doc));
+        };
+        // Only this one of the contacts differs between documents.
+        let with_council = |&doc| Some(contact(doc)).filter(|&it| it != Contact::Behind).unwrap_or(Contact::Fresh);
+        let first = self.pending.keys().next().filter(|_| self.pending.len() > MANY_DOCUMENTS);
+        let situation = first.map(|doc| (editor.documents.progress.read(), with_council(doc)));
+        let (now, touched) = (editor.env.now, std::mem::take(&mut self.touched));
+        if situation.is_some() && situation == self.pass.situation && now < self.pass.rests_until {
+            for doc in touched {
+                if self.pending.get_mut(&doc).is_some_and(|pending| !advance(doc, pending, editor)) {
+                    self.pending.remove(&doc);
+                    self.published.remove(&doc);
+                }
+            }
+            self.pass.next_due = self.pass.rests_until;
+        } else {
+            self.pending.retain(|&doc, pending| advance(doc, pending, editor));
+            self.published.retain(|doc, _| self.pending.contains_key(doc));
+            let rests_until = now + REST_FOR_EACH_DOCUMENT * self.pending.len() as u32;
+            let next_due = if situation.is_some() { self.first_due().max(rests_until) } else { now };
+            self.pass = Pass { situation, rests_until, next_due };
+        }
         self.kept.tidy(editor.env, editor.documents);
     }
 

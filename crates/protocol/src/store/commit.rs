@@ -95,8 +95,11 @@ impl Store {
         // for less.
         let gathered = self.contents.unflushed_bytes().max(self.wal.bytes * 2 / 3);
         // A disk that is still at the last flush is better served by fewer and larger ones.
-        let patience = || if self.contents.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
-        gathered > self.flush_at_bytes && gathered > self.flush_at_bytes * patience()
+        let patience = || match self.contents.disk.is_writing_blobs() {
+            true => 2 * self.least_flush_bytes,
+            false => u64::from(self.is_typed_on) * self.flush_at_bytes,
+        };
+        gathered > self.flush_at_bytes && gathered > self.flush_at_bytes + patience()
     }
 
     fn write_blobs(&mut self) -> Result<(), DiskError> {

@@ -251,7 +251,10 @@ impl Bases {
     fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
         let mut encoder = zstd::Encoder::new(self.create(key, self.is_public(file))?, 0)?;
         encoder.include_checksum(true)?;
-        encoder.write_all(&base.to_bytes())?;
+        let bytes = base.to_bytes();
+        // Otherwise each small file has tables cleared that would suit a large one.
+        encoder.set_pledged_src_size(Some(bytes.len() as u64))?;
+        encoder.write_all(&bytes)?;
         encoder.finish()
     }
 

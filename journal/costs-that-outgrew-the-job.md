@@ -32,4 +32,5 @@ A lone real peer had 2,000 documents of 22 kB, each from one append, in a folder
 | Without the checks, and keys from the hashes | 271 | 332 |
 | And no look for pieces | 60 | 122 |
 
-The last 60 MB were not traced. We suspect the stubs, each of whose slots reads a sheet of 16 kB.
+We suspected the stubs of the last 60 MB. But 40 were single pages, which redb read again for every blob. With the last 32 of those kept, a start read 16 MB of a folder of 63, and 82 after a kill.
+That folder had been compacted. A start still reads every journal.

@@ -64,7 +64,7 @@ The same scenario, on a later build with and without that rest, three runs each 
 The figures follow the last row, so they do not prove a gain. The two quietest runs suggest one: 4.3 s without and 2.0 s with. The run of 7.0 s ended, 8 s after its load, before two peers had all of a change that no client had saved.
 
 In the surge every peer has a typist, and so a promise under way for much of the time. It then holds all its packets, and not only those with its own edit.
-That is our guess for the surge's delay, and the next thing to try: hold an own edit back from the links until it is durable, and let the rest pass.
+That is our guess for the surge's delay, and the next thing to try: hold an own edit back from the links until it is durable, and let the rest pass. [We tried it](where-a-peers-time-goes.md#letting-packets-pass-a-typists-sync).
 
 ## Other figures
 

@@ -1,7 +1,7 @@
 # Real `peak-short` ends with markers
 
 - Class: promise
-- State: partly mended
+- State: mended
 - Found by: `make figures WITH="--only real/peak-short"` at baa77075, once, with 600 peers on 32 cores and one disk
 - Cases: none
 - Test: `markers_go_while_only_hidden_documents_change` in `rigs/lab/tests/simulated/names.rs`
@@ -17,7 +17,7 @@ Only the first three failures were kept, and all were of this kind. [The record]
 **Fix.** Hidden documents no longer count against a quiet fleet. By itself that gave 5.2 minutes, so it was not the main cause. And if only seals have changed since the last checkpoint, the next follows in two seconds.
 With both, one simulated run gave 4.6 minutes. That build had other changes too.
 
-**Not seen.** The real run has not been repeated.
+**Seen.** At d8b544b4 three real runs of three passed, on an idle machine of 32 cores, with a `cleanup_lag` of 4.6, 4.8 and 4.9 minutes.
 
 **It is new since d614c6e3.** Three runs each, in turns, on another machine of 32 cores that did nothing else: `driftline-lab run scenarios/peak-short.toml --mode real`.
 The newer build had the seals of 82022313, and so not the last two cuts of their processor time.

@@ -14,6 +14,8 @@ use crate::time::Time;
 const LEAST_UNFLUSHED_BYTES: u64 = 256 << 10;
 /// A flush may need this much beyond what has gathered.
 const FLUSH_MARGIN_BYTES: u64 = 16 << 20;
+/// No flush is put off beyond this, since it and the one before are both in memory.
+const MOST_GATHERED_BYTES: u64 = 8 << 20;
 
 impl Store {
     /// Returns once every write so far is durable.
@@ -95,11 +97,8 @@ impl Store {
         // for less.
         let gathered = self.contents.unflushed_bytes().max(self.wal.bytes * 2 / 3);
         // A disk that is still at the last flush is better served by fewer and larger ones.
-        let patience = || match self.contents.disk.is_writing_blobs() {
-            true => 2 * self.least_flush_bytes,
-            false => u64::from(self.is_typed_on) * self.flush_at_bytes,
-        };
-        gathered > self.flush_at_bytes && gathered > self.flush_at_bytes + patience()
+        let patience = || if self.contents.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
+        gathered > self.flush_at_bytes && gathered > MOST_GATHERED_BYTES.min(self.flush_at_bytes * patience())
     }
 
     fn write_blobs(&mut self) -> Result<(), DiskError> {

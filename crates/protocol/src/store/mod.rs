@@ -70,8 +70,6 @@ pub struct Store {
     pub(crate) syncs: Syncs,
     flush: Flush,
     flush_at_bytes: u64,
-    /// The same without this peer's random part.
-    least_flush_bytes: u64,
     /// Nobody waited for the last flush, so the log that it replaces is still there.
     keeps_older_log: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
@@ -99,7 +97,6 @@ impl Store {
             syncs: Syncs::new(),
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
-            least_flush_bytes: Thresholds::USUAL.flush_bytes,
             keeps_older_log: false,
             is_typed_on: false,
             room: Room::Unknown,
@@ -192,7 +189,7 @@ impl Store {
 
     /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
     pub(crate) fn flush_after(&mut self, bytes: u64, seed: u64) {
-        (self.flush_at_bytes, self.least_flush_bytes) = (bytes + seed % bytes, bytes);
+        self.flush_at_bytes = bytes + seed % bytes;
     }
 
     /// Makes the next commit a flush, and has it wait for that.

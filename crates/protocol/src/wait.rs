@@ -59,6 +59,10 @@ pub enum Cause {
     OutOfContact,
     /// No member can be reached. They are the ones to look for.
     NoMemberInReach,
+    /// The same of the members that hold every folder. Others may be in reach, and would pass nothing on to this site.
+    NoFullPeerInReach,
+    /// Its site is silent, and it has no roster to say which of them are at the site. So it calls none.
+    SilentWithoutRoster,
     /// This peer has neither data nor contacts.
     NobodyToAsk,
     /// They can be heard, but have not read that this peer joined, and so do not believe it.
@@ -76,6 +80,8 @@ pub enum Cause {
         /// How many.
         documents: u32,
     },
+    /// Their links are new, and they have yet to say whether they have anything to send.
+    NewLink,
     /// They are themselves waiting for a backlog, and will pass it on.
     BacklogElsewhere,
     /// Documents are damaged here, and no neighbour has sent a good copy.
@@ -173,8 +179,12 @@ impl Cause {
     /// What an operator can do about it.
     pub fn remedy(self) -> Remedy {
         match self {
-            Cause::CatchingUp { .. } | Cause::BacklogElsewhere | Cause::LockedOut => Remedy::Patience,
-            Cause::OutOfContact | Cause::NoMemberInReach | Cause::NoSuccessor => Remedy::Connect,
+            Cause::CatchingUp { .. } | Cause::NewLink | Cause::BacklogElsewhere | Cause::LockedOut => Remedy::Patience,
+            Cause::OutOfContact
+            | Cause::NoMemberInReach
+            | Cause::NoFullPeerInReach
+            | Cause::SilentWithoutRoster
+            | Cause::NoSuccessor => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
             Cause::NoQuorum | Cause::CutLost | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
@@ -220,7 +230,7 @@ impl Cause {
             Cause::UnderWay { .. } => 120,
             Cause::OldRoster | Cause::CutLost => 60,
             Cause::CopiedDisks | Cause::CopiedCouncil => 30,
-            Cause::UnknownToNeighbour | Cause::UnknownNeighbour => 10,
+            Cause::UnknownToNeighbour | Cause::UnknownNeighbour | Cause::NewLink => 10,
             _ => 0,
         })
     }

@@ -47,13 +47,17 @@ pub fn waits(node: &NodeView) -> Vec<Wait> {
 }
 
 impl Wait {
-    fn of(node: &NodeView, Reason { cause, whom }: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
+    fn of(node: &NodeView, why: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
+        let Reason { cause, whom } = why;
         let whom: Vec<String> = whom.iter().map(|key| name_of(node, key)).collect();
         let them = if whom.is_empty() { "the other members".into() } else { list(&whom) };
         let mut advice = advice(cause.remedy(), &them);
         if *cause == Cause::NoMemberInReach && what.contains(&Work::Join) {
             advice += " If they have been removed meanwhile, one of them must return to the fleet first. \
                        If they are retired or gone for good, stop this peer, and run `driftline join` with a new ticket.";
+        }
+        if node.peer.needs_full_peers(why) {
+            advice += " A site that holds only some folders passes nothing on, so the peers that hold them all must be in contact too.";
         }
         Wait {
             since: node.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(node.clock.scale).as_secs()),
@@ -102,6 +106,9 @@ fn reason(cause: Cause, them: &str) -> String {
     match cause {
         Cause::OutOfContact => format!("there is no contact with {them}"),
         Cause::NoMemberInReach => "no member can be reached".into(),
+        Cause::NoFullPeerInReach => "no member that holds every folder can be reached".into(),
+        Cause::SilentWithoutRoster => "this site is silent, and this peer has no data to say who else is at it".into(),
+        Cause::NewLink => format!("the link to {them} is new, and it is not known yet whether anything is to come"),
         Cause::NobodyToAsk => "this peer has no data, and knows nobody to ask".into(),
         Cause::UnknownToNeighbour => {
             format!("the link to {them} works, but news that this peer joined has not come there from anyone it trusts")

@@ -35,7 +35,12 @@ impl Parts {
         self.holding.arriving.contains(&doc) && self.catalog[doc].is_damaged()
     }
 
-    /// The documents that cannot be read, but for those.
+    /// Whether its folder has been dropped, or has not brought it yet.
+    pub fn is_away(&self, doc: DocId) -> bool {
+        !self.is_selected(doc) || self.is_arriving(doc)
+    }
+
+    /// The documents that cannot be read, but for those that are arriving.
     pub fn damaged(&self) -> impl Iterator<Item = DocId> {
         self.catalog.docs_where(|meta| meta.is_damaged()).filter(|doc| !self.holding.arriving.contains(doc))
     }

@@ -51,6 +51,11 @@ impl Holding {
         !self.arriving.is_empty()
     }
 
+    /// How many documents have been dropped, and how many are arriving.
+    pub fn away(&self) -> [usize; 2] {
+        [self.dropped.len(), self.arriving.len()]
+    }
+
     /// Whether it holds every folder, and all their documents have come.
     pub fn has_all(&self) -> bool {
         self.selection.is_all() && !self.is_filling()

@@ -108,7 +108,12 @@ fn check_removal(ledger: &Ledger, peers: &[PeerId], reason: &str) -> Result<(), 
     require(staying().next().is_some(), Denial::LastMember)?;
     let writers = || staying().filter(|it| it.may_sit());
     require(writers().next().is_some(), Denial::ReaderCannotVote)?;
-    require(writers().any(|it| it.holds_all() || ledger.voters().contains(&it.id)), Denial::LastWithAllFolders)
+    // A voter keeps every folder whatever it has chosen, but another hands its seat over only to one that has chosen them all.
+    let unseats = ledger.voters().iter().any(|voter| peers.contains(voter));
+    require(
+        writers().any(|it| it.holds_all() || !unseats && ledger.voters().contains(&it.id)),
+        Denial::LastWithAllFolders,
+    )
 }
 
 fn require(condition: bool, otherwise: Denial) -> Result<(), Denial> {

@@ -144,8 +144,9 @@ impl Network {
 
     /// Whether this peer lacks some folders. It then relays only for its own site.
     pub fn set_partial(&mut self, is_partial: bool) {
-        self.neighbours.topology.is_partial = is_partial;
-        self.neighbours.note_reshaped();
+        if std::mem::replace(&mut self.neighbours.topology.is_partial, is_partial) != is_partial {
+            self.neighbours.note_reshaped();
+        }
     }
 
     /// Takes a packet that the transport has proved to be from that key.
@@ -429,6 +430,21 @@ impl Network {
     pub fn says_it_is_expelled(&self, key: &Key) -> bool {
         let is_in_contact = self.neighbours.topology.member(key).is_some_and(|it| self.contact().contains(it.id));
         self.upkeep.expelled.contains(key) && !is_in_contact
+    }
+
+    /// Whether that member lacks folders, by the roster or by its own word.
+    pub fn is_partial(&self, key: &Key) -> bool {
+        self.upkeep.partial.contains(key) || self.neighbours.topology.member(key).is_some_and(|it| it.is_partial)
+    }
+
+    /// Whether the roster has that member at this peer's site.
+    pub fn is_mate(&self, key: &Key) -> bool {
+        self.neighbours.topology.member(key).is_some_and(|it| self.neighbours.topology.is_mate(it))
+    }
+
+    /// Whether it sends nothing to other sites.
+    pub fn is_silent(&self) -> bool {
+        self.neighbours.is_silent
     }
 
     /// Whether a neighbour has seen another process with this peer's key, since this one started.

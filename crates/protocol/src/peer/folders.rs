@@ -33,7 +33,7 @@ const CARRIED_SECONDS: u64 = 3 * 86_400;
 pub(super) fn choose(peer: &mut Peer, folders: Selection) {
     peer.replica.names.choose(&folders);
     peer.config.folders = folders;
-    peer.network.set_partial(!peer.replica.documents.holding.selection().is_all());
+    review_relaying(peer);
     review_profile(peer);
 }
 
@@ -44,7 +44,8 @@ pub(super) fn ask_for_sizes(peer: &mut Peer) {
 /// Once a poll. It costs next to nothing on a peer that holds everything, and is to go on doing so.
 pub(super) fn review(peer: &mut Peer) {
     let read = peer.replica.documents.progress.read();
-    if let Some(leaf) = peer.links.parent().filter(|link| on_link::is_under_a_leaf(link, read)).map(Link::id) {
+    let is_leaf = |link: &&Link| on_link::is_under_a_leaf(link, read) && !is_voter(peer, link.neighbour);
+    if let Some(leaf) = peer.links.parent().filter(is_leaf).map(Link::id) {
         peer.network.leave_link(peer.env.now, leaf, SHUN_A_LEAF);
     }
     share_sizes(peer);
@@ -53,6 +54,7 @@ pub(super) fn review(peer: &mut Peer) {
         return;
     }
     review_wanted(peer);
+    review_relaying(peer);
     let (documents, wanted) = (&mut peer.replica.documents, peer.folders.wanted.clone());
     let held = documents.holding.selection().clone();
     folders::note_arrivals(&mut peer.env.store, documents);
@@ -69,6 +71,17 @@ pub(super) fn review(peer: &mut Peer) {
     review_profile(peer);
 }
 
+fn is_voter(peer: &Peer, id: Option<PeerId>) -> bool {
+    peer.council.ledger().zip(id).is_some_and(|(ledger, id)| ledger.voters().contains(&id))
+}
+
+/// A voter takes children at other sites even while it lacks folders. The council may need to hear from them before it can
+/// admit a peer that has the rest.
+fn review_relaying(peer: &mut Peer) {
+    let documents = &peer.replica.documents;
+    peer.network.set_partial(!documents.holding.selection().is_all() && !is_voter(peer, documents.me()));
+}
+
 fn review_profile(peer: &mut Peer) {
     let holding = &peer.replica.documents.holding;
     let is_partial = !peer.config.folders.is_all() || !holding.has_all();
@@ -79,9 +92,9 @@ fn review_profile(peer: &mut Peer) {
 
 fn review_wanted(peer: &mut Peer) {
     let has_changed = review_carried(peer);
-    let Peer { folders: state, replica: Replica { documents, names, .. }, council, env, .. } = peer;
+    let votes = is_voter(peer, peer.replica.documents.me());
+    let Peer { folders: state, replica: Replica { documents, names, .. }, env, .. } = peer;
     names.refresh(env, documents);
-    let votes = council.ledger().zip(documents.me()).is_some_and(|(ledger, me)| ledger.voters().contains(&me));
     let grounds = Some((names.edition(), votes && Rule::VotersHoldAll.holds()));
     if std::mem::replace(&mut state.grounds, grounds) == grounds && !has_changed {
         return;
@@ -145,7 +158,7 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     let keepers = ledger.voters().iter().filter(|&&it| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
     // The author of another site's change may have lost its disk. What has come since, a neighbour had after that time.
     let is_cut = documents.progress.held().cut.includes(&had.intersection(documents.have()));
-    let is_safe = 2 * keepers.filter(holds).count() > ledger.voters().len()
+    let is_safe = 2 * keepers.clone().filter(holds).count() > keepers.count()
         && (doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty())
             || (is_cut || !Rule::LeaveWhenCut.holds())
                 && peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
@@ -155,11 +168,13 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
 /// Whether the document has changes beyond the held checkpoint that no other site can be counted on to hand in.
 fn owes_changes(peer: &Peer, ledger: &Ledger, doc: DocId) -> bool {
     let documents = &peer.replica.documents;
-    documents.catalog[doc].journal.goes_beyond(|id| {
-        let author = ledger.roster().get(PeerId::author_of(id.stream)).filter(|it| Some(it.id) != documents.me());
-        documents.progress.held().cut.contains(id)
-            || author.is_some_and(|it| it.is_member() && it.profile.site != peer.config.profile.site)
-    })
+    // A base that has come ahead of the others may have this site's changes in it.
+    documents.shown(doc).index > documents.progress.held().index
+        || documents.catalog[doc].journal.goes_beyond(|id| {
+            let author = ledger.roster().get(PeerId::author_of(id.stream)).filter(|it| Some(it.id) != documents.me());
+            documents.progress.held().cut.contains(id)
+                || author.is_some_and(|it| it.is_member() && it.profile.site != peer.config.profile.site)
+        })
 }
 
 fn drop_all_but(peer: &mut Peer, kept: &Selection) {
@@ -180,7 +195,7 @@ fn drop_all_but(peer: &mut Peer, kept: &Selection) {
 /// Whatever a neighbour has said or assumed was about other folders, so every link begins again.
 fn note_change(peer: &mut Peer) {
     folders::seek(&mut peer.replica.documents, &peer.folders.wanted);
-    peer.network.set_partial(!peer.replica.documents.holding.selection().is_all());
+    review_relaying(peer);
     for id in Vec::from_iter(peer.links.iter().map(Link::id).filter(|_| Rule::Resubscribe.holds())) {
         peer.network.leave_link(peer.env.now, id, Duration::ZERO);
         peer.close_link(id);

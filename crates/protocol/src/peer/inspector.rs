@@ -249,7 +249,9 @@ impl Inspector<'_> {
 
     /// Whether a read would now include this edit.
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
-        self.1.find(self.0, doc).is_some_and(|doc| read::shows(&self.0.replica.documents, doc, First(ids)))
+        let documents = &self.0.replica.documents;
+        // Its version has the ids of edits to folders that it lacks.
+        self.1.find(self.0, doc).is_some_and(|doc| !documents.is_away(doc) && read::shows(documents, doc, First(ids)))
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.

@@ -53,11 +53,16 @@ impl Inspector<'_> {
         Some(Cause::Forgery.about(forgers.map(|it| it.profile.key))).filter(|reason| !reason.whom.is_empty())
     }
 
+    /// Whether a link to those that it names may not be enough, since one end lacks folders and so relays for no other site.
+    pub fn needs_full_peers(&self, reason: &Reason) -> bool {
+        let (network, is_partial) = (&self.0.network, self.0.config.profile.partial);
+        wants_contact(reason.cause)
+            && reason.whom.iter().any(|key| !network.is_mate(key) && (is_partial || network.is_partial(key)))
+    }
+
     /// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.
     fn set_the_expelled_apart(&self, mut wait: Wait) -> Vec<Wait> {
-        use Remedy::{Connect, ConnectOrRemove, ConnectOrRestore, ConnectOrVouch};
-        let wants_contact =
-            matches!(wait.reason.cause.remedy(), Connect | ConnectOrRemove | ConnectOrRestore | ConnectOrVouch);
+        let wants_contact = wants_contact(wait.reason.cause);
         let expelled = wait.reason.whom.extract_if(.., |key| wants_contact && self.0.network.says_it_is_expelled(key));
         let apart = Wait { work: wait.work, reason: Cause::Expelled.about(expelled) };
         if apart.reason.whom.is_empty() {
@@ -80,6 +85,9 @@ impl Inspector<'_> {
             Some((Denial::BadTicket, read)) if read < peer.config.invited_at => Cause::TicketUnheard.about(hosts),
             Some((denial, _)) => Cause::Refused(denial).into(),
             None if known.is_empty() => Cause::NobodyToAsk.into(),
+            None if hosts.is_empty() && self.ledger().is_none() && peer.network.is_silent() => {
+                Cause::SilentWithoutRoster.about(known)
+            }
             None if hosts.is_empty() => Cause::NoMemberInReach.about(known),
             None => Cause::Sponsored.about(hosts),
         }
@@ -92,10 +100,7 @@ impl Inspector<'_> {
             let alive = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
             let unaware = alive.filter(|link| link.obstacle(ledger.index()) == Some(Cause::UnknownToNeighbour));
             let reason = Some(Cause::UnknownToNeighbour.about(unaware.map(|link| link.key)));
-            let nobody = || match self.absent(ledger) {
-                absent if absent.is_empty() => self.why_undecided(ledger, 0),
-                absent => Cause::NoMemberInReach.about_peers(ledger.roster(), absent),
-            };
+            let nobody = || self.lack_of_a_parent(ledger).unwrap_or_else(|| self.why_undecided(ledger, 0));
             return reason.filter(|reason| !reason.whom.is_empty()).unwrap_or_else(nobody);
         }
         // With nothing on its way from the neighbours, it must come from those who made the cut.
@@ -104,6 +109,16 @@ impl Inspector<'_> {
             Cause::UnderWay { progress: peer.replica.documents.progress.held().index.0 }
                 .about(self.feeding_neighbours())
         })
+    }
+
+    /// Names the absent members that could bring this peer up to date.
+    fn lack_of_a_parent(&self, ledger: &Ledger) -> Option<Reason> {
+        let network = &self.0.network;
+        let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
+        if reason.whom.iter().any(|key| network.is_partial(key) && !network.is_mate(key)) {
+            reason = Cause::NoFullPeerInReach.about(reason.whom.into_iter().filter(|key| !network.is_partial(key)));
+        }
+        Some(reason).filter(|reason| !reason.whom.is_empty())
     }
 
     fn why_stranded(&self, ledger: &Ledger) -> Reason {
@@ -228,14 +243,15 @@ impl Inspector<'_> {
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
     fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
         let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
-        let mut stuck = Vec::new();
+        let (mut stuck, mut new) = (Vec::new(), Vec::new());
         for link in self.0.links.iter() {
             // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
             let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
             let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index()).is_none();
             let freshness = link.freshness(network).filter(|_| is_heard);
             stuck.extend(freshness.is_some_and(Freshness::is_stuck).then_some(link.key));
-            let owed = freshness.filter(|freshness| !freshness.is_stuck()).map_or(0, Freshness::behind);
+            new.extend(freshness.is_some_and(Freshness::is_unknown).then_some(link.key));
+            let owed = freshness.filter(|freshness| freshness.is_being_paid()).map_or(0, Freshness::behind);
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
             senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));
@@ -243,6 +259,7 @@ impl Inspector<'_> {
         }
         let reasons = [
             Cause::CatchingUp { documents }.about(senders),
+            Cause::NewLink.about(new),
             Cause::BacklogElsewhere.about(relays),
             Cause::UnderWay { progress: 0 }.about(stuck),
         ];
@@ -260,4 +277,10 @@ impl Inspector<'_> {
         let members = ledger.roster().members().map(|member| member.id);
         members.filter(|&peer| !self.0.network.contact().contains(peer) && Some(peer) != self.me()).collect()
     }
+}
+
+/// With the peers that it names.
+fn wants_contact(cause: Cause) -> bool {
+    use Remedy::{Connect, ConnectOrRemove, ConnectOrRestore, ConnectOrVouch};
+    matches!(cause.remedy(), Connect | ConnectOrRemove | ConnectOrRestore | ConnectOrVouch)
 }

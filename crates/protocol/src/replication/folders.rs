@@ -43,6 +43,15 @@ pub fn seek_again(link: &mut Link) {
     link.folders.told = None;
 }
 
+/// A neighbour that lacks some of this peer's folders says that it owes something for as long as it takes this disk for empty.
+/// It cannot fill that, and hears of its first checkpoint only if it lacks that itself. So it needs a new subscription.
+pub(super) fn renew_empty_subscription(link: &mut Link, held: Index) {
+    if link.folders.subscribed_empty && held > Index(0) && link.overlap().is_some_and(|it| it.they_lack_ours) {
+        link.folders.subscribed_empty = false;
+        link.start_over();
+    }
+}
+
 /// Both ends must have read alike.
 pub(super) fn tell_folders(link: &mut Link, cx: &mut LinkContext) {
     let Some(feed) = link.feed.as_ref().filter(|feed| feed.announced && link.intake.is_fed()) else { return };

@@ -58,6 +58,11 @@ impl Freshness {
         self.fresh.clear();
     }
 
+    /// Whether the neighbour has yet to say.
+    pub fn is_unknown(&self) -> bool {
+        self.owed.is_none()
+    }
+
     /// In documents. One until the neighbour has said.
     pub fn behind(&self) -> u32 {
         self.owed.unwrap_or(1).min(u32::MAX / 2)

@@ -37,11 +37,14 @@ pub struct FolderRequests {
     /// The neighbour waits for the sizes of the fleet's folders, or this peer does.
     pub(super) awaits_sizes: bool,
     pub(super) was_asked_for_sizes: bool,
+    /// This peer held no checkpoint when it last subscribed.
+    pub(super) subscribed_empty: bool,
 }
 
 impl FolderRequests {
     /// Returns what the subscription says that this peer seeks.
     pub(super) fn note_subscription(&mut self, documents: &Documents) -> Option<Selection> {
+        self.subscribed_empty = documents.progress.held().index == Index(0);
         self.told = Some(documents.holding.sought().clone()).filter(|sought| sought != documents.holding.selection());
         self.told.clone()
     }

@@ -116,9 +116,13 @@ impl ReportLog {
             self.read(store, documents);
         }
         let count = self.count.expect("reading counts them");
-        // Any report may have become `absent`.
-        let write_offs = documents.progress.write_offs(Index(0), documents.progress.held().index).len();
-        let digest = count.digest.wrapping_add((count.all * write_offs) as u64);
+        // After a write-off any report may have become `absent`, or be `unchecked` while its folder is away.
+        let write_offs = [documents.progress.held(), documents.progress.newest()]
+            .map(|it| documents.progress.write_offs(Index(0), it.index).len());
+        let digest = match count.all * write_offs[1] {
+            0 => count.digest,
+            _ => FxBuildHasher.hash_one((count.digest, write_offs, documents.holding.away())),
+        };
         ReportCount { digest, newest_reordering: documents.reorderings.newest(), ..count }
     }
 

@@ -5,6 +5,8 @@ use super::{Evidence, Record, seconds, show};
 use driftline_protocol::api::Reach;
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Version};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What a peer said of how far its own edits had got.
@@ -27,6 +29,15 @@ pub struct Arrivals {
     unknown_since: Option<Time>,
     /// What it held at the last look, while another such look would add nothing.
     last_look: Option<Arc<Version>>,
+    gaps: Vec<Gap>,
+}
+
+/// A time in which a document lay outside the peer's folders, or was arriving. The ids that came then brought no text.
+struct Gap {
+    doc: Arc<str>,
+    times: Range<Time>,
+    /// Of all its changes, once the run is over.
+    ids: Version,
 }
 
 impl Arrivals {
@@ -59,6 +70,31 @@ impl Arrivals {
         self.unknown_since.get_or_insert(since);
     }
 
+    /// From `now` on it lacks these documents, and no others.
+    pub fn note_lacked(&mut self, now: Time, docs: &BTreeSet<Arc<str>>) {
+        let mut new = docs.clone();
+        for gap in self.gaps.iter_mut().filter(|gap| gap.times.end == Time::NEVER) {
+            if !new.remove(&gap.doc) {
+                gap.times.end = now;
+            }
+        }
+        self.gaps.extend(new.into_iter().map(|doc| Gap { doc, times: now..Time::NEVER, ids: Version::default() }));
+    }
+
+    /// `changes` are all that were ever made to each document.
+    pub fn note_changes(&mut self, changes: &BTreeMap<Arc<str>, Vec<Span>>) {
+        self.gaps.iter_mut().for_each(|gap| gap.ids = changes[&gap.doc].iter().copied().collect());
+    }
+
+    /// Like [`Arrivals::by`], without those of which it has had only the ids.
+    fn copies_by(&self, at: Time, ids: Span) -> Version {
+        let gaps = self.gaps.iter().filter(|gap| gap.times.contains(&at) && gap.ids.touches(ids));
+        gaps.fold(self.by(at, ids), |held, gap| {
+            let before = self.by(Time { micros: gap.times.start.micros - 1 }, ids);
+            held.without(&gap.ids.without(&before))
+        })
+    }
+
     fn by(&self, at: Time, ids: Span) -> Version {
         let wanted = Version::from_iter([ids]);
         if self.unknown_since.is_some_and(|since| since <= at) {
@@ -87,7 +123,7 @@ fn fault_of(&Assurance { at, ids, reach, epoch }: &Assurance, author: &Record, e
                 |other: &Record| other.site != author.site || other.left_its_site.min(author.left_its_site) <= at;
             let mut elsewhere = evidence.records.iter().filter(|other| other.name != author.name && is_apart(other));
             let is_so = elsewhere.any(|other| {
-                held.merge(&other.arrivals.by(at, ids));
+                held.merge(&other.arrivals.copies_by(at, ids));
                 held.covers(ids)
             });
             (!is_so).then(|| "has reached another site, and no disk there has had it".to_owned())

@@ -108,7 +108,7 @@ pub struct Record {
     pub(super) born_stranded: Version,
     /// Those of each edit that inserts, unless they are the same as for the last one of its stream.
     footings: BTreeMap<Id, Box<[Id]>>,
-    pub(super) arrivals: Arrivals,
+    pub(crate) arrivals: Arrivals,
     pub(super) assurances: Vec<Assurance>,
     /// Those of its present disk.
     pub(super) returns: Vec<Return>,

@@ -61,6 +61,8 @@ pub(super) struct Client {
     reads: BTreeMap<RequestId, Request>,
     replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
     sent: Vec<Sent>,
+    /// Its next call waits for the disk while the fleet goes on. Other calls take no time.
+    is_patient: bool,
     /// Damage to its peer may have taken stubs, which that then cannot pass on.
     pub has_lost_stubs: bool,
     /// Its peer has had an old, empty or damaged disk.
@@ -143,14 +145,41 @@ impl Fleet {
             id
         });
         let starts = self.machines[peer].host.starts();
-        self.machines[peer].host.finish_syncs_in_next_poll();
-        self.poll(peer);
+        if std::mem::take(&mut self.machines[peer].client.is_patient) {
+            self.poll(peer);
+            self.await_client(peer, |client| ids.iter().all(|id| client.replies.contains_key(id)));
+        } else {
+            self.machines[peer].host.finish_syncs_in_next_poll();
+            self.poll(peer);
+        }
         let Machine { host, client, .. } = &mut self.machines[peer];
         let replies: Option<Vec<_>> = ids.iter().map(|id| client.replies.remove(id)).collect();
         if replies.is_none() && host.is_running() && host.starts() == starts {
             host.record.fail(self.now, format!("did not answer {requests:?}"));
         }
         replies?.try_into().ok()
+    }
+
+    /// Runs to the moment at which the client has heard that, or its peer is gone. Gives up after ten seconds.
+    fn await_client(&mut self, peer: usize, has_heard: impl Fn(&Client) -> bool) -> bool {
+        let limit = self.now + Duration::from_secs(10);
+        while !has_heard(&self.machines[peer].client) && self.is_awake(peer) && self.now < limit {
+            self.run_to_the_next_event(limit);
+        }
+        has_heard(&self.machines[peer].client)
+    }
+
+    /// Like [`Fleet::append_to`], but the sync takes its time. Returns at the moment of the answer.
+    pub fn append_patiently(&mut self, peer: usize, now: &Reading, text: &str) -> bool {
+        self.machines[peer].client.is_patient = self.is_awake(peer);
+        self.append_to(peer, now, text)
+    }
+
+    /// Runs to the moment at which a watcher of the document is told of this text, and says whether that came soon.
+    pub fn await_showing(&mut self, peer: usize, doc: &str, text: &str) -> bool {
+        self.await_client(peer, |client| {
+            client.watched.get(doc).and_then(|it| it.0.text()).is_some_and(|it| it.contains(text))
+        })
     }
 
     /// None if the peer is not awake, or does not hold the document.

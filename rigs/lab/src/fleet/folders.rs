@@ -39,6 +39,9 @@ impl Fleet {
         let live = spans.filter(|&(doc, span)| !self.setup.fleet_record.is_void(doc, span, host.record.read()));
         host.record.at_stake = host.record.at_stake.without(&live.map(|(_, span)| span).collect());
         host.record.has_lacked_folders |= host.inspect(|it| !Folders(it).held().is_all()) == Some(true);
+        if *lacked != lacks {
+            host.record.arrivals.note_lacked(self.now, &lacks);
+        }
         *lacked = lacks;
     }
 
@@ -48,11 +51,21 @@ impl Fleet {
         !chosen.covers(doc) || !chosen.is_all() && self.setup.fleet_record.closed_at(doc).is_some()
     }
 
-    /// Whether edits pass between these two whenever they can talk. One that lacks folders has one parent, and may have
-    /// another than this.
+    /// Whether edits pass between these two whenever they can talk. One that lacks folders has one parent, which is sure to be
+    /// the other only if it can talk to no third peer.
     pub(super) fn are_sure_to_link(&mut self, one: usize, other: usize) -> bool {
-        let lack = [one, other].map(|peer| self.inspect(peer, |it| !Folders(it).held().is_all()) == Some(true));
-        lack == [false; 2] || lack == [true; 2] && self.plan.sites[one] == self.plan.sites[other]
+        let (full, partial) = match [one, other].map(|peer| self.holds_all(peer)) {
+            [true, true] => return true,
+            [false, false] => return self.plan.sites[one] == self.plan.sites[other],
+            [true, false] => (one, other),
+            [false, true] => (other, one),
+        };
+        self.peers().all(|third| third == full || third == partial || !self.can_talk(partial, third))
+    }
+
+    /// One that is not awake may.
+    pub fn holds_all(&mut self, peer: usize) -> bool {
+        self.inspect(peer, |it| Folders(it).held().is_all()) != Some(false)
     }
 
     /// Whether it is awake, and the document with this identity lies in what its disk holds, and has arrived.

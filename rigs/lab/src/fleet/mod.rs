@@ -316,10 +316,14 @@ impl Fleet {
         let limit = self.now + PATIENCE;
         while !is_so(self) {
             assert!(self.now < limit, "the moment never came");
-            let next =
-                self.machines.iter().map(|machine| machine.host.deadline()).fold(self.under_way.next(), Time::min);
-            self.run_for((next.min(limit) - self.now).max(Duration::from_millis(1)));
+            self.run_to_the_next_event(limit);
         }
+    }
+
+    /// For a millisecond at least.
+    fn run_to_the_next_event(&mut self, limit: Time) {
+        let next = self.machines.iter().map(|machine| machine.host.deadline()).fold(self.under_way.next(), Time::min);
+        self.run_for((next.min(limit) - self.now).max(Duration::from_millis(1)));
     }
 
     /// Waits long enough for all that can be delivered or cleaned up to be so.

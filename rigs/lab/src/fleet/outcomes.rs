@@ -9,7 +9,7 @@ use super::{Fleet, Machine};
 use driftline_protocol::api::{Cause, MovedBy, Observation, Outcome, Output, Report, State};
 use driftline_protocol::change::Index;
 use driftline_text::{Id, Span, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 type Verdict = (Outcome, Option<MovedBy>);
 
@@ -23,6 +23,8 @@ pub(super) struct Told {
     starts: u64,
     /// Each with whether it was provisional.
     verdicts: BTreeMap<Id, (Verdict, bool)>,
+    /// Those that last said `unchecked` for want of their folder.
+    masked: BTreeSet<Id>,
     has_damaged_records: bool,
     /// The edits from before damage to its receipts, cases or reports.
     unprovable: Version,
@@ -161,15 +163,36 @@ impl Fleet {
         (told.digest, told.starts) = (digest, host.starts());
         for (is_provisional, report) in reports.into_iter().filter(|(_, it)| it.outcome != Outcome::Refused) {
             let says = (report.outcome, report.moved_by);
+            // The verdict from before is kept, and must be what it says when the folder is back.
+            if self.is_out_of_sight(peer, &report) {
+                if !matches!(report.outcome, Outcome::Unchecked | Outcome::Absent) {
+                    self.machines[peer].host.record.fail(self.now, format!("has no copy to go by, and {report:?}"));
+                } else if says == UNCHECKED {
+                    self.machines[peer].told.masked.insert(report.ids.start);
+                    continue;
+                }
+            }
+            let was_masked = self.machines[peer].told.masked.remove(&report.ids.start);
             let earlier = self.machines[peer].told.verdicts.insert(report.ids.start, (says, is_provisional));
             // A start finds reports whose look a crash has hidden. The checker judges those, with all others, at the end.
-            if earlier == Some((says, is_provisional)) || has_started {
+            if earlier == Some((says, is_provisional)) || has_started || was_masked && earlier.is_none() {
                 continue;
             }
             let due = self.due(peer, &report, earlier.map(|(verdict, _)| verdict), is_expelled, outputs);
             if !due.contains(&says) {
                 self.machines[peer].host.record.fail(self.now, format!("should report {due:?}, and has {report:?}"));
             }
+        }
+    }
+
+    /// Whether the peer has read of a write-off that covers the edit, and lacks the folder that would show what became of it.
+    fn is_out_of_sight(&mut self, peer: usize, report: &Report) -> bool {
+        let Machine { host, lacked, .. } = &mut self.machines[peer];
+        lacked.contains(report.doc.as_str()) && {
+            let all = host.inspect(|it| {
+                Some(it.ledger()?.write_offs_after(Index(0)).flat_map(|it| Vec::from_iter(it.ids.spans())).collect())
+            });
+            host.record.renumberings.first_ids(&all.flatten().unwrap_or_default()).touches(report.ids)
         }
     }
 
@@ -198,13 +221,7 @@ impl Fleet {
         let (live, record) = (text.as_ref().map(Order::ids).unwrap_or_default(), &self.machines[peer].host.record);
         let is_undone = !made.inserts.is_empty() && !live.touches(made.ids) || live.overlaps(targets);
         let is_void = self.setup.fleet_record.is_void(&report.doc, made.ids, Index(u64::MAX));
-        let lacks_its_folder = self.machines[peer].lacked.contains(report.doc.as_str());
-        if lacks_its_folder
-            && self.setup.fleet_record.is_in_a_write_off(made.ids)
-            && report.outcome == Outcome::Unchecked
-        {
-            return vec![UNCHECKED];
-        } else if report.outcome == Outcome::Absent
+        if report.outcome == Outcome::Absent
             && (is_void || is_undone && self.setup.fleet_record.is_in_a_write_off(made.ids))
         {
             return vec![(Outcome::Absent, None)];

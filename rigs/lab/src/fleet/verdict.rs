@@ -197,6 +197,10 @@ impl Fleet {
             })
         };
         self.note_what_outlived_damage();
+        if !came_to_rest {
+            self.trace_situation();
+        }
+        self.machines.iter_mut().for_each(|machine| machine.host.record.arrivals.note_changes(&self.changes));
         let (members, now, setup) = (self.in_good_standing(), self.now, self.setup.clone());
         let unclaimed = |inspector: &mut Inspector| {
             let claims = inspector.ledger()?.claims_after(Index(0));

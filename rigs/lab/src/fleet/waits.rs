@@ -54,6 +54,13 @@ impl Fleet {
         waits.into_iter().map(|wait| Stated::by(peer, wait)).collect()
     }
 
+    /// Whether the advice for this wait also asks for contact with the peers that hold every folder.
+    pub fn needs_full_peers(&mut self, wait: &Stated) -> bool {
+        let is_it = |other: &&Wait| (other.work, other.reason.cause) == (wait.work, wait.cause);
+        self.inspect(wait.peer, |it| it.waits().iter().filter(is_it).any(|wait| it.needs_full_peers(&wait.reason)))
+            == Some(true)
+    }
+
     /// Leaves the fleet alone for [`LONG_WAIT`], and fails it for whatever waits throughout with no true reason.
     pub fn check_waits(&mut self) {
         let mut watches: Vec<Watch> = self.peers().map(|_| Watch::default()).collect();
@@ -149,6 +156,13 @@ impl Fleet {
             }
             Cause::Unconfirmed | Cause::CopiedDisks => wait.whom.iter().any(|peer| !in_reach.contains(peer)),
             Cause::NoMemberInReach => !wait.whom.iter().any(|&other| self.would_host(other, wait.peer)),
+            Cause::NoFullPeerInReach => !self.peers().filter(|&other| other != wait.peer).any(|other| {
+                let is_full = self.standing(wait.peer, other).is_some() && self.holds_all(other);
+                (is_full || wait.whom.contains(&other)) && self.would_host(other, wait.peer)
+            }),
+            Cause::SilentWithoutRoster => {
+                self.machines[wait.peer].host.config.is_silent && self.standing(wait.peer, wait.peer).is_none()
+            }
             Cause::UnknownToNeighbour => wait.whom.iter().all(|&other| self.standing(other, wait.peer).is_none()),
             Cause::UnknownNeighbour => wait.whom.iter().all(|&other| self.standing(wait.peer, other).is_none()),
             Cause::Expelled => wait.whom.iter().all(|&other| {

@@ -69,6 +69,14 @@ impl Writers {
         self.earlier.push((peer, now));
     }
 
+    /// An append whose sync takes its time. Returns its text if it was saved.
+    pub fn append_patiently(&mut self, fleet: &mut Fleet, peer: usize, now: &Reading) -> Option<String> {
+        let text = self.fresh_text(1);
+        let is_saved = fleet.append_patiently(peer, now, &text);
+        self.note_typed(fleet, peer, now, &Vec::from_iter(text.chars()), is_saved);
+        is_saved.then_some(text)
+    }
+
     /// One request of these patches, on a text that was just read. Says whether it was saved.
     pub fn edit(&mut self, fleet: &mut Fleet, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
         let fresh = Vec::from_iter(patches.iter().flat_map(|patch| patch.inserted.chars()));

@@ -1,10 +1,10 @@
-//! Peers that hold only some folders. The exhaustive model drops all ten rules, and stories here drop seven.
+//! Peers that hold only some folders. The exhaustive model drops all ten rules, and stories here all but `leave-unstranded`.
 
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz;
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Folders;
-use driftline_protocol::api::{Filing, Lost, Reach, Rejection, State};
+use driftline_protocol::api::{Filing, Lost, Outcome, Reach, Rejection, State};
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
@@ -384,6 +384,183 @@ fn a_document_that_is_written_off_while_it_is_arriving_is_not_listed() {
     write_the_edit_off(&mut fleet);
     assert_eq!([BASE, camp].map(|peer| listed(&mut fleet, peer)), [[CREW, ICE]; 2]);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder() {
+    let (mut fleet, [camp, ship]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+    fleet.isolate(&[ship]);
+    fleet.restore(ship, &Backup::default());
+    fleet.start(ship);
+    fleet.connect(&[camp, ship]);
+    fleet.settle();
+    assert_eq!(fleet.waits(ship, Work::Join), [(Cause::NoFullPeerInReach, vec![BASE])]);
+    fleet.check_waits();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_empty_disk_at_a_silent_site_says_why_it_finds_nobody() {
+    let (mut fleet, laptop) = (fleet(&[0, 1, 1], &[]), 2);
+    fleet.silence(1);
+    fleet.restore(laptop, &Backup::default());
+    fleet.start(laptop);
+    fleet.check_waits();
+    assert_eq!(fleet.waits(laptop, Work::Join)[0].0, Cause::SilentWithoutRoster);
+    fleet.end_silences();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_new_link_at_rest_is_not_said_to_owe_a_document() {
+    let (mut fleet, hub, mut causes) = (fleet(&[0, 1], &[]), 1, Vec::new());
+    fleet.hint_reset(hub, BASE);
+    fleet.hint_reset(BASE, hub);
+    let ends = fleet.elapsed() + Duration::from_secs(30);
+    fleet.run_to_the_moment(|fleet| {
+        causes.extend([BASE, hub].into_iter().flat_map(|peer| fleet.waits(peer, Work::Delivery)).map(|it| it.0));
+        fleet.elapsed() > ends
+    });
+    causes.retain(|&cause| cause != Cause::OutOfContact);
+    causes.dedup();
+    assert_eq!(causes, [Cause::NewLink]);
+}
+
+#[test]
+fn a_full_laptop_that_fills_its_disk_above_a_partial_shipmate_ends_with_no_wait() {
+    let (mut fleet, laptop) = (fleet(&[0, 1, 1], &[1, 2]), 2);
+    fleet.isolate(&[laptop]);
+    fleet.choose_folders(laptop, None);
+    fleet.restore(laptop, &Backup::default());
+    fleet.start(laptop);
+    fleet.connect(&[BASE, laptop]);
+    fleet.run_to_the_moment(|fleet| fleet.standing(laptop, laptop).is_some());
+    fleet.heal();
+    fleet.isolate(&[BASE]);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((fleet.state(laptop), fleet.waits(laptop, Work::Delivery)), (Some(State::Member), vec![]));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_lone_voter_that_has_chosen_few_folders_links_with_a_camp() {
+    let (mut fleet, [camp, voter]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+    fleet.agree(BASE, Order::SetVoters(vec![voter]));
+    fleet.settle();
+    fleet.isolate(&[BASE]);
+    fleet.agree(voter, Order::Remove(vec![BASE]));
+    fleet.choose_folders(voter, Some(&["ice"]));
+    fleet.settle();
+    fleet.stop(voter);
+    fleet.settle();
+    fleet.start(voter);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.waits(camp, Work::Delivery).is_empty()), "the two make no link");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_removal_that_would_leave_only_a_voter_with_few_folders_is_answered() {
+    let (mut fleet, hub) = (fleet(&[0, 1], &[]), 1);
+    fleet.agree(BASE, Order::SetVoters(vec![BASE, hub]));
+    fleet.settle();
+    [BASE, hub].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
+    fleet.settle();
+    fleet.order(BASE, Order::Remove(vec![hub]));
+    fleet.settle();
+    assert_eq!((fleet.waits(BASE, Work::Motion), fleet.state(hub)), (vec![], Some(State::Member)));
+}
+
+#[test]
+fn a_camp_drops_a_folder_though_a_named_voter_has_chosen_few() {
+    let (mut fleet, [hub, camp]) = (fleet(&[0, 1, 2], &[]), [1, 2]);
+    fleet.agree(BASE, Order::SetVoters(vec![BASE, hub]));
+    fleet.settle();
+    [hub, camp].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, CREW)), "the folder stays");
+    fleet.assert_promises_kept();
+}
+
+/// The camp has a final report of `exact`, and has dropped its folder. The backup is of the base, from before the edit.
+fn fleet_with_a_report_in_a_dropped_folder() -> (Fleet, usize, Backup) {
+    let (mut fleet, [camp, hut]) = (fleet(&[0, 1, 2], &[1, 2]), [1, 2]);
+    let before = fleet.backup(BASE);
+    fleet.isolate(&[camp]);
+    append(&mut fleet, camp, ICE, ", cold");
+    fleet.agree(BASE, Order::Remove(vec![camp]));
+    fleet.heal();
+    fleet.settle();
+    [camp, hut].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&[])));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, ICE) && !fleet.holds(hut, ICE) && fleet.is_at_rest()));
+    assert_eq!(outcomes(&mut fleet, camp), [Outcome::Exact]);
+    (fleet, camp, before)
+}
+
+fn outcomes(fleet: &mut Fleet, peer: usize) -> Vec<Outcome> {
+    fleet.reports(peer).iter().map(|it| it.outcome).collect()
+}
+
+#[test]
+fn a_retired_camp_takes_back_its_exact_after_a_write_off_in_a_dropped_folder() {
+    let (mut fleet, camp, backup) = fleet_with_a_report_in_a_dropped_folder();
+    fleet.stop(camp);
+    fleet.agree(BASE, Order::Retire(vec![camp]));
+    fleet.settle();
+    put_the_base_back(&mut fleet, &backup);
+    write_the_edit_off(&mut fleet);
+    fleet.start(camp);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [Outcome::Unchecked]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    let have = |fleet: &mut Fleet| fleet.inspect(BASE, |it| it.have().clone()).unwrap();
+    let before = have(&mut fleet);
+    append(&mut fleet, BASE, CREW, ", Cy");
+    let ids = have(&mut fleet).without(&before).spans().next().unwrap();
+    fleet.settle();
+    assert_eq!(fleet.inspect(camp, |it| it.have().covers(ids)), Some(true));
+    let names = [CREW.to_owned(), driftline_protocol::naming::pinned(CREW).to_string()];
+    assert_eq!(
+        fleet.inspect(camp, |it| it.shows(CREW, ids) || names.iter().any(|doc| it.by_name().shows(doc, ids))),
+        Some(false)
+    );
+}
+
+#[test]
+fn resubscribe() {
+    the_story_needs(Rule::Resubscribe, || {
+        let (mut fleet, [gateway, mate]) = (fleet(&[0, 1, 1], &[1, 2]), [1, 2]);
+        [gateway, mate].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice", "new"])));
+        fleet.settle();
+        fleet.create(BASE, "new/log");
+        append(&mut fleet, BASE, "new/log", "Ed");
+        fleet.settle();
+        assert_eq!(text(&mut fleet, mate, "new/log").unwrap(), "Ed");
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn serve_only_held() {
+    the_story_needs(Rule::ServeOnlyHeld, || {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        fleet.isolate(&[BASE]);
+        fleet.stop(hub);
+        (0..2).for_each(|doc| fleet.damage_base(hub, doc));
+        fleet.start(hub);
+        fleet.read(hub, CREW);
+        fleet.connect(&[camp, hub]);
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(text(&mut fleet, hub, CREW).unwrap(), "Bo");
+    });
 }
 
 #[test]

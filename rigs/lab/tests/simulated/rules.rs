@@ -120,6 +120,11 @@ fn sync_before_showing() {
     });
 }
 
+#[test]
+fn sync_before_showing_in_storms() {
+    the_fuzzer_needs(Rule::SyncBeforeShowing);
+}
+
 /// `meanwhile` follows the sending of an edit, which must be on the other disk once its author says so.
 fn an_edit_reaches_another_site(meanwhile: fn(&mut Fleet, usize, usize)) {
     let (mut fleet, [author, other]) = Fleet::with_text([0, 1], "wind");

@@ -221,7 +221,7 @@ impl Branch {
         self.spans_sites = has_remote_child || count > topology.mates().len() + 1;
         // No other site can join a peer that lacks folders, so it must be the one to move, however many it has beneath it.
         let lacks_majority = 2 * count <= topology.members().len() || topology.is_partial;
-        let tree = Tree { lacks_majority, root: topology.rank() };
+        let tree = Tree { lacks_majority, root: topology.root_rank() };
         self.as_root =
             Lineage { tree, has_quorum: topology.is_quorum(&beneath), path: topology.me().into_iter().collect() };
 

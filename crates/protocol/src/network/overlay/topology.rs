@@ -272,6 +272,17 @@ impl Topology {
         })
     }
 
+    /// Its rank as the root of a tree. No other site can join a peer that lacks folders, so that must lose to every other, even
+    /// to one that stands aside, or that has chosen fewer folders and still holds them all.
+    pub fn root_rank(&self) -> Rank {
+        let Rank(rank) = self.rank();
+        Rank(match (self.is_partial, self.stands_aside && self.me.is_some()) {
+            (true, _) => rank | 1 << 63,
+            (false, true) => rank & !partial_rank(true),
+            (false, false) => rank,
+        })
+    }
+
     pub fn has_address(&self) -> bool {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
     }

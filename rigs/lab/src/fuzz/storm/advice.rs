@@ -29,7 +29,9 @@ impl Storm {
             self.fleet.say(format_args!("the operator reads {wait:?}"));
             *self.counts.entry("fuzz: advice followed").or_default() += 1;
             self.follow(&wait);
-            if !(self.ends_in_time(&wait) || self.gives_up_instead(&wait) && self.ends_in_time(&wait)) {
+            if !(self.ends_in_time(&wait)
+                || (self.gives_up_instead(&wait) || self.calls_on_full_peers(&wait)) && self.ends_in_time(&wait))
+            {
                 return self.fleet.fail(wait.peer, format!("still waits after its advice was followed: {wait:?}"));
             }
             self.fleet.run_for(Duration::from_secs(self.rng.random_range(30..90)));
@@ -48,6 +50,18 @@ impl Storm {
         wait.cause.remedy() == Remedy::ConnectOrGiveUp
             && !self.spares_a_copy
             && self.spared_founder().is_some_and(|host| self.give_up_what_nobody_has(host))
+    }
+
+    /// The second half of the advice for contact, if one end lacks folders.
+    fn calls_on_full_peers(&mut self, wait: &Stated) -> bool {
+        let is_advised = self.fleet.needs_full_peers(wait);
+        if is_advised {
+            let is_concerned =
+                |&peer: &usize| peer == wait.peer || wait.whom.contains(&peer) || self.fleet.holds_all(peer);
+            let group = Vec::from_iter((0..self.invited).filter(is_concerned));
+            self.bring_together(&group);
+        }
+        is_advised
     }
 
     /// Any that asks for something to be done. Contact comes first, as the advice for the others says.
@@ -118,10 +132,7 @@ impl Storm {
     }
 
     fn bring_together(&mut self, group: &[usize]) {
-        let mut group: Vec<usize> = group.iter().copied().filter(|&peer| peer < self.invited).collect();
-        // Sites that lack folders meet only through peers that have them all.
-        let joins = |peer: &usize| self.fleet.chosen_folders(*peer).is_all() && !group.contains(peer);
-        group.extend(Vec::from_iter((0..self.invited).filter(|peer| self.choosing_chance > 0.0 && joins(peer))));
+        let group: Vec<usize> = group.iter().copied().filter(|&peer| peer < self.invited).collect();
         self.fleet.connect(&group);
         self.fleet.resume_sites_of(&group);
         group.iter().for_each(|&peer| self.fleet.start(peer));

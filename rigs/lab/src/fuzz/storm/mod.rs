@@ -16,6 +16,7 @@ mod links;
 mod lost_cut;
 mod names;
 mod steps;
+mod syncs;
 
 pub use steps::action_named;
 
@@ -101,6 +102,8 @@ struct Storm {
     history_chance: f64,
     /// That it is followed by a change of folders.
     choosing_chance: f64,
+    /// That it is followed by a power cut at the moment of an answer.
+    cutting_chance: f64,
     /// Peers from this number on have not been started yet.
     invited: usize,
     adrift: Vec<usize>,
@@ -213,6 +216,7 @@ impl Storm {
             writers,
             filing_chance: *[0.0, 0.0, 0.0, 0.05, 0.2].choose(&mut generator(seed, "filing", 0)).expect("not empty"),
             choosing_chance: if has_folders { generator(seed, "choosing", 0).random_range(0.02..0.3) } else { 0.0 },
+            cutting_chance: *[0.0, 0.0, 0.0, 0.05].choose(&mut generator(seed, "cutting", 0)).expect("not empty"),
             adrift: Vec::new(),
             backups: Vec::new(),
             lost_disks: LostDisks::default(),
@@ -247,6 +251,9 @@ impl Storm {
             }
             if self.choosing_chance > 0.0 && self.rng.random_bool(self.choosing_chance) {
                 self.step("choice of folders", peer);
+            }
+            if self.cutting_chance > 0.0 && self.rng.random_bool(self.cutting_chance) {
+                self.step("power cut at the answer", peer);
             }
             if self.rng.random_bool(restart_chance) {
                 let peer = self.any_peer();

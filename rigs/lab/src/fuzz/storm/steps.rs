@@ -22,6 +22,7 @@ const BESIDES: &[(&str, Move)] = &[
         storm.choose_folders();
         true
     }),
+    ("power cut at the answer", |storm, peer| storm.cut_power_at_the_answer(peer).is_some()),
     ("start", |storm, peer| {
         storm.restart(peer);
         true

@@ -35,7 +35,11 @@ impl<'a> Evidence<'a> {
         let (purged, write_offs) =
             (&documents.purge_level(doc).cut, documents.progress.write_offs(Index(0), documents.level(doc).index));
         let mut purged_by_own = Vec::new();
-        for receipt in receipts.since_first_of(store, edits).filter(|it| it.doc == doc) {
+        let may_be_purged = |ids: &First<Version>| {
+            let ids = documents.renumberings.all_current(ids.clone());
+            ids.spans().any(|ids| purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)))
+        };
+        for receipt in receipts.since_first_of(store, edits, may_be_purged).filter(|it| it.doc == doc) {
             let ids = documents.renumberings.current(receipt.ids);
             // A write-off may have made a base of a preview, which has no markers.
             if purged.touches(ids) || write_offs.iter().any(|it| it.ids.touches(ids)) {

@@ -160,13 +160,15 @@ impl Receipts {
         self.bundles.iter().rev().filter(|it| it.ids.touches(ids)).find_map(|bundle| bundle.by_ids(store).get(&ids))
     }
 
-    /// Those of these edits and of all later ones, with some earlier, in no order.
+    /// Those of these edits and of all later ones, with some earlier, in no order. It reads only bundles whose ids `matter`.
     pub(super) fn since_first_of<'a>(
         &'a self,
         store: &'a mut Store,
         ids: &'a First<Version>,
+        matter: impl Fn(&First<Version>) -> bool,
     ) -> impl Iterator<Item = &'a Receipt> {
-        self.bundles.iter().skip_while(|it| !it.ids.overlaps(ids)).flat_map(|bundle| bundle.by_ids(store).values())
+        let later = self.bundles.iter().skip_while(|it| !it.ids.overlaps(ids));
+        later.filter(move |it| matter(&it.ids)).flat_map(|bundle| bundle.by_ids(store).values())
     }
 
     /// Frees what was read for reports.

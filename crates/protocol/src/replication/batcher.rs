@@ -68,7 +68,7 @@ pub enum Medium {
 }
 
 impl Medium {
-    fn coding(self) -> Coding {
+    pub fn coding(self) -> Coding {
         if self == Medium::Local { Coding::Plain } else { Coding::Entropy }
     }
 

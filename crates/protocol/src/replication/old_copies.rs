@@ -9,7 +9,7 @@ use super::context::LinkContext;
 use super::message::{EncodedCopy, Garbage, Message};
 use crate::api::Revision;
 use crate::change::{Change, DocId, Index, highest_clock};
-use crate::codec::{read_change, write_change};
+use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
 use crate::naming::sealed_by;
@@ -29,12 +29,14 @@ const PARTS_OF_A_LINK: u32 = 4;
 const SEALS_PAUSE: Duration = Duration::from_secs(600);
 const MANY_SEAL_CHANGES: usize = 100;
 const MAX_BYTES: usize = 64 << 20;
+/// Some three million keystrokes.
+const MAX_UNPACKED_BYTES: u64 = 1 << 30;
 
 impl EncodedCopy {
-    fn of(SharedCopy { copy, changes, seen }: SharedCopy, read: Index) -> EncodedCopy {
-        let mut bytes = Vec::new();
-        changes.iter().for_each(|change| write_change(&mut bytes, change));
-        EncodedCopy { read, image: copy.into_snapshot_fast(), changes: bytes, seen }
+    fn of(SharedCopy { copy, changes, seen }: SharedCopy, read: Index, coding: Coding) -> EncodedCopy {
+        let mut encoder = ChangeEncoder::new(coding);
+        changes.iter().for_each(|change| encoder.push(DocId(0), "", change));
+        EncodedCopy { read, image: copy.into_snapshot_fast(), changes: encoder.finish(), seen }
     }
 
     fn len(&self) -> usize {
@@ -49,9 +51,11 @@ impl EncodedCopy {
         if self.read != read {
             return Ok(None);
         }
-        let (mut bytes, mut changes) = (&self.changes[..], Vec::new());
-        while !bytes.is_empty() {
-            changes.push(Some(read_change(&mut bytes)?).filter(|it| it.clock() <= highest_clock(read)).ok_or(Garbage)?);
+        let mut decoded = Vec::new();
+        ChangeDecoder::new(MAX_UNPACKED_BYTES).decode(&self.changes, |_| DocId(0), &mut decoded)?;
+        let changes = Vec::from_iter(decoded.into_iter().map(|(_, change)| change));
+        if changes.iter().any(|change| change.clock() > highest_clock(read)) {
+            return Err(Garbage);
         }
         let copy = Document::from_snapshot(self.image).map_err(|_| Garbage)?;
         Ok(Some(SharedCopy { copy, changes, seen: self.seen }))
@@ -169,9 +173,10 @@ impl OldCopiesSent {
                 self.sketches.get(&doc).is_some_and(|it| it.extent == sketch.extent && it.places == sketch.places);
             self.sketches.insert(doc, sketch);
             let ids = Version::from_iter(shared.changes.iter().map(Change::span));
-            let copy = EncodedCopy::of(shared, cx.docs.progress.read());
+            let fits = shared.changes.iter().map(Change::unpacked_bytes).sum::<u64>() <= MAX_UNPACKED_BYTES;
+            let copy = EncodedCopy::of(shared, cx.docs.progress.read(), batcher.medium.coding());
             *bytes += copy.len();
-            if !is_sent && copy.len() <= MAX_BYTES {
+            if !is_sent && fits && copy.len() <= MAX_BYTES {
                 sent_bytes += copy.len() as u64;
                 let (name, stubs) = (cx.docs.identity(doc).clone(), cx.docs.stubs_of(doc, |span| ids.covers(span)));
                 batcher.send_stubs(channel, doc, stubs, cx);

@@ -345,16 +345,7 @@ impl Inspector<'_> {
         let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.demand.is_wanted(doc), &peer.network);
         let is_withheld = |doc| peer.links.withhold(Some(doc), &peer.network) || peer.links.holds_back(doc);
         let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc) && !is_withheld(doc);
-        self.1.find(self.0, doc).is_some_and(caught_up) && !self.is_site_cut_off()
-    }
-
-    /// The fleet has members at other sites, and none of them is in contact, unless it has moved here since.
-    fn is_site_cut_off(&self) -> bool {
-        let members = self.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
-        let mut elsewhere = members.filter(|member| member.profile.site != self.0.config.profile.site).peekable();
-        let network = &self.0.network;
-        elsewhere.peek().is_some()
-            && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
+        self.1.find(self.0, doc).is_some_and(caught_up) && !is_site_cut_off(self)
     }
 
     /// For a checker: the first ids of the text, from left to right, without keeping a view.
@@ -416,4 +407,13 @@ fn has_copies(ledger: &Ledger, me: Option<PeerId>, site: &str) -> bool {
     let others = || ledger.roster().members().filter(|it| Some(it.id) != me);
     let is_one_site = others().all(|it| it.profile.site == site);
     others().next().is_none() || others().any(|it| it.holds_all() && (is_one_site || it.profile.site != site))
+}
+
+/// The fleet has members at other sites, and none of them is in contact, unless it has moved here since.
+fn is_site_cut_off(it: &Inspector) -> bool {
+    let members = it.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+    let mut elsewhere = members.filter(|member| member.profile.site != it.0.config.profile.site).peekable();
+    let network = &it.0.network;
+    elsewhere.peek().is_some()
+        && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
 }

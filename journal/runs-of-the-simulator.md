@@ -211,3 +211,33 @@ The first seed of each batch:
 - 753dc47e, 250 corrections: 127057587, 282690648, 362117668, 1349479958, 1378718661, 1790352706, 2071038837, 3083343672, 3788515795.
 - aac3905e, 50 plain: 170009061, 616598584, 740491927, 916194772, 1485321370, 1541361803, 1979158814, 2000203066, 2117316902, 2535512121, 2785275356, 2896160676, 2940648600, 3453948350, 3571476473, 3689526150, 3822091637.
 - 82022313, 50 voyages: 3842297014, 3959035922. 50 plain: 8142314, 36645744, 47963167, 61574170, 115049074, 232818395, 365232210, 385393750, 393990994, 515036014, 564762381, 596809030, 694220769, 747722130, 794437203, 810820587, 840092095, 869299833, 898425532, 992491392, 1058866012, 1071094662, 1094699208, 1113433529, 1219183894, 1272676366, 1290796477, 1491765967, 1494312964, 1564536696, 1576224156, 1654287274, 1682199302, 1769263138, 1830286002, 1923688986, 1994449431, 2009071347, 2073935349, 2189703520, 2204688696, 2280682185, 2334925748, 2357238573, 2373428773, 2374726109, 2409578999, 2502931860, 2591673176, 2616915686, 2653000180, 2660349283, 2678464529, 2756092931, 2906056178, 2975242276, 2980006323, 3006536789, 3217306510, 3226256236, 3305004110, 3385538119, 3394773389, 3433845061, 3449859150, 3500065326, 3682540459, 3718259561, 3787007598, 3859505009, 3985928770, 4047596718, 4144540450, 4155004404, 4216341989, 4222982813, 4291011978.
+
+## Folders, with stricter checks
+
+The aim was 50,000 fresh seeds and 5,000 voyages that pass. **It was missed, and no fresh seed was run on the final code.** Each batch had 40 seeds, from a random `--first`.
+8f79a8c2 and f26ca71a are drafts of a6b8b414 on top of d8b544b4, and lack the other fixes that came between those two.
+
+| Commit | Kind | Seeds | Failed | Core-seconds a seed, on a busy machine |
+|---|---|--:|--:|--:|
+| d8b544b4 | plain | 1,360 | 3 | 2.1 |
+| d8b544b4 | folders | 1,480 | 19 | 1.1 |
+| d8b544b4 | voyages | 480 | 0 | 2.5 |
+| 8f79a8c2 | plain | 1,840 | 2 | 1.2 |
+| 8f79a8c2 | folders | 3,480 | 24 | 0.7 |
+| 8f79a8c2 | voyages | 920 | 0 | 1.6 |
+| f26ca71a | plain | 6,120 | 4 | 1.1 |
+| f26ca71a | folders | 10,120 | 56 | 0.7 |
+| f26ca71a | voyages | 2,840 | 5 | 1.5 |
+
+Seeds 1000 to 1039 took 21 core-seconds at d614c6e3, and 137 at d8b544b4 under the profiler. Seals had 47% of that, two thirds of it in unpacking a leaf twice for every run that was looked up. The checks after each poll had 17%.
+The drafts kept the unpacked leaves during one look at a text, which took about 40% off a seed. That was dropped for another change to the same lookups.
+
+At f26ca71a:
+
+| Seeds | What failed |
+|---|---|
+| Plain 423562432 and 23535975, and 2307880230 with folders | The new check of a power cut at the answer, on a disk whose log had just been damaged. It now leaves those to the judge of damage. |
+| Plain 358038799 and 2940968756 | The answer to a retry, and a history that ends with another text. Both passed just before a6b8b414, where their histories may differ. |
+| Voyages 3714457029, 885065003 and 3679535451 | A report is still provisional at rest. Not traced. The first passed just before a6b8b414. |
+| Voyages 3725480444 and 782801175 | `APART` and `ORDER`. Not traced. The second passed just before a6b8b414. |
+| With folders | [A write-off](bugs/write-off-takes-what-a-partial-peer-holds.md), [advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md). Ten had empty seals and two a `reach` that the judge missed. Fixes for both came in between, and those seeds were not run again. |

@@ -1,14 +1,16 @@
 # Status asks for contact with a peer that is in reach, and lacks folders
 
 - Class: promise
-- State: open
+- State: partly mended
 - Found by: `driftline-lab fuzz --folders`, seeds 334474, 334519 and 334588
-- Cases: none
-- Test: none. CI's storms with folders end at seed 59.
+- Test: `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder`. None for what is open.
 
-**How it shows.** In 334519 a joining peer, and in 334588 a returning one, says for ten minutes that no member is in reach, and names members to which it can talk. In 334474 a voter waits
-for a silent member, and goes on waiting when the two can talk. The checker reports no lost edit in any of them.
+**How it showed.** A joining or returning peer said that no member was in reach, and named members to which it could talk.
 
-**Cause.** Not traced to the end. In each the two peers can talk and make no link, which is as designed if one of them is a partial peer at another site. Status does not know that, and gives advice that does not help.
+**Cause.** A partial peer takes no child at another site. Status did not know that.
 
-**What would mend it.** A cause of its own, which asks for contact with a peer that holds every folder.
+**Mended.** Such a peer says that no member with every folder can be reached, and names those. It goes by the roster and by the offers that it has heard.
+Any advice for contact adds that the full peers must be in contact too, if one end is partial. The three seeds passed with that.
+
+**Open.** At f26ca71a, 16 of 10,080 storms with folders still failed on a wait for contact: in 12 it outlasted its advice, as in 3760052535, and in 4 a peer was called out of contact that the judge takes to be in reach, as in 2204317308.
+Two earlier ones like the 12 were traced to the lab's operator, which left out a voter that had chosen few folders and still held all. That is mended, and the 16 were not run again.

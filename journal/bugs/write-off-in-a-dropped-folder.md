@@ -1,21 +1,15 @@
-# After a write-off, a peer that has dropped the folder can tell less than it should
+# After a write-off, a peer that had dropped the folder kept its `exact`
 
-- Class: promise
-- State: open
-- Found by: `driftline-lab fuzz --folders`, seeds 67, 1002 and 1101 of an earlier build, which pass now that seeds have shifted
-- Cases: none
-- Test: none for what is open. The tests named below are in `rigs/lab/tests/simulated/folders.rs`.
+- Class: wrong
+- State: mended
+- Found by: `driftline-lab fuzz --folders`, seeds 67, 1002 and 1101 of an earlier build, and 334492 and 796570450 at d8b544b4
+- Test: `a_retired_camp_takes_back_its_exact_after_a_write_off_in_a_dropped_folder`, `a_peer_that_is_out_for_good_reports_a_write_off_in_a_folder_that_it_has_dropped`, `a_document_that_is_written_off_while_it_is_arriving_is_not_listed`
 
-**How it shows.** A camp is removed, types, returns and gets a report of `exact`. It drops the folder and is retired, and then the edit is written off. It reports an unnamed loss, but the report still says `exact`,
-and the checker lets that pass. On a member it turns to `unchecked`, and to `absent` once the folder is joined again.
+**How it showed.** A camp got a report of `exact`, dropped the folder and was retired. Then the edit was written off, and the report still said `exact`.
+Earlier, such a peer reported no loss at all, and a peer that was joining a folder listed an empty document that a write-off had taken.
 
-In seed 334492 a member has reports of `exact` where the checker expects none, after a write-off and a join. That is not traced, and may have another cause.
+**Cause.** A report heeded a write-off once its document had passed that checkpoint. A retired peer never comes to hold another.
 
-**Cause.** A peer learns what a write-off took by comparing its copy, and has none.
+**Fix.** A document whose folder is away passes a write-off when that is read. The judge now demands `unchecked` or `absent` there, where it only allowed them.
 
-**What would mend it.** Go through the reports of dropped documents when the write-off is read, whatever the peer's standing.
-
-**Mended so far.**
-
-- A retired peer reported no loss at all: `a_peer_that_is_out_for_good_reports_a_write_off_in_a_folder_that_it_has_dropped`.
-- A peer that was joining a folder listed an empty document, which the full peers no longer had: `a_document_that_is_written_off_while_it_is_arriving_is_not_listed`, from seed 17.
+Seeds 334492 and 796570450 were the judge's fault. The write-off had kept the edit, so the report rightly went back to `exact` when the folder was joined again. The judge had forgotten the earlier verdict, and now keeps it.

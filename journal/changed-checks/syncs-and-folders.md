@@ -47,5 +47,13 @@ A link's acknowledgement no longer means a sync, and [dropping a folder](../bugs
 
 ## Since this reading
 
-Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. Stories now drop `leave-when-cut` and `forget-ids`, which leaves three rules to the model alone. The false `reach` is mended, with a scripted test.
-The storms' check of `reach`, `are_sure_to_link` and the syncs of a storm's client calls are as weak as they are described here.
+Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. The false `reach` is mended, with a scripted test. **No second reader has read the changes below.**
+
+| Check | Now |
+|---|---|
+| `reach`, with folders | Stricter. In a small fleet, ids that came while their document was lacked count for `another-site` only once it has arrived. Scenarios still credit the whole version. No fault was planted. |
+| `are_sure_to_link` | Stricter. A full and a partial peer count if the partial one can talk to no third. |
+| A storm's client calls | Stricter. In a quarter of the seeds some appends wait for their sync, and the power goes as the author or a watcher hears of them. The text must be there at the next start, unless that disk was damaged. The fuzzer now notices if `sync-before-showing` is dropped. |
+| The operator who follows advice | Stricter. It always brought in the full peers, and now does so only if status says so. It then has ten more minutes. |
+| A report in a dropped folder, after a write-off | `unchecked` or `absent` was allowed, and is now demanded. Once the folder is back, the report may return to exactly its earlier verdict, which the judge had wrongly forbidden. If the judge never saw an earlier one, the report is left to the checks at the end. |
+| The ten rules | Stories drop nine. Two tries at a story for `leave-unstranded` passed without the rule, probably since the drop's other conditions held it back. It stays with the model. |

@@ -2,7 +2,7 @@
 
 - Class: wrong
 - State: open
-- Found by: `driftline-lab fuzz --folders`, 10,080 fresh seeds at f26ca71a
+- Found by: `driftline-lab fuzz --folders`, 10,120 fresh seeds at f26ca71a
 - Test: none
 
 Each may be the product's fault or the judge's. These three still failed on a build from just before a6b8b414. `--shrink` works on them.

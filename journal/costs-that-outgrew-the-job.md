@@ -12,6 +12,21 @@ Each of these was fine at the size that we had tested, and far worse at ten time
 Its one run was of a development build on an overloaded machine, so its times are rough. An unchanged export of 20,000 documents cost 9.6 times that of 2,000. Seven of 100 rows were over 15, and none of those has been traced:
 a first export (37), an unchanged import (24), `search` (17) and a listing (16) with more documents, and a first import (17), a read (64) and a search (28) with more text. The case of a million saves was not run to its end.
 
+We later timed 21 such commands and requests by the processor time of peer and command, one run each, with the files in memory. One was truly quadratic: a first import, since each edit and each poll went through the pending seals of every document.
+With over 256 such documents, that pass is now followed by a rest, in which only those that change are looked at. A change to the ledger, or to the contact with the council, ends the rest.
+
+| From 2,000 to 20,000 documents | d8b544b4 | After, a development build |
+|---|--:|--:|
+| A first import: the peer's seconds | 2.4 to 55 | 0.8 to 10 |
+| The same, with the command: growth | 18.5 | 10.7 |
+| A first export | 16.3 | 9.8 |
+| `GET /v1/search` | 18.6 | 12.6 |
+| `GET /v1/docs` | 9.2 | 15.6 |
+| `GET /v1/status` | 7.2 | 16.4 |
+
+The last two are no slower at the large size (80 and 28 ms), and quicker at the small. The machine's load differed between the runs, so only the import's gain is sure.
+From 3 to 30 MB of text, at d8b544b4, both exports were over 15 (19 and 21), and were not traced. The benchmark itself was not run again.
+
 One deleted character still has a large base written again, on the peer's own thread.
 
 ## A start

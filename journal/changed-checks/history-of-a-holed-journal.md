@@ -1,6 +1,6 @@
 # Changed check: a history that was read from a journal with a hole
 
-By the author of the change. Nobody else has read it yet.
+By the author of the change.
 
 A fuzz seed zeroed a sector of a journal, and at once read that document's history. The view still had the whole text, and the history ended at the hole, so the fuzzer panicked.
 

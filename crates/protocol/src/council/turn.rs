@@ -45,7 +45,7 @@ pub struct Context<'a> {
     pub is_damaged: bool,
     /// If damaged documents wait to be pieced together, only this much of `have` is sure to be in them.
     pub remnants_cut: Option<&'a Version>,
-    /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself.
+    /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself. Or a thin voter is owed some.
     pub awaits_backlog: bool,
     /// Something that it needs before its row can count is on its way, to it or from it.
     pub is_catching_up: bool,

@@ -28,6 +28,9 @@ const PARTS_OF_A_LINK: u32 = 4;
 /// Seals change as often as their document, and soon outweigh it. Then they go only this often, so that it does not wait.
 const SEALS_PAUSE: Duration = Duration::from_secs(600);
 const MANY_SEAL_CHANGES: usize = 100;
+/// Long enough for a council to find that a cut is lost, and write it off.
+const AFTER_A_CATCH_UP: Duration = Duration::from_secs(90);
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(900);
 const MAX_BYTES: usize = 64 << 20;
 /// Some three million keystrokes.
 const MAX_UNPACKED_BYTES: u64 = 1 << 30;
@@ -66,6 +69,8 @@ impl EncodedCopy {
 #[derive(Default)]
 pub struct OldCopiesSent {
     sketches: BTreeMap<DocId, Sketch>,
+    /// See [`OldCopiesSent::await_catch_up`].
+    caught_up_by: Time,
     pause: Pause,
 }
 
@@ -125,6 +130,13 @@ impl Sketch {
 }
 
 impl OldCopiesSent {
+    /// The neighbour is catching up, which may be all that the council waits for. An old copy would only put that off.
+    pub(super) fn await_catch_up(&mut self, now: Time, due_at: Time) {
+        if due_at < now + AFTER_A_CATCH_UP && now < due_at + LONGEST_CATCH_UP {
+            self.caught_up_by = now + AFTER_A_CATCH_UP;
+        }
+    }
+
     /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed` or in transit.
     /// Nothing goes `before` that time. Returns when to call again, if nothing happens before.
     pub(super) fn send(
@@ -135,7 +147,7 @@ impl OldCopiesSent {
         batcher: &mut Batcher,
         cx: &mut LinkContext,
     ) -> Time {
-        let due_at = self.pause.end(cx.network.rate_kbit(batcher.link)).max(before);
+        let due_at = self.pause.end(cx.network.rate_kbit(batcher.link)).max(before.max(self.caught_up_by));
         if cx.now < due_at {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }

@@ -42,12 +42,12 @@ each message, and authors were kept from sealing as they typed, since that made 
 |---|--:|--:|
 | d614c6e3, which has no seals | 126 s | 9, 6 |
 | With seals, and feeds that go on after a claim | 250 s | 13, 90 |
-| And a claim overtakes the bulk in transit (not merged) | 180 s | 13, 13 |
+| And a claim overtakes the bulk in transit | 180 s | 13, 13 |
 | And the sites divide the documents | 276 s | 33, 18 |
 | The same without the overtaking, and with mates that still claim | 222 s | 35, 21 |
 
 - **A claim waited at every hop.** A ledger update that brought one could not overtake bulk, and no change could follow until it had gone. That was needed only because the feed that brought
-  a claim was exempt from the restart. If that feed is watched for the claimed ids like any other, only a barrier need wait. That passed 200 fuzz seeds, but never ran beside chosen folders, and is not merged.
+  a claim was exempt from the restart. If that feed is watched for the claimed ids like any other, only a barrier need wait.
 - **Nearly half of the bytes were large changes**, which went before any large document was issued again. By their timing they are the seals. They fill the returning sites' uplinks, and a claim still takes 20 s to be decided.
 - **The slowest hundredth is the returning side's own readers.** They see an old copy until the last of its stranded changes is home, though the shore's edits came minutes before.
 
@@ -65,3 +65,22 @@ So 200 s cannot be had while each stranded change is issued again as it was type
 Refreshing an open document's old copy during a long return, as is done when the council is silent, would end the readers' wait. Neither was built.
 
 A refresh or a merge still moves every stranded change of its document. `return-interrupted.toml` shows that: 30 simulated minutes took under three real ones, and the six after the link failed again took three more.
+
+## The seals in a return
+
+A split of nine minutes strands 35,000 edits. Bringing them home took 480 kB on the claimant's uplink, or 14 bytes each. Coded apart, a site's edits took 4.3 bytes a change, and seals made that 10.
+
+| One run each, simulated | `delay_p99` | Bytes an edit |
+|---|--:|--:|
+| Claims overtake bulk | 81 s | 31.1 |
+| And [seals are coded by their ids](coding-seals.md), go just ahead of their own document and not of all, and have a stream of their own | 71 s | 27.4 |
+
+Those three were not timed apart. The whole scenario was begun at d8b544b4, and given up: its authors' seals would have taken over two hours to simulate. It has twenty times the edits, and one uplink of 22 kB a second carries most.
+So it needs several minutes at least, and **misses 200 s**. Whether it is slower than the 612 s of d614c6e3 is not known.
+
+Two more changes were built, and are on the branch `links-returns`. Neither has a figure.
+
+- **Issuing a seal as blanks, if it was deleted again at sea.** By reckoning that takes four fifths off the seals of the whole scenario. But the checker demands that a change is issued again with its own text, and failed 20 tests and 81 of 200 seeds.
+  To loosen that check for speed did not seem worth it, since the edits alone would still take 150 s on that uplink.
+- **Claiming a large return at once.** A stream's ids alternate between documents, so a claim on nine of them had 2,972 spans, where one on all would have about ten. And four other gateways sent such claims only to be locked out.
+  So a ragged claim takes in the documents that are still catching up, and a rival is left alone while its changes keep coming. It has unit tests, and has not been fuzzed.

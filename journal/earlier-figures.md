@@ -132,3 +132,8 @@ two relays deep on either side of its root: four hops of 0.7 s. Under `mesh`'s l
 ## Automerge in the text engine's churn
 
 It made 32k to 40k local edits a second, and 443, 48 and 4 remote ones at 10 KB, 100 KB and 1 MB.
+
+## Metered links
+
+Simulated, in the first two minutes of `mean`, at 250 edits a second, the median site moved 57 MB a day and the dearest 60, with a `delay_p99` of 6.7 s.
+Not metered, a site of `quiet` moved 13 MB. In a fleet of six sites, real processes moved 6% more than simulated ones, counted at the link.

@@ -284,3 +284,41 @@ Each case was run once before its fix, and with no control.
 - A give-up across a rename at sea. An emptying by an old disk that had missed the restoration. Two first texts under one name, one of them renamed, which make a conflict.
 
 Notices of a new order, the comparing of digests and deletes after a write-off were only read.
+
+## Segments, the archive, folders, metered links, early readers, returns and syncs
+
+An independent reader took these at d8b544b4, in one sitting, and wrote thirteen stories for them. That found five faults, each on real peers. The cases and the upgrade found three more. None loses text.
+
+| Seen | Cause |
+|---|---|
+| A newcomer that was vouched for could read a document, but neither list nor search. | Lists waited for its admission. |
+| [`shown` was true of an edit in a folder that the peer had dropped](bugs/shown-in-a-folder-that-is-not-held.md). | A partial peer's version has ids that it never saw. |
+| [After `folders add` at sea, no document could be renamed or deleted](bugs/renames-wait-for-another-folder.md). | The names waited for every chosen folder. |
+| [A pause on a full disk was gone after a restart](bugs/pause-on-a-full-disk-is-forgotten.md). | It was answered before it was written. |
+| [At a silent site, an empty disk did not talk to its shipmate](bugs/silent-to-its-shipmate-after-a-lost-disk.md). | Only the roster says who is a shipmate. |
+| [Large pastes fill a small volume for good](bugs/large-pastes-fill-the-disk-again.md), as they did not at d614c6e3. | Not traced. |
+| [A return to 2,000 documents stops the peer for 20 s](bugs/reports-of-many-documents-stop-the-peer.md), as it did not then. | Each document walks all receipts, in one poll. |
+| [A shipmate showed two edits of one author in the wrong order](bugs/shipmate-shows-a-passing-order.md), for 0.4 ms. | Not traced. |
+
+All five lie where a new feature meets an old one that it did not change: lists, `shown`, names, a full disk, a lost one.
+
+**Suspicions left,** from reading alone.
+
+- Replacing a base deletes the segments that no manifest lists. If another document's manifest is damaged just then, its sound segments go too, and no salvage has them.
+- `folders_arriving` leaves out a document that was moved into a chosen folder and is not joined yet. An `export` at that moment succeeds without it.
+- A clock that is a month wrong has a site count another month's bytes, and so spend past its budget.
+- An erasure counts its author as an operator whatever became of it since. That is right for a retired one, and lets a thief's order stand once a cut has it.
+
+**Wrong guesses.** A revoked laptop cannot pause its site. A backup of the inviter cannot revive a used ticket, since the history counts its uses (read, not tried). An empty disk beside a partial peer answers 503, and never 404.
+Two sites that both have budgets still find each other.
+
+**What held,** on real peers under load.
+
+- 400,000 characters typed and deleted in one document while two sites were away and typed in it, with kills during their returns and a harmed table. Nothing outside says whether segments were used, but that is six times their threshold.
+- 800 starts, and then a return, a newcomer and a lost disk.
+- Folders that were added, dropped and moved between, through removals, power cuts, damage and a write-off.
+- A removed reader brought a dead shipmate's edits home.
+- A silent site sent no byte, through kills and its removal, and `usage` was within 3% of the relay's count.
+- An erasure reached a ship that heard late.
+
+By reading alone: the log's thread and the gate, the marks of `Syncs`, a step's cut and checksum, the archive's generations, and suspect ids after a claim. The merging of old copies and the coding of segments in `crates/text` were not read.

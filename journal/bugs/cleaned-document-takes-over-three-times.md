@@ -22,3 +22,5 @@ The multiple that always holds is [16](../../docs/text.md#in-memory).
 
 **Independent reading.** 50,000 random leaves came back from packing as they were, and 360,000 forged snapshots were refused or worked. By reading, no typing is lost or doubled with the history: a retry
 finds its receipt first, the page then places its typing by id, `import` merges again, and no other command sends a `base`. "Left" had counted 15 bits a letter, as if all ids were as likely to stay, and called that a proof.
+
+**At d8b544b4** the case's table took 4.27 times its text, which is 5 kB over its bound. That is not traced.

@@ -603,3 +603,24 @@ As `seed:saved edits`, with ✗ if it failed.
 **72.** 597548271:10793 597548272:11823 597548273:8157 597548274:7526 597548275:16761 597548276:12711 597548277:13067 597548278:9130 597548279:16197 597548280:15660 597548281:9774 597548282:9921 597548283:21728 597548284:14259 597548285:12861 597548286:10900 597548287:16464 597548288:11348 597548289:12820 597548290:17748 597548291:15538 597548292:16076 597548293:13606 597548294:10606 597548295:21576 597548296:9717 597548297:19611 597548298:6679 597548299:11929 597548300:7597 597548301:10899✗ 597548302:6859 597548303:13492 597548304:10486 597548305:11944 597548306:6660 597548307:24766 597548308:11872 597548309:13120 597548310:12199
 
 **73.** 800272725:5685 800272726:6454 800272727:8304 800272728:7555 800272729:6297 800272730:6782 800272731:9638 800272732:11807 800272733:8752 800272734:6038 800272735:11039 800272736:12443
+
+## At d8b544b4, and with folders
+
+By a reader who wrote none of the product. A release build, on 32 cores under a load of 60 to 310.
+
+| Seeds | How | Runs | Failed |
+|---|---|--:|---|
+| From 1644637 | Three jobs and five stories on about one core, with a disk that others kept busy. Stopped for that reason. | 8 | 1644639 (1), 1644642 and 1644643 (2), 1644640 (3), 1644644 (4) |
+| From 5603271, and from 7312698 | About a core each, with folders in memory | 28 | None, in 268,364 saved edits |
+| 5603285, 5603343 and 5603372 | The same, chosen for their first story, which struck only in the last | 3 | 5603372 (3) |
+| `--folders`, from 7835315 | Two jobs on about one core | 12 | 7835315 (4), 7835324 (3, 5), 7835322, 7835323 and 7835326 (5) |
+
+1. A peer did not answer within 8 s while the API was being filled.
+2. No rest in time. 1644643 also broke `between-neighbours`, while two of its crew had yet to report on their edits. That is not traced.
+3. [A council of copies was not restored](bugs/council-of-copies-is-not-restored-under-load.md): three times of three.
+4. **A living council was restored.** The 90 s of listening are 4.5 real ones, in which a starved fleet can fall silent. That is inferred. In a quiet fleet each of five voters was refused at once, as in the 28 runs above.
+5. The new check was wrong: a camp said `shown: false` of a document that was arriving. Two of the four were traced.
+
+`make damage`, with 150 trials of each harm: 450 of 450 passed. `make test-networks`: 25 of 25, two of them once their programs had been installed.
+
+**The planted bugs,** at c4329efd: all eight were caught as they must be, and the three runs with none awake passed.

@@ -1126,3 +1126,37 @@ From seed 800272725, each story once: 54,915 saved edits, and **35 of 39 stories
 | `no_council` 800272751 | T4 | (9): three edits beside a dead one were reported as `moved`. |
 
 `newcomer` held. Its earlier failure now has [a likely cause](bugs/new-link-is-said-to-owe-a-document.md).
+
+## After folders, metered links, segments and the log's thread
+
+By a reader who wrote none of the product. The list gained twelve lines, and the rig thirteen stories. Release builds, on 32 cores under a load of 60 to 310.
+
+| Commit | Seeds | Stories | Runs | Failed |
+|---|---|---|--:|---|
+| d8b544b4 | from 5694678 | The earlier 41, with all five jobs on about one core: 66,463 saved edits | 41 | `lost_cut` (F2), `backups_of_three_days` (F2, and its restoration never ended), `each_other` and `comings_and_goings` (T3), `removal` and `no_council` (T4) |
+| d8b544b4 | 627578767, 756386304 | `backups_of_three_days`, with a core each | 2 | Both, by F2 alone |
+| d8b544b4 | from 213497682, and 918104086 | The new ones | 13 | `camps_and_a_write_off` (T4). `early_reader`, `folder_added_at_sea` and `paused_on_bad_disks`, by [the audit's faults](audits.md#segments-the-archive-folders-metered-links-early-readers-returns-and-syncs). |
+| d8b544b4 | from 409159243 | `upgrade` | 8 | Three, all starved: 409159243 (T3, T4), 409159250 (T4), and 409159246 (T4, S2 and S6 by edits that were late, and it never reached its last state) |
+| c4329efd, with the planted bugs asleep | from 566888360, 606822890 and 144072822 | `upgrade` four times, and `early_reader` twice | 6 | None |
+
+**Is the product wrong, or the promise?** All four stay breaches in the list.
+
+| Line | Verdict |
+|---|---|
+| F2, in `lost_cut` | The promise. No surviving disk had the text, so no program could catch up with it. |
+| F2, in `backups_of_three_days` | The product, by choice. "Catches up before it answers" and "reading needs no link" cannot both hold while only copies are in reach. It waits four minutes, and then answers as unconfirmed. |
+| T4 | The promise, as the design stands: the brief does not make it, and the manual admits the exception. But it is no rare corner. In the starved `removal`, the council seemed silent, and 164 edits of four members were issued again. |
+| C4 | The promise. The README no longer makes it, and [no packing gets there](bugs/cleaned-document-takes-over-three-times.md). It held this time, in one run of each story. |
+| T3 | The promise, in the two ordinary stories: only a shipmate saw two concurrent inserts turn, and it said so. [The product](bugs/shipmate-shows-a-passing-order.md), in `upgrade`. |
+
+**`make cases`, at d8b544b4.** Of 310 that ended, 278 held at once, and 5 were broken as expected.
+
+| The rest | |
+|---|---|
+| 3 broken | [Large pastes](bugs/large-pastes-fill-the-disk-again.md), [a return to many documents](bugs/reports-of-many-documents-stop-the-peer.md) in two runs of three, and [a table, by 0.1%](bugs/cleaned-document-takes-over-three-times.md). |
+| 2 timed out | Both `half_a_backlog` cases, after 15 minutes. That is not traced, and may be a fault. |
+| 1 out of date | `snapshot_with_memory`, which is ported, and holds. |
+| 5 lacked a program | The four that need `rsync` then held. `wide_table_is_cut_off_on_paper` was not run again. |
+| 16 not run | They need `make liar`. |
+
+`thin-surge` was stopped after half an hour. The nine cases of `make test-drive` held.

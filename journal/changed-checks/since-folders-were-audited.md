@@ -26,6 +26,9 @@ By a reader who wrote none of the product. Each difference was read, with its au
 | [A history that was read across a hole is not judged](history-of-a-holed-journal.md). | **As strict.** `Engine::look` does glance again before it hands over any finding. |
 | The conversion's test of footings. | **Stricter.** It demands the true footing, from a journal and from stranded changes. |
 | Two known issues have become ordinary tests. | **Stricter.** |
+| [`reach` with folders, `are_sure_to_link`, and a power cut at the answer](syncs-and-folders.md#since-this-reading). | **Stricter**, as the last reading asked. Scenarios still credit a partial peer's whole version. |
+| The operator calls on full peers only if status says so. | **Stricter** about the advice, and it allows a second wait. |
+| A report in a dropped folder, after a write-off. | **Stricter** while the folder is away. One that the judge first sees masked is left to the checks at the end, which is **a little weaker**. |
 | The bounds of `aged-quick` and `no-checkpoints-quick`. | New, and set after measuring, at over twice what was seen. They catch a return of the old growth, and no slow drift. |
 
 ## Made by this reader
@@ -35,6 +38,6 @@ Nobody else has read these.
 | Check | Change |
 |---|---|
 | T7, and the list's head | A peer that has chosen folders is promised only those. The judge demands exactly those of it, and all of any other. |
-| The stories' judge | `not-held` passes only while that folder is not chosen, and `read-only` only on a reader. A change of order that only a bystander showed has its own tag, and is still a breach. |
+| The stories' judge | `not-held` passes only while that folder is not chosen, and `read-only` only on a reader. A camp may deny that it shows its own edit from a drop until it next serves that document: that was added after a run had failed on it. A change of order that only a bystander showed has its own tag, and is still a breach. |
 | The case `snapshot_with_memory` | Its fork had no thread for the log, and so could save nothing. It now copies every thread. Its demand is the same. |
 | The outside check, only with `--folders` | A camp's search need not find what its list lacks. Delivery within one side of a partition is demanded only of full peers. A camp's `shown: false` is not recorded unless it serves the document: that was added after four runs had failed on it. |

@@ -39,3 +39,7 @@ A profile of the heap of a real hub, with 93 children and the target's documents
 | The link's number for each of the fleet's documents | 57 KB | None. |
 
 Neither change alters a byte on the wire. A table that begins small and doubles would be simpler, but does, and with that the history of every seed.
+
+## Headroom
+
+**The question:** how many edits a second do 600 real peers hold, against d614c6e3 on the same machines? That measures processors, and ours had more work than cores all day. Eight machines of four cores match its 32, and their disks just hold the fleet.

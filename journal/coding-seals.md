@@ -38,7 +38,7 @@ Seals now add 11% to the changes of `peak-short`, where they added 19%. Two thir
 
 ## What is left
 
-`peak-short` still misses 3.6. All that is left in packets would cost delay, and was only reckoned: a parity for six batches and not five would save 0.08 bytes an edit, a batch every 250 ms 0.12, and fewer packets between hubs 0.05.
+The whole of `camps` now takes 7.71 MB a day. The whole of `peak-short` takes 3.68 bytes an edit, with a `delay_p99` of 2.0 s, and so still misses 3.6. All that is left in packets would cost delay, and was only reckoned: a parity for six batches and not five would save 0.08 bytes an edit, a batch every 250 ms 0.12, and fewer packets between hubs 0.05.
 
 ## Wrong guesses
 

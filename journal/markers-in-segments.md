@@ -56,6 +56,23 @@ over three hours, so the absence is cut short.
 The larger segments and the narrower ids were not measured apart. At 2.4 bytes, the whole week would send the ship about 57 MB before it acknowledges, which misses
 the bound of 50. `catch-up-busiest` was begun and not finished. No real peer has been run with segments.
 
+## Several typists in one stream
+
+The model of a delta expects consecutive ids at a cursor. In `week-away` four people type through each peer at once, so every key is a piece of its own. A second model (`delta/turns.rs`) learns each
+cursor's pace, and from that where a backspace's marker and delete are.
+
+| Bytes of one segment | One typist expected | Several |
+|---|--:|--:|
+| From `week-away`, about 86,000 edits | 174,773 | 141,861 |
+| Made up: 80,000 edits by four typists in turn | 128,528 | 95,366 |
+| The same in random order | 137,835 | 116,236 |
+| The same by one typist | 67,648 | 70,139 |
+| 800 edits by one typist | 643 | 757 |
+
+Neither is always better, so a segment is coded both ways. Its snapshot says which in its format byte, and older segments read as they did.
+Of the 141,861 bytes, 34,000 are jumps, 28,000 the starts of passages, 20,000 keys, 19,000 range deletes and 13,000 backspaces.
+[The whole week](runs-of-age.md) has since been run.
+
 ## Wrong guesses
 
 - **That a journal's own characters need no keeping.** A thin base keeps the markers that its journal names, and we left out those that the journal had inserted itself. But a

@@ -45,3 +45,35 @@ A ship's companion has a journal that no checkpoint lets it compact, as its docu
 | Six hours | 105, 236 | 23.4, 31.9 | 38.5, 52.2 |
 
 The first of each pair is a release build, and the second is not. Time grows with the edits alone. The gap on disk grows by over a megabyte an hour, and was not traced. The whole week was not run, and with one minute to settle, both builds ended the six hours with markers.
+
+## When the long runs were first tried whole
+
+[The scenarios of age](runs-of-age.md) could not finish: seals were 40 to 90% of their samples. Times are of one run each, on a machine with four to six times more work than cores, so they are rough.
+
+| `no-checkpoints`, its first simulated hour | µs for each edit |
+|---|--:|
+| Before. It rose without end, since [shipmates objected to each other](bugs/shipmates-object-to-each-other.md) | 4,000 and more |
+| A leaf is unpacked once for each lookup, and not twice for each run; a review lists all runs once; a key lists only its passage | 3,500 and rising |
+| Seals whose characters are all gone are removed out of contact, and answers are capped at 16 | 820 |
+| No objection to what no checkpoint has, in place of that cap; wordings are parsed only if one can be due | 650 |
+| A packed leaf is read without its markers; a filter of bits picks the seals near a key. This build also had link-time optimisation and the native processor | 450 |
+
+`week-away` publishes next to no seals. It went from about 210 µs an edit to 130, before the last row.
+
+- **Wrong guess:** that the lookups were the root. They were 68% of the samples, but only because the seals were ever more.
+- **The cap on answers** bounded the cost, and hid the cause. All 11 conflicts that were left were objections, which led to that. The cap was taken out again.
+- **The index of the whole document is back,** but only where many seals are judged at once, and never for a key.
+
+### Seals on the way home
+
+With `no-checkpoints` cut to two hours, `delay_p99` was 60 s, and 24 s at d614c6e3. The seals' journal went first, and took longer than the text.
+
+| Option | |
+|---|---|
+| Keep late seals pending for longer, so that most are never published | A shipmate could then carry an edit home unsealed. Not built. |
+| Send only the seals that still stand | That is a net change of edits that no cut has, which [had too many faults](markers-not-yet-merged.md). |
+| **An open document passes its seals if their journal is over 8 MiB** | Chosen. That takes about five hours of 30 keys a second. Its conflicts then show late. |
+
+Seals also shared their author's stream. A peer that has the text and not yet the seals, or the reverse, then has a gap in its version for each seal: two million after three days, in every copy of that version (reasoned).
+A stream of their own from the first seal would double what each start leaves for ever. So they get one after 500 changes.
+The price is that a neighbour keeps no hashes of that stream. A machine that is reverted with its memory, and writes nothing but seals in both lives, is found out only by its ids or by a digest.

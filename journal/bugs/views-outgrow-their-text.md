@@ -31,3 +31,6 @@ With a peak of 20 minutes, one whole peer reached 4.14 times its text, which is 
 
 **Independent reading.** Read every user of a view. [Exports](export-from-a-trimmed-view.md) went wrong, and a rebased delete named no shed marker; both are
 mended. Old copies and previews held, by reading. A report of deleted text falls back on its old position, as it does after a purge.
+
+**Trimming too often.** It was 43% of the samples of `catch-up-busiest`. A view's open leaves and history can take most of its room, and a large text that was typed key by key the rest, so it was thinned every few seconds.
+Its leaves are now packed first, and its room is at least what it took after the last trim, and three quarters of its text. Trimming is then 7%.

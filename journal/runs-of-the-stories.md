@@ -1160,3 +1160,13 @@ By a reader who wrote none of the product. The list gained twelve lines, and the
 | 16 not run | They need `make liar`. |
 
 `thin-surge` was stopped after half an hour. The nine cases of `make test-drive` held.
+
+**At 988ee398, after the last fixes but b14c8964,** from seed 8532663: every story once, and `upgrade` four times. `many_restarts` was stopped to free the machine.
+51 of the other 57 runs held. None of 83,544 saved edits was doubled, or lost while a disk had it.
+
+| Broken | In |
+|---|---|
+| F2 | `backups_of_three_days` |
+| T4 | `no_council`, `camps_and_a_write_off`, and `upgrade` 8532669 |
+| D1 | `folder_added_at_sea`. It also broke A5, where [the judge was wrong](changed-checks/since-folders-were-audited.md#made-by-this-reader). |
+| L2 | `paused_on_bad_disks`, by its empty disk. The pause now outlasts the restart. |

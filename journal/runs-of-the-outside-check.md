@@ -626,3 +626,4 @@ By a reader who wrote none of the product. A release build, on 32 cores under a 
 **The planted bugs,** at c4329efd: all eight were caught as they must be, and the three runs with none awake passed.
 
 **At 988ee398,** from seed 8532663, with folders in about half: 11 of 12 runs passed. In 8532666, [a read on a full disk showed a delete that a power cut took back](bugs/full-disk-shows-what-a-power-cut-takes.md).
+8532675 was stopped unfinished, to free the machine.

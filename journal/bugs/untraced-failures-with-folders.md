@@ -9,8 +9,8 @@ Each may be the product's fault or the judge's. These three still failed on a bu
 
 | Seed | What fails |
 |---|---|
-| 2639320995 | A peer acknowledges a checkpoint, and does not show an edit of it. |
-| 3149603320 | A history ends with another text than a read gives. |
+| 2639320995 | A peer acknowledges a checkpoint, and does not show an edit of it. Shrunk to 10 steps: it had read of a give-up, and lacked only the closed document's seals. That looks like the judge's fault. |
+| 3149603320 | A history ends with another text than a read gives. Its journal had just been made unreadable, which [the judge has since allowed for](../changed-checks/history-of-a-holed-journal.md). |
 | 681141084 | A peer calls its order a guess, though its disk was never damaged. So did 907886072 and 572439727. |
 
 These were not run again, and later fixes may cover some.

@@ -6,7 +6,7 @@
 - Test: none. Those seeds failed on a build from just before a6b8b414.
 
 **How it shows.** Every full peer has lost part of the cut, all members are in contact, and the council writes that off. A partial peer had some of it.
-In seed 1303906610, which may have another cause, a peer that had the text reports no loss.
+In seed 1303906610, which may have another cause, a peer that had the text had reported no loss when it was judged. In the shrunk history, its report came four seconds later.
 
 **Cause.** Only the first seed was read. The holder hung beneath a partial shipmate, by which its text seems not to have reached the voter. A write-off does not wait for a partial peer to be starved, so being in contact was enough.
 

@@ -3,7 +3,8 @@
 use crate::station::{Station, fleet, until};
 use driftline::http::fleet::Fleet;
 use driftline_node::transport::{FIRST_WIRE_FORMAT, Transport, WIRE_FORMAT};
-use std::net::UdpSocket;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -31,6 +32,14 @@ fn stand_in_for(station: &Station, wire_format: u8) -> impl FnOnce() + use<> {
     }
 }
 
+/// A process that another test is just starting has a copy of every socket, until it runs its program.
+fn is_refused(address: SocketAddr) -> bool {
+    let probe = UdpSocket::bind((address.ip(), 0)).unwrap();
+    probe.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let answer = probe.connect(address).and_then(|()| probe.send(&[0])).and_then(|_| probe.recv(&mut [0]));
+    answer.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
 async fn apart_and_together_again(theirs: u8, sentence: &str, behind: &str) {
     let [ada, mut bo] = fleet(["ada", "bo"], "one").await;
     until("bo votes", async || {
@@ -48,6 +57,7 @@ async fn apart_and_together_again(theirs: u8, sentence: &str, behind: &str) {
     ada.append("second", " two").await.unwrap();
 
     end_stand_in();
+    until("the port is free", async || is_refused(bo.settings.listen).then_some(())).await;
     bo.start().await;
     bo.shows("one two").await;
     ada.reaches("all is well", |status| status.problem.is_none() && status.in_contact == 2).await;

@@ -248,7 +248,7 @@ fn a_peer_that_was_retired_unawares_finds_the_fleet_though_its_own_group_looks_l
 }
 
 #[test]
-fn a_removed_peer_stays_with_one_sponsor_unless_another_has_the_council() {
+fn a_removed_peer_changes_sponsors_only_to_carry_edits_or_reach_the_council() {
     let (mut fleet, [base, camp, hut, sledge, ship]) = with_voters([0, 1, 2, 3, 4], &[3]);
     fleet.isolate(&[ship]);
     fleet.agree(base, Order::Remove(vec![ship]));
@@ -256,13 +256,18 @@ fn a_removed_peer_stays_with_one_sponsor_unless_another_has_the_council() {
     [base, camp, hut].into_iter().for_each(|peer| fleet.isolate(&[peer]));
     [base, camp].into_iter().for_each(|peer| fleet.connect(&[peer, ship]));
     fleet.settle();
-    let moves = fleet.counts().get("parent bettered").copied();
-    fleet.settle();
-    assert_eq!(fleet.counts().get("parent bettered").copied(), moves);
+    let moves_in_ten_minutes = |fleet: &mut Fleet| {
+        let before = fleet.counts()["parent bettered"];
+        fleet.run_for(Duration::from_secs(600));
+        fleet.counts()["parent bettered"] - before
+    };
+    // It is the only way between the two, and stays two minutes with each.
+    assert!((1..=5).contains(&moves_in_ten_minutes(&mut fleet)));
 
     // Most members, but not the voter.
     fleet.connect(&[base, camp, hut]);
     fleet.settle();
+    assert_eq!(moves_in_ten_minutes(&mut fleet), 0);
     fleet.connect(&[sledge, ship]);
     fleet.settle();
     assert_eq!(fleet.standing(sledge, ship), Some(Standing::Member));

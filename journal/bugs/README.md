@@ -1,37 +1,38 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 426 mended, 17 partly mended, 14 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 452 mended, 18 partly mended, 14 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
 | Bug | Class | State | Test or case |
 |---|---|---|---|
+| [A write-off can take text that a sound partial peer still holds](write-off-takes-what-a-partial-peer-holds.md) | lost | open | see its file |
+| [Storms with folders fail in ways that are not traced](untraced-failures-with-folders.md) | wrong | open | see its file |
 | [One member with a changed program can seize the council, and forge all of the ledger but the roster's keys](ledger-is-not-signed.md) | security | open | `rigs/cases/open.txt` |
 | [A revoked key can fork a ship that has not heard, or write there as another](revoked-key-misleads-a-ship.md) | security | open | `rigs/cases/open.txt` |
 | [A stranger's flood can fill a thin uplink or keep a caller out, and its greeting shows in status](strangers-flood-a-port.md) | security | open | `known_issue_a_flood_of_echoes_is_answered_in_full` |
-| [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | open | see its file |
-| [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | open | see its file |
-| [After an upgrade, an edit was reported `exact` though its neighbours had changed sides](exact-after-an-upgrade-with-changed-sides.md) | promise | open | see its file |
-| [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | open | see its file |
-| [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | open | see its file |
-| [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | open | see its file |
-| [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | open | see its file |
+| [Under heavy typing, a council of five copies was not restored](council-of-copies-is-not-restored-under-load.md) | promise | open | see its file |
+| [A small volume that others' large pastes have filled does not recover](large-pastes-fill-the-disk-again.md) | promise | open | see its file |
+| [An edit changed sides with a passage that its author had seen, and neither was reported as moved](live-edit-changes-sides-with-a-merged-passage.md) | promise | open | see its file |
+| [Two crews in reach of each other took four minutes to link](metered-crews-are-slow-to-find-each-other.md) | promise | open | see its file |
+| [A newcomer to an old fleet waits minutes for its past, even beside a shipmate](newcomer-waits-for-the-past.md) | promise | open | see its file |
+| [After a folder was added at sea, nothing could be renamed or deleted](renames-wait-for-another-folder.md) | promise | open | `folder_added_at_sea` |
+| [For a moment, a shipmate showed two edits of one author in the wrong order](shipmate-shows-a-passing-order.md) | promise | open | see its file |
+| [At a silent site, a laptop that had lost its data did not talk to its shipmate](silent-to-its-shipmate-after-a-lost-disk.md) | promise | open | `paused_on_bad_disks` |
 | [The council stalls if one of two voters goes just as a third is seated](third-voter-waits-for-the-second.md) | promise | open | `a_third_voter_that_is_not_yet_confirmed_names_the_one_that_it_waits_for` |
-| [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | open | see its file |
-| [In the text engine alone, two duplicates in a row bring purged text back](two-duplicates-bring-purged-text-back.md) | promise | open | `known_issue_a_repeated_delete_lets_a_repeated_insert_of_a_forgotten_stream_in` |
-| [After a write-off, a peer that has dropped the folder can tell less than it should](write-off-in-a-dropped-folder.md) | promise | open | see its file |
 | [A browser gave the lasting token to whatever held the port](browser-gave-away-the-token.md) | security | partly mended | `nothing that the browser sends or stores while the peer is stopped is of use later` |
 | [A revoked or retired laptop went on reading names, addresses and reasons](expelled-key-follows-the-roster.md) | security | partly mended | `an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read` |
 | [A forged ledger can swell every peer's ledger for good](forged-ledger-swells-the-history.md) | security | partly mended | `no_forged_epoch_has_a_longer_reason_than_an_operator_may_give` |
 | [What a revoked key had planted in a ship's ledger outlasted the news, and kept the ship from acting on it](forged-state-outlasts-the-news.md) | security | partly mended | `nothing_that_a_revoked_key_dates_ahead_outlasts_the_news_or_goes_home_with_a_ship` |
 | [One message from a changed program stops the council, or blocks typing](one-message-stops-the-fleet.md) | security | partly mended | `no_one_message_takes_the_voters_to_the_last_term` |
+| [Status asks for contact with a peer that is in reach, and lacks folders](advice-to-reach-a-partial-peer.md) | promise | partly mended | `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder` |
 | [A member's own edit waited for the council, and was reported, because it had shown another's that died](bystander-waits-for-a-claim.md) | promise | partly mended | `a_bystanders_edit_neither_waits_with_anothers_withdrawn_one_nor_is_reported` |
 | [After cleanup, a document could take over five times its text](cleaned-document-takes-over-three-times.md) | promise | partly mended | `an_open_document_gives_its_history_back_at_rest` |
 | [Status does not name a last copy if the lost ship's council had removed the shore](last-copy-of-a-stable-cut-is-not-named.md) | promise | partly mended | `a_carrier_names_its_author_if_their_ship_had_removed_the_shore` |
 | [Two members do not sync through one removed peer](members-apart-through-a-removed-peer.md) | promise | partly mended | `two_members_at_one_site_sync_through_a_removed_peer` |
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
-| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
+| [A pause that was taken on a full disk was gone after a restart](pause-on-a-full-disk-is-forgotten.md) | promise | partly mended | `paused_on_bad_disks` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
@@ -138,6 +139,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Emptying the trash took what its operator had not seen](emptying-took-unseen-trash.md) | wrong | mended | `emptying the trash spares what a colleague has put there since the question was asked` |
 | [Escape seemed to cancel a retirement](escape-seemed-to-cancel-a-retirement.md) | wrong | mended | `a request that the council cannot decide promises nothing, and Escape does not pass for cancelling it` |
 | [An edit that had moved was called `exact` after damage had taken its report](exact-after-a-damaged-report.md) | wrong | mended | `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` |
+| [After an upgrade, an edit was reported `exact` though its neighbours had changed sides](exact-after-an-upgrade-with-changed-sides.md) | wrong | mended | `a_passage_rests_on_the_next_character_once_its_author_has_deleted_the_one_that_it_began_at` |
 | [After damage, an edit from an earlier absence was called `exact` without a look](exact-after-damage-of-an-edit-from-an-earlier-absence.md) | wrong | mended | `an_edit_from_an_earlier_absence_that_damage_has_stranded_is_still_looked_at` |
 | [An edit that a write-off has taken is still reported as `exact`](exact-beside-a-write-offs-loss.md) | wrong | mended | `an_edit_that_never_died_is_absent_if_it_is_written_off` |
 | [An edit was called `exact` though a peer that was removed with its author had deleted its anchor](exact-beside-another-removed-peers-delete.md) | wrong | mended | `a_members_delete_is_a_rival_though_it_is_removed_soon_after` |
@@ -239,6 +241,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A retry by name took effect again, in another document](retry-by-name-reached-another-document.md) | wrong | mended | `a_retry_by_name_is_known_after_any_number_of_renames` |
 | [A retry that crossed a give-up took effect again, in the new text](retry-crossed-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_does_not_take_effect_again` |
 | [A retry took effect twice after its receipt was lost or damaged](retry-doubled-after-a-lost-disk.md) | wrong | mended | `a_retry_takes_effect_once_after_an_old_or_empty_disk` |
+| [A retry was saved a second time after damage had taken its document's name](retry-doubled-after-a-lost-name.md) | wrong | mended | `a_retry_is_known_after_damage_has_taken_its_documents_name` |
 | [A retry was answered `damaged` after its document had been given up](retry-put-off-after-a-give-up.md) | wrong | mended | `a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place` |
 | [A leader that is reverted with its memory can fork the ledger unseen](reverted-leader-keeps-its-term.md) | wrong | mended | `a_leader_that_is_reverted_with_its_memory_decides_nothing_else_in_its_term` |
 | [`rm` of several names took each for what it meant after the one before had gone](rm-followed-a-name-that-had-moved.md) | wrong | mended | `a_name_that_a_collision_passes_on_misleads_neither_a_retry_nor_rm` |
@@ -246,6 +249,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [`doctor --salvage` garbled refused text](salvage-garbles-refused-text.md) | wrong | mended | `it_salvages_refused_text_as_its_author_last_saw_it` |
 | [Search left documents and phrases out in silence](search-left-things-out.md) | wrong | mended | `every_match_is_counted` |
 | [A second `give-up` brought back text that had been deleted since the first](second-give-up-brought-deleted-text-back.md) | wrong | mended | `a_give_up_that_is_run_again_does_not_bring_back_text_that_was_deleted_since` |
+| [Shipmates who typed together at sea raised conflicts, and their seals piled up](shipmates-object-to-each-other.md) | wrong | mended | `shipmates_who_take_turns_at_rewriting_each_others_words_raise_nothing` |
+| [An edit was called shown on a peer that lacked its folder](shown-in-a-folder-that-is-not-held.md) | wrong | mended | `a_camp_does_not_say_that_it_shows_an_edit_to_a_folder_that_it_lacks` |
 | [A draft was saved twice, because an id was skipped after `base-too-old`](skipped-id-let-a-draft-be-saved-twice.md) | wrong | mended | `an edit whose base was too old leaves no id unused, under which an older draft would be saved again` |
 | [A ticket that was made under a slow clock died when the clock was set right](slow-clock-ended-a-ticket.md) | wrong | mended | `a_ticket_outlives_the_setting_of_a_slow_leaders_clock` |
 | [A snapshot that was written back in place after a crash passed for a restart](snapshot-put-back-after-a-crash.md) | wrong | mended | `a_snapshot_that_is_written_back_in_place_after_a_crash_is_a_copy` |
@@ -272,6 +277,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Text vanished, and deleted text came back, while another's edit was withdrawn](withdrawn-text-vanishes.md) | wrong | mended | `a_shipmates_edits_stay_in_sight_while_they_are_withdrawn` |
 | [After a takeover, the cursor stood in front of the user's own last words](woken-tab-typed-before-its-own-words.md) | wrong | mended | `woken_tab_types_before_its_own_words` |
 | [After a lost disk, a write-off in another document makes a retry take effect twice](write-off-elsewhere-doubles-a-retry.md) | wrong | mended | `a_retry_takes_effect_once_after_a_lost_disk_and_a_write_off_in_another_document` |
+| [After a write-off, a peer that had dropped the folder kept its `exact`](write-off-in-a-dropped-folder.md) | wrong | mended | `a_retired_camp_takes_back_its_exact_after_a_write_off_in_a_dropped_folder` |
 | [A cut was written off on a word from before a retirement](write-off-on-a-word-from-before-a-retirement.md) | wrong | mended | `a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since` |
 | [A damaged member was not told which of its edits a write-off had taken, and answered their retries with "saved"](written-off-edit-was-not-named.md) | wrong | mended | `a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it` |
 | [After a theft, the advice could leave the fleet to the thief](advice-after-a-theft-misleads.md) | security | mended | `no_advice_leaves_the_fleet_to_a_thief` |
@@ -320,6 +326,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [With no council in reach, a returned peer can fail to show others' edits](old-copies-miss-their-refresh.md) | hang | mended | `a_large_old_copy_shows_the_last_edit_of_a_burst` |
 | [The page sends an old draft again and again if a write-off has taken its first try](old-draft-is-refused-for-ever.md) | hang | mended | `a draft whose next %i ids a write-off has taken is saved under a later one` |
 | [A disk that others' edits had filled stayed full, although cleanup would free it](others-edits-fill-the-disk.md) | hang | mended | `a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up` |
+| [A voter that had chosen few folders held up a drop or a removal for ever](partial-voter-held-up-a-drop-or-a-removal.md) | hang | mended | `a_camp_drops_a_folder_though_a_named_voter_has_chosen_few` |
 | [No patch could be placed in a large, busy document, and `import` tried for ever](patches-to-a-large-busy-document.md) | hang | mended | `a_document_that_is_larger_than_the_budget_takes_patches_to_what_was_just_read` |
 | [The policy removes a member that is catching up, again and again](policy-outruns-a-catch-up.md) | hang | mended | `the_policy_does_not_remove_a_ship_that_is_catching_up_either_way` |
 | [A document could freeze the tab of whoever previewed it](quotes-froze-the-preview.md) | hang | mended | `a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines` |
@@ -337,9 +344,11 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A transfer that outlasts its contacts begins again for ever](transfers-begin-again.md) | hang | mended | `contacts_that_are_shorter_than_a_transfer_add_up_whoever_restarts` |
 | [Two legal halves make a document that no newcomer can fetch](two-full-halves.md) | hang | mended | `a_base_of_any_length_is_taken` |
 | [An unreadable last sector of the parity stopped a peer for good](unreadable-parity-stopped-a-peer.md) | hang | mended | `a_parity_that_cannot_be_read_is_made_anew_in_whole_pages` |
+| [A lone voter that had chosen few folders never linked with a camp, and the council stood still](voter-with-few-folders-links-with-no-camp.md) | hang | mended | `a_lone_voter_that_has_chosen_few_folders_links_with_a_camp` |
 | [A day's stubs would have filled every peer's memory](a-days-stubs-filled-the-memory.md) | promise | mended | `memory_does_not_grow_with_the_stubs_of_others_and_none_is_missed` |
 | [The check from outside sent away a member that had just been removed](absentee-was-no-member.md) | promise | mended | `rigs/promises/src/faults/absence.rs` |
 | [`append` dropped its input in silence when it was stopped](append-dropped-its-input.md) | promise | mended | `an_append_that_is_stopped_saves_what_it_has_read_or_prints_it` |
+| [A write-off took a folder that was arriving for a damaged one](arriving-folder-passed-for-damage.md) | promise | mended | `a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_one` |
 | [The checker forbade a true `unchecked`](checker-forbade-a-true-unchecked.md) | promise | mended | see its file |
 | [The checker said that a ship held an insert without its anchor](checker-misread-a-preview-at-the-end.md) | promise | mended | `a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right` |
 | [An edit was `unchecked` though cleanup had waited for its author to look](checker-refutes-a-true-unchecked.md) | promise | mended | `a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit` |
@@ -348,6 +357,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A `chown -R` between `init` and the first start stopped the council](chown-after-init-made-a-copy.md) | promise | mended | `a_new_fleet_is_not_taken_for_a_copy_after_a_change_of_permissions` |
 | [Without times of birth, `chown -R` made a lone voter take its data for a copy](chown-without-birth-times.md) | promise | mended | `a_handle_outlasts_a_rename_and_differs_for_a_file_that_is_made_in_its_place` |
 | [Claims that never competed lock a shipmate out for hours](claims-in-batches-lock-a-mate-out.md) | promise | mended | `claims_on_different_ids_do_not_lengthen_a_lock_out` |
+| [In one storm, neither a peer nor its clone said that it had one](clone-goes-unnoticed-in-a-storm.md) | promise | mended | `a_copy_of_the_only_peer_that_is_not_metered_is_noticed` |
 | [Two concurrent inserts change sides on a third laptop, and neither is `moved`](concurrent-edits-change-sides.md) | promise | mended | `a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one` |
 | [A failed save of the contacts was not tried again](contacts-were-not-saved-again.md) | promise | mended | `contacts_that_could_not_be_saved_are_saved_later` |
 | [A peer whose folders are still arriving can restore the council, and then hides what it lacks](council-restored-while-folders-arrive.md) | promise | mended | see its file |
@@ -363,6 +373,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [After a steep failover during an import, an edit could take over a minute](edit-is-slow-after-a-steep-failover.md) | promise | mended | `an_edit_passes_what_had_set_out_whenever_a_steep_failover_comes` |
 | [An emptied `data` that was a link was never filled again](emptied-data-behind-a-link.md) | promise | mended | `an_emptied_data_folder_behind_a_link_is_filled_again` |
 | [Settings that were left empty stopped the peer, and overwrote their spare](emptied-settings-replaced-their-spare.md) | promise | mended | `a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare` |
+| [A peer that asked for a document that nobody had was left with an empty one](empty-base-made-a-document.md) | promise | mended | `rigs/lab/histories/seals-that-never-were.txt` |
+| [An empty disk at a silent site said that no member was in reach](empty-disk-at-a-silent-site.md) | promise | mended | `an_empty_disk_at_a_silent_site_says_why_it_finds_nobody` |
 | [An edit that changed nothing was reported as `unchecked`](empty-edit-was-unchecked.md) | promise | mended | `an_empty_edit_that_a_shipmate_delivers_is_already_gone_though_damage_has_taken_it_from_its_author` |
 | [A journal's entry referred back into a flush that damage had taken](entry-leaned-on-a-lost-flush.md) | promise | mended | `an_edit_that_came_after_the_store_lost_its_head_is_carried_without_its_author` |
 | [Each start of a writing peer stays in everyone's memory, and in every cut](every-start-stays-in-memory.md) | promise | mended | `a_fleet_that_is_founded_old_weighs_what_one_does_that_has_aged` |
@@ -378,6 +390,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The fuzzer refuted a follower's `moved` by the provisional `exact` of a peer that was away](fuzzer-trusts-an-absent-exact.md) | promise | mended | `a_followers_move_is_not_refuted_by_the_provisional_exact_of_a_peer_that_is_away` |
 | [`give-up` emptied a document of over 8 MiB, and then could not put its text back](give-up-of-a-large-document.md) | promise | mended | `a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read` |
 | [A give-up on a nearly full disk emptied the document, and could not put its text back](give-up-on-a-nearly-full-disk.md) | promise | mended | `a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_back` |
+| [A give-up made a sound peer doubt its receipts](give-up-passed-for-an-old-disk.md) | promise | mended | `a_give_up_of_carried_seals_is_no_sign_of_an_old_disk` |
 | [A member in good standing was re-anchored because 48 hours ran out](good-standing-reanchored.md) | promise | mended | `a_member_in_good_standing_is_not_reanchored_however_long_it_is_away` |
 | [The page said that an edit on one disk would survive anything](held-by-everyone-on-one-disk.md) | promise | mended | `an edit that only one laptop has is not said to be held by everyone` |
 | [Importing a folder with an export inside copied every document under a new name](import-copied-an-inner-export.md) | promise | mended | `an_export_inside_an_imported_folder_is_left_out` |
@@ -387,6 +400,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Status did not name a last copy whose author was at another site](last-copy-at-another-site-was-not-named.md) | promise | mended | `a_carrier_that_has_moved_names_its_author_until_the_edits_have_left` |
 | [Status did not name a last copy if a lost ship's own voters had cut it](last-copy-of-a-cut-was-not-named.md) | promise | mended | `a_carrier_names_its_author_if_only_the_authors_ship_is_known_to_have_the_cut` |
 | [Status did not say that a disk had the last copy of a shipmate's edits](last-copy-of-a-shipmates-edits-was-not-named.md) | promise | mended | `the_last_copy_of_a_shipmates_edits_is_named_until_they_have_left` |
+| [The answer to a second handshake was counted for no link](late-handshake-counted-for-no-link.md) | promise | mended | `the_answer_to_a_handshake_that_was_given_up_counts_for_its_link` |
 | [The manual gave an edit that changes nothing the wrong length](length-of-an-empty-edit.md) | promise | mended | `an_edit_that_changes_nothing_uses_one_id` |
 | [An old disk had no list, search or export while one document could not be sent to it](list-waited-for-a-document-that-nobody-could-send.md) | promise | mended | `an_old_disk_lists_and_exports_the_rest_if_its_neighbour_cannot_send_one_document` |
 | [The checker read an old disk while that was still holding back its answers](listed-document-cannot-be-read.md) | promise | mended | `copies_hold_back_their_lists_with_their_reads_and_are_judged_once_they_answer` |
@@ -404,21 +418,26 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The checker misses characters that their author deleted after a document had lost its name](nameless-edit-not-handed-back.md) | promise | mended | `a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_unanswered` |
 | [After an upgrade, a report says `unchecked` though its author deleted nothing there](needless-unchecked-after-an-upgrade.md) | promise | mended | `a_character_that_its_author_had_deleted_is_no_footing` |
 | [An edit is `unchecked` though cleanup had waited for its author](needless-unchecked.md) | promise | mended | `rigs/lab/src/fleet/outcomes.rs` |
+| [At rest, two peers each said that one document was still to come from the other](new-link-is-said-to-owe-a-document.md) | promise | mended | `a_new_link_at_rest_is_not_said_to_owe_a_document` |
 | [The page did not announce a new or corrected report](new-report-not-announced.md) | promise | mended | `a report is announced though there are no more than have been read` |
 | [A newcomer stayed refused for a name that had become free](newcomer-refused-for-a-freed-name.md) | promise | mended | `a_newcomer_joins_once_the_bearer_of_its_name_is_renamed` |
 | [A newcomer whose ticket named only retired laptops was told to check its link](newcomer-waited-for-a-retired-host.md) | promise | mended | `a_newcomer_whose_ticket_names_only_a_retired_laptop_is_told_to_get_another` |
 | [Two peers in contact showed the same stranded text in different places](old-copies-keep-two-orders.md) | promise | mended | `an_old_copy_that_is_behind_takes_its_parents_order` |
+| [An old copy, and one vote sent again and again, filled the link that a voter was catching up on](old-copy-blocks-a-catch-up.md) | promise | mended | `two_voters_that_lose_what_they_had_cut_go_on_and_clean_up` |
 | [A returned laptop that could not catch up did not show the shore's edits that its shipmate brought](old-copy-that-cannot-catch-up-is-not-refreshed.md) | promise | mended | `an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore` |
 | [An old disk cannot search while nobody can send it the rest of one document](old-disk-cannot-search-past-one-document.md) | promise | mended | `an_old_disk_searches_the_others_and_names_the_document_that_nobody_can_send_the_rest_of` |
 | [An old disk beside a slow return refused reads for as long as its link to the voters came and went](old-disk-waited-out-a-slow-return.md) | promise | mended | `neighbours.py old_disk_beside_a_slow_return` |
 | [A ship's old request to return undid a later removal, while the ship was switched off](old-request-undid-a-removal.md) | promise | mended | `a_request_to_return_that_was_held_up_undoes_no_later_removal` |
 | [A laptop that was removed long ago was stranded by a shipmate's return](once-removed-member-is-stranded.md) | promise | mended | `a_laptop_that_was_removed_long_ago_is_not_stranded_by_a_shipmates_return` |
+| [One peer kept its markers after cleanup](one-peer-keeps-its-markers.md) | promise | mended | `a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers` |
 | [With a flipped bit in `format`, another version's data was changed](other-format-changed-past-a-flipped-bit.md) | promise | mended | `another_versions_data_is_left_alone_though_its_format_file_is_damaged` |
 | [A crew waits two minutes for each claim that replaces an outdated one](outdated-claim-waits-its-turn.md) | promise | mended | `no_delete_ashore_outdates_a_claim` |
 | [The page refused text that was dropped from elsewhere after a drag](page-refused-drops-after-a-drag.md) | promise | mended | `text from elsewhere is dropped though the end of such a drag was never announced` |
 | [The page stopped saving after the text around a selection was replaced](page-stopped-saving-after-a-replace.md) | promise | mended | `saving goes on after the text around a selection has been replaced` |
 | [The part of a repair stayed on the disk after another neighbour had mended the document](part-of-a-repair-stayed.md) | promise | mended | `the_part_of_a_repair_goes_once_another_neighbour_has_mended_the_document` |
+| [A full laptop said for ever that nothing moved from its partial shipmate](partial-shipmate-said-to-be-stuck.md) | promise | mended | `a_full_laptop_that_fills_its_disk_above_a_partial_shipmate_ends_with_no_wait` |
 | [Two peers in contact showed passages in different orders, after a revocation](passages-differ-in-order-between-neighbours.md) | promise | mended | `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` |
+| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | mended | `markers_go_while_only_hidden_documents_change` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
 | [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | mended | `a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link` |
@@ -428,9 +447,13 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A lone voter that had rebuilt its own table took it for a copy, and waited for an operator](rebuilt-table-passed-for-a-copy.md) | promise | mended | `neither_chores_nor_damage_make_a_copy` |
 | [A laptop that had refused a shipmate's preview took nothing from it for up to an hour, though the base had come](refused-preview-silences-a-shipmate.md) | promise | mended | `a_shipmate_whose_base_does_not_fit_is_asked_again_every_minute` |
 | [A preview that was refused again and again stopped the sender's edits to other documents](refused-preview-stops-other-documents.md) | promise | mended | `a_refused_preview_holds_up_no_other_document` |
+| [An edit that had just been issued again was said to have reached another site](reissued-edit-is-said-to-be-elsewhere.md) | promise | mended | see its file |
+| [A removed peer sent its crewmate no old copy for two minutes](removed-shipmate-stops-sending-old-copies.md) | promise | mended | `a_pause_shortens_when_the_link_proves_faster_and_never_grows` |
 | [Renaming a hub cut off the ships that dialled it by `[addresses]`](renamed-hub-is-not-dialled.md) | promise | mended | `an_address_from_the_settings_is_still_tried_when_its_peer_is_renamed` |
 | [Renaming a hub cut off the ships that reached it by `[addresses]` and TCP](renamed-hub-is-not-tunnelled-to.md) | promise | mended | `a_ship_that_tunnels_to_an_address_in_its_settings_goes_on_when_the_hub_is_renamed` |
 | [A report that damage had made `unchecked` was hidden from its user](report-for-no-client.md) | promise | mended | `a_member_that_typed_beside_stranded_text_is_told_if_damage_leaves_that_unchecked` |
+| [A ship that returns with edits to thousands of documents stands still while it judges them](reports-of-many-documents-stop-the-peer.md) | promise | mended | `text.py return_to_many_documents_stops_the_peer` |
+| [A retired peer said `unchecked` of an edit that it could have judged](retired-author-did-not-judge-a-carried-edit.md) | promise | mended | `a_carried_edit_is_judged_if_its_author_reads_of_its_cut_and_of_its_own_retirement_together` |
 | [`remove` of a retired laptop said that it had been removed](retired-laptop-was-said-to-be-removed.md) | promise | mended | `a_retired_laptop_is_not_said_to_be_removed` |
 | [The retry of a delete that a write-off has kept is refused](retry-of-a-kept-delete-is-refused.md) | promise | mended | `the_retry_of_a_delete_that_has_outlasted_a_write_off_is_called_saved` |
 | [A retry of a saved edit got 503 while its damaged peer joined again](retry-put-off-while-joining-again.md) | promise | mended | `the_retry_of_an_edit_that_went_with_its_documents_name_waits_and_then_takes_effect_once` |
@@ -441,8 +464,10 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A scenario failed now and then on an `unchecked` that was true](scenarios-refute-a-true-unchecked.md) | promise | mended | `cleanup_need_not_wait_for_a_removed_peer_to_look_at_its_last_edits` |
 | [A seal was removed in a fleet at rest](seal-was-removed-in-a-fleet-at-rest.md) | promise | mended | `rigs/lab/src/fuzz/storm/administration.rs` |
 | [Seals make a fast typist's keystrokes many times dearer](seals-make-each-keystroke-dear.md) | promise | mended | `so_is_typing_in_a_text_that_has_no_white_space` |
+| [Damaged seals that had outlived their document could not be given up](seals-outlived-their-document.md) | promise | mended | `rigs/lab/histories/seals-without-their-document.txt` |
 | [A `give-up` of several documents could not be finished by running it again](second-give-up-stopped-at-what-was-done.md) | promise | mended | `a_give_up_goes_on_past_a_document_that_needs_none` |
 | [With the new syncs, 600 peers on one disk did not clean up in time](second-sync-slows-a-shared-disk.md) | promise | mended | `driftline-lab run scenarios/peak-short.toml --mode real` |
+| [A peer that was always stopped within seconds never compacted](short-lives-never-compact.md) | promise | mended | `a_laptop_that_never_runs_for_long_still_compacts` |
 | [The policy counted time in which every voter slept](sleep-counts-as-silence.md) | promise | mended | `time_in_which_all_voters_slept_is_no_silence` |
 | [Sound peers dropped their link as garbage](sound-link-dropped-as-garbage.md) | promise | mended | `a_sound_link_with_brief_contacts_is_not_dropped_as_garbage` |
 | [`status` failed on every peer when a blocker's name had changed hands](status-failed-for-a-renamed-blocker.md) | promise | mended | `status_works_while_a_laptop_whose_name_has_changed_hands_holds_up_cleanup` |
@@ -455,6 +480,8 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [Tests of real processes failed by chance, once there were over 255 peers in all](tests-ran-out-of-addresses.md) | promise | mended | `Station::new` |
 | [Five tests failed when the disk stalled or was slow](tests-that-a-stalled-disk-fails.md) | promise | mended | see its file |
 | [A third laptop never got the markers that one shipmate had lent to another](third-shipmate-gets-no-lent-markers.md) | promise | mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
+| [A peer that was damaged twice did not report the loss of a shipmate's stranded edit](twice-damaged-carrier-reports-no-loss.md) | promise | mended | see its file |
+| [In the text engine alone, two duplicates in a row brought purged text back](two-duplicates-bring-purged-text-back.md) | promise | mended | `a_repeated_delete_lets_no_repeated_insert_of_a_forgotten_stream_in` |
 | [`export --replace` over a file that it could not read stopped every later export to that folder](unreadable-file-stopped-every-export.md) | promise | mended | `a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable` |
 | [A cut-off ship is told that contact with a retired laptop will end its wait, and it does not](waits-for-a-retired-peer-in-reach.md) | promise | mended | `a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet` |
 | [A returning ship lost the history of its voyage](withdrawal-took-a-ships-history.md) | promise | mended | `restores` |

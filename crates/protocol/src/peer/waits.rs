@@ -43,7 +43,7 @@ impl Inspector<'_> {
                 add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
             }
         }
-        waits.into_iter().flat_map(|wait| self.set_the_expelled_apart(wait)).collect()
+        waits.into_iter().flat_map(|wait| set_the_expelled_apart(self, wait)).collect()
     }
 
     /// Names those that have sent this peer a forged ledger, until they are out for good.
@@ -58,17 +58,6 @@ impl Inspector<'_> {
         let (network, is_partial) = (&self.0.network, self.0.config.profile.partial);
         wants_contact(reason.cause)
             && reason.whom.iter().any(|key| !network.is_mate(key) && (is_partial || network.is_partial(key)))
-    }
-
-    /// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.
-    fn set_the_expelled_apart(&self, mut wait: Wait) -> Vec<Wait> {
-        let wants_contact = wants_contact(wait.reason.cause);
-        let expelled = wait.reason.whom.extract_if(.., |key| wants_contact && self.0.network.says_it_is_expelled(key));
-        let apart = Wait { work: wait.work, reason: Cause::Expelled.about(expelled) };
-        if apart.reason.whom.is_empty() {
-            return vec![wait];
-        }
-        [wait, apart].into_iter().filter(|wait| !wait.reason.whom.is_empty()).collect()
     }
 
     fn why_not_admitted(&self) -> Reason {
@@ -100,7 +89,7 @@ impl Inspector<'_> {
             let alive = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
             let unaware = alive.filter(|link| link.obstacle(ledger.index()) == Some(Cause::UnknownToNeighbour));
             let reason = Some(Cause::UnknownToNeighbour.about(unaware.map(|link| link.key)));
-            let nobody = || self.lack_of_a_parent(ledger).unwrap_or_else(|| self.why_undecided(ledger, 0));
+            let nobody = || lack_of_a_parent(self, ledger).unwrap_or_else(|| self.why_undecided(ledger, 0));
             return reason.filter(|reason| !reason.whom.is_empty()).unwrap_or_else(nobody);
         }
         // With nothing on its way from the neighbours, it must come from those who made the cut.
@@ -109,16 +98,6 @@ impl Inspector<'_> {
             Cause::UnderWay { progress: peer.replica.documents.progress.held().index.0 }
                 .about(self.feeding_neighbours())
         })
-    }
-
-    /// Names the absent members that could bring this peer up to date.
-    fn lack_of_a_parent(&self, ledger: &Ledger) -> Option<Reason> {
-        let network = &self.0.network;
-        let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
-        if reason.whom.iter().any(|key| network.is_partial(key) && !network.is_mate(key)) {
-            reason = Cause::NoFullPeerInReach.about(reason.whom.into_iter().filter(|key| !network.is_partial(key)));
-        }
-        Some(reason).filter(|reason| !reason.whom.is_empty())
     }
 
     fn why_stranded(&self, ledger: &Ledger) -> Reason {
@@ -283,4 +262,25 @@ impl Inspector<'_> {
 fn wants_contact(cause: Cause) -> bool {
     use Remedy::{Connect, ConnectOrRemove, ConnectOrRestore, ConnectOrVouch};
     matches!(cause.remedy(), Connect | ConnectOrRemove | ConnectOrRestore | ConnectOrVouch)
+}
+
+/// Names the absent members that could bring this peer up to date.
+fn lack_of_a_parent(inspector: &Inspector, ledger: &Ledger) -> Option<Reason> {
+    let network = &inspector.0.network;
+    let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), inspector.absent(ledger));
+    if reason.whom.iter().any(|key| network.is_partial(key) && !network.is_mate(key)) {
+        reason = Cause::NoFullPeerInReach.about(reason.whom.into_iter().filter(|key| !network.is_partial(key)));
+    }
+    Some(reason).filter(|reason| !reason.whom.is_empty())
+}
+
+/// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.
+fn set_the_expelled_apart(inspector: &Inspector, mut wait: Wait) -> Vec<Wait> {
+    let wants_contact = wants_contact(wait.reason.cause);
+    let expelled = wait.reason.whom.extract_if(.., |key| wants_contact && inspector.0.network.says_it_is_expelled(key));
+    let apart = Wait { work: wait.work, reason: Cause::Expelled.about(expelled) };
+    if apart.reason.whom.is_empty() {
+        return vec![wait];
+    }
+    [wait, apart].into_iter().filter(|wait| !wait.reason.whom.is_empty()).collect()
 }

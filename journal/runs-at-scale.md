@@ -1,6 +1,6 @@
 # Runs at scale
 
-Each figure is from one run, and is **real** unless it says simulated. [Scale](../docs/scale.md) sums them up.
+Each figure is from one run, and is **real** unless it says simulated. All are from 0d7b917 or before. [Running the whole target](the-target.md) has later ones.
 
 [The lab](../docs/lab.md#on-many-hosts) explains the runs on many hosts. Those were virtual machines with one core and 4 GiB, whose
 speeds differ by up to a factor of two, and whose traffic passes through tunnels that use the same core. Each played
@@ -186,3 +186,19 @@ refused, and 450 were the most that we could then pay for. Each had two or three
 
 Simulated with only 200 documents, it once failed with a `memory_multiple` of 11.5. With
 [more hubs](a-hubs-memory.md#half-a-megabyte-a-link) that is 0.15.
+
+## What would limit 10,000 peers
+
+This is arithmetic from before folders, for 2,000 sites of five, and none of it has been run.
+
+1. **The hubs.** With 62 fast sites, each hub would feed 32 sites, as now. With only eight, each would feed 250. A hub's work
+   is sites times edits. It took 14% of a core for 30 sites at peak, so 250 would need more than the one thread that a peer
+   has. It would send 250 times 24 kbit/s, 6 Mbit/s of its 10, and could not carry the surge. And a link costs it about half a
+   MiB, so the links alone would use up the goal of 128 MiB. A second layer of relays would cure all three, at 0.7 s a hop.
+2. **Cleanup waits for everyone.** If each member is away for a day once a year, 27 of 10,000 are away at any time. Markers
+   would always be as old as the longest absence that policy allows, so disks would hold a week's deletions, and every newcomer would fetch them.
+3. **Everyone knows everyone.** The roster, the table and the cut grow with the fleet. At 3,000 peers stability took 77 B/s
+   on each link (simulated). At 10,000 that would be some 250 B/s, or 22 MB a day while anyone types.
+4. **Each site receives every edit.** That does not depend on the fleet's size, but on its typing. At 3.5 bytes an edit,
+   352 kbit/s carry 12,000 edits/s. The peak's 1.7 edits/s for each peer would be 17,000. Sites would then have to hold only
+   some documents, which is another design.

@@ -3,6 +3,7 @@
 use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::Saved;
 use driftline_node::problem::Code;
+use driftline_powercut::{Fault, Watch};
 use futures_util::future::join_all;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -126,6 +127,30 @@ async fn no_read_fails_while_the_disk_fills() {
         reads.into_iter().for_each(|read| assert!(read.unwrap().text.starts_with("one")));
         limit(None);
         until("it saves again", async || ada.append(&id, "!").await.ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_full_disk_shows_outlasts_a_power_cut() {
+    // Some of these fall between the two files of a commit.
+    for call in (150..400).step_by(19) {
+        let [mut ada] = fleet(["ada"], "one").await;
+        ada.stop();
+        let power = Watch::new(ada.folder.path(), &ada.path("notes")).unwrap();
+        ada.start_with(|command| power.prepare_to_fail(command, Fault::FullDisk, call)).await;
+        let mut saved = 0;
+        while ada.append(&saved.to_string(), "!").await.is_ok() {
+            saved += 1;
+        }
+        let shown = until("it serves a read", async || ada.read("log").await.ok()).await;
+        ada.kill();
+        power.lose_unsynced().unwrap();
+        ada.start().await;
+        assert_eq!(
+            until("it serves a read", async || ada.read("log").await.ok()).await.text,
+            shown.text,
+            "at call {call}"
+        );
     }
 }
 

@@ -209,7 +209,8 @@ impl Supervisor {
             DiskError::Full | DiskError::Failed(_) | DiskError::Unreadable(_) => {
                 tracing::error!(%error, "cannot save anything for now");
                 disk::make_room(&data).unwrap_or_else(|error| tracing::warn!(%error, "cannot compact the table"));
-                self.has_synced = self.has_synced || disk::can_sync(&data);
+                // A full disk may also refuse the write that takes a commit back, and the stand-in would then show that.
+                self.has_synced |= disk::can_sync(&data);
                 let disk = if self.has_synced { ScratchDisk::open(&data) } else { Err(error.clone()) };
                 let stand_in = disk.and_then(|disk| self.open_on(disk, clock));
                 let stand_in = stand_in.inspect_err(|error| tracing::error!(%error, "cannot serve reads either")).ok();

@@ -119,8 +119,9 @@ impl Voyage {
             return;
         };
         if self.fleet.edit(peer, &now, vec![Splice { position, deleted, inserted: typed.into() }]) {
-            let after = words(&[&now.text[..position], typed, &now.text[position + deleted..]].concat());
-            self.written.extend(after.difference(&words(&now.text)).cloned());
+            let after = [&now.text[..position], typed, &now.text[position + deleted..]].concat();
+            let count = |text: &str, word: &str| text.split_whitespace().filter(|&it| it == word).count();
+            self.written.extend(words(&after).into_iter().filter(|it| count(&after, it) > count(&now.text, it)));
         }
     }
 

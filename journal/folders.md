@@ -57,4 +57,4 @@ The ledger, which all folders share, takes 0.6 MB of it. The rest has not been s
 Of 1,480 fresh seeds at d8b544b4, 19 failed. With most of the cures of a6b8b414 and stricter checks, 56 of 10,120 did. Many of the cured had one root: a voter that has chosen few folders and still holds all, which
 [the tree](bugs/voter-with-few-folders-links-with-no-camp.md) and [the council](bugs/partial-voter-held-up-a-drop-or-a-removal.md) each took for partial. A folder also left while its base was ahead of the held cut (seed 796570475). It now waits, and no scripted test shows that.
 
-Open are [a write-off beside a partial holder](bugs/write-off-takes-what-a-partial-peer-holds.md), [some advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md).
+[A write-off beside a partial holder](bugs/write-off-takes-what-a-partial-peer-holds.md) has since been mended. Open are [some advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md).

@@ -13,6 +13,9 @@ Each may be the product's fault or the judge's. These three still failed on a bu
 | 3149603320 | A history ends with another text than a read gives. Its journal had just been made unreadable, which [the judge has since allowed for](../changed-checks/history-of-a-holed-journal.md). |
 | 681141084 | A peer calls its order a guess, though its disk was never damaged. So did 907886072 and 572439727. |
 
+Seed 1303906610 passes now, but its history as shrunk at 9e573b87 still fails: a peer had written-off text, and reports no loss. That peer had been silent, and an operator had restored the council without it.
+It reported the loss within a second of reading of the write-off, so it seems to be judged too soon.
+
 These were not run again, and later fixes may cover some.
 
 | Seeds | What failed |

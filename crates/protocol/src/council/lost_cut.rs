@@ -3,6 +3,8 @@
 //! A member is **starved** if it lacks the cut and its links have long had nothing to carry. It says so to the voters.
 //! Once every peer that could ever come back is in contact and says it, they all have the same, and waiting longer brings
 //! nothing. The word of one that is away does not count: it may have met a holder since.
+//! If some members lack folders, an idle link proves less, since a parent takes nothing of a folder that it lacks. So the voter
+//! also asks each member whether it is **drained**: its parent can take all its folders, and has been sent all of them.
 //! This goes by time, which is safe: if a write-off comes too soon, the text that it gave up is still reported.
 
 use super::message::Message;
@@ -11,7 +13,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::EpochKind;
 use crate::time::Time;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long its links must have been idle before a member says that it is starved.
@@ -46,6 +48,14 @@ pub(super) struct LostCut {
     starved: BTreeMap<PeerId, Time>,
     /// Since when that has been so of every member in contact.
     together_since: Option<Time>,
+    ask_at: Time,
+    /// When each member last said that it is drained, and since when that has been so of all that must.
+    drained: BTreeMap<PeerId, Time>,
+    drained_since: Option<Time>,
+    undrained: Vec<PeerId>,
+    /// The voters that have just asked this peer, and those that are to be told that it is drained.
+    askers: BTreeSet<PeerId>,
+    to_answer: BTreeSet<PeerId>,
 }
 
 impl LostCut {
@@ -61,6 +71,27 @@ impl LostCut {
         self.starved.insert(member, now);
     }
 
+    pub fn note_asked(&mut self, voter: PeerId) {
+        self.askers.insert(voter);
+    }
+
+    pub fn is_asked(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    pub fn answer(&mut self, is_drained: bool) {
+        self.to_answer.extend(std::mem::take(&mut self.askers).into_iter().filter(|_| is_drained));
+    }
+
+    pub fn note_drained(&mut self, now: Time, member: PeerId) {
+        self.drained.insert(member, now);
+    }
+
+    /// The members in contact that this voter has asked in vain.
+    pub fn undrained(&self) -> &[PeerId] {
+        &self.undrained
+    }
+
     pub fn advance(&mut self, turn: &mut Turn) {
         // A damaged peer goes on holding each new checkpoint while others type, and is none the better for it.
         let held = if turn.cx.remnants_cut.is_some() { self.held } else { turn.cx.held };
@@ -70,6 +101,7 @@ impl LostCut {
         }
         if std::mem::replace(&mut self.epoch, turn.ledger.epoch()) != self.epoch {
             self.starved.clear();
+            self.drained.clear();
         }
         let since = match self.supply {
             Supply::Flowing => turn.now,
@@ -93,6 +125,27 @@ impl LostCut {
         let together =
             self.is_starved() && turn.cx.holds_all && turn.cx.contact.iter().all(|it| is_starved(it) || is_partial(it));
         self.together_since = together.then(|| self.together_since.unwrap_or(turn.now));
+        self.advance_draining(turn);
+    }
+
+    fn advance_draining(&mut self, turn: &mut Turn) {
+        for voter in std::mem::take(&mut self.to_answer) {
+            if voter == turn.me { self.note_drained(turn.now, voter) } else { turn.send(voter, Message::Drained) }
+        }
+        let members = || turn.ledger.roster().iter().filter(|it| it.is_member());
+        let must_ask = self.together_since.is_some() && members().any(|it| !it.holds_all());
+        let present = members().map(|it| it.id).filter(|&it| it == turn.me || turn.cx.contact.contains(it));
+        let mut asked = if must_ask { present.collect() } else { Vec::new() };
+        if must_ask && turn.is_due(self.ask_at) {
+            self.ask_at = turn.now + REPEAT;
+            turn.wake(self.ask_at);
+            for &member in &asked {
+                if member == turn.me { self.note_asked(member) } else { turn.send(member, Message::AskIfDrained) }
+            }
+        }
+        asked.retain(|member| self.drained.get(member).is_none_or(|&said| turn.now >= said + FRESH));
+        let all_are = self.together_since.is_some() && asked.is_empty();
+        (self.drained_since, self.undrained) = (all_are.then(|| self.drained_since.unwrap_or(turn.now)), asked);
     }
 
     /// Whether no member in contact has any more of the cut than this voter.
@@ -102,7 +155,7 @@ impl LostCut {
 
     /// Whether that is so of everyone who may yet come, but for the voters that an operator has since given up.
     pub fn is_lost_everywhere(&self, turn: &Turn) -> bool {
-        if !self.is_lost_here(turn) {
+        if !self.is_lost_here(turn) || self.drained_since.is_none_or(|it| turn.now - it < turn.patience(TOGETHER)) {
             return false;
         }
         let since_held = turn.ledger.history().iter().rev().take_while(|epoch| epoch.index > self.held);

@@ -53,6 +53,9 @@ pub(super) enum Message {
     Sound,
     /// To a voter whose message was ignored: another process with its key has taken this later fence.
     Superseded(u64),
+    /// From a starved voter, if some member lacks folders. One answers once its parent has all that it can give. See `lost_cut`.
+    AskIfDrained,
+    Drained,
 }
 
 /// Whether what a [`Mailbox`] has sent is worth no packet of its own on a metered link. That is rows, the first variant.

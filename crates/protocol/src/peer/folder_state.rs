@@ -23,6 +23,8 @@ pub(super) struct FolderState {
     pub grounds: Option<(u64, bool)>,
     /// When it next asks whether it may drop the rest, while there is any.
     pub ask_at: Option<Time>,
+    /// When it left a parent so as to be drained before a write-off, unless it has been since.
+    pub detour_at: Option<Time>,
     /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in. With what it had then.
     pub spare_since: Option<(Index, Version)>,
     /// As the parent last gave them.

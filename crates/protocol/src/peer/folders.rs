@@ -26,6 +26,9 @@ const LINGER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// Until a move to another site is agreed, the roster goes on calling such a parent a shipmate.
 const SHUN_A_LEAF: Duration = Duration::from_secs(300);
+/// Long enough to find another parent and for a write-off to follow. A peer that finds none is cut off meanwhile, so it tries seldom.
+const DETOUR: Duration = Duration::from_secs(120);
+const DETOUR_EVERY: Duration = Duration::from_secs(600);
 /// A gateway keeps a shipmate's folders over a weekend, so that it need not fetch them again each morning.
 const CARRIED_SECONDS: u64 = 3 * 86_400;
 
@@ -48,6 +51,9 @@ pub(super) fn review(peer: &mut Peer) {
     if let Some(leaf) = peer.links.parent().filter(is_leaf).map(Link::id) {
         peer.network.leave_link(peer.env.now, leaf, SHUN_A_LEAF);
     }
+    if peer.council.is_asked_if_drained() {
+        drain(peer);
+    }
     share_sizes(peer);
     if !peer.config.profile.partial {
         peer.folders.ask_at = None;
@@ -69,6 +75,24 @@ pub(super) fn review(peer: &mut Peer) {
         drop_all_but(peer, &held.intersection(&wanted));
     }
     review_profile(peer);
+}
+
+/// A parent joins its children's folders, but cannot while the cut is lost, since nobody has a list or a base that is new enough.
+/// What this peer has of them must then go by another way.
+fn drain(peer: &mut Peer) {
+    let (now, parent) = (peer.env.now, peer.links.parent());
+    let may_be_joining = |link: &Link| {
+        let member = peer.council.ledger().zip(link.neighbour).and_then(|(ledger, id)| ledger.roster().get(id));
+        member.is_some_and(|it| !it.holds_all()) && !is_voter(peer, link.neighbour)
+    };
+    let obstacle = parent.filter(|link| on_link::cannot_take_all(link, may_be_joining(link))).map(Link::id);
+    let is_drained = obstacle.is_none() && parent.is_none_or(Link::is_idle);
+    peer.council.answer_if_drained(is_drained);
+    peer.folders.detour_at.take_if(|at| is_drained || now >= *at + DETOUR_EVERY);
+    if let Some(link) = obstacle.filter(|_| peer.folders.detour_at.is_none()) {
+        peer.folders.detour_at = Some(now);
+        peer.network.leave_link(now, link, DETOUR);
+    }
 }
 
 fn is_voter(peer: &Peer, id: Option<PeerId>) -> bool {

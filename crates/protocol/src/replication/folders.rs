@@ -34,6 +34,11 @@ pub fn has_taken_all(link: &Link, network: &Network) -> bool {
         && network.undelivered(link.id(), Channel::Live).is_empty()
 }
 
+/// Whether the neighbour lacks some of this peer's folders. Or it `may_be_joining` them, and waits for a base.
+pub fn cannot_take_all(link: &Link, may_be_joining: bool) -> bool {
+    link.feed.as_ref().is_some_and(|feed| feed.overlap.they_lack_ours || may_be_joining && !feed.theirs.lost.is_empty())
+}
+
 pub(super) fn hear_sought(link: &mut Link, sought: Option<Selection>, held: Index) {
     (link.folders.awaits_list, link.folders.sought) = (sought.as_ref().and(Some(held)), sought);
 }

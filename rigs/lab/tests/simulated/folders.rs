@@ -585,3 +585,36 @@ fn a_write_off_in_a_folder_that_is_arriving_again_is_reported_as_in_a_dropped_on
     assert!(!losses.is_empty() && losses.iter().all(|loss| loss.what == Lost::Unknown), "{losses:?}");
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folder() {
+    let (mut fleet, [gateway, mate]) = (fleet(&[0, 1, 1], &[1, 2]), [1, 2]);
+    fleet.stop(gateway);
+    fleet.choose_folders(mate, Some(&["ice", "crew"]));
+    fleet.settle();
+    let backup = fleet.backup(BASE);
+    let rota = fleet.read(mate, CREW).unwrap();
+    fleet.edit(mate, &rota, vec![driftline_text::Splice { position: 0, deleted: 2, inserted: "Cy".into() }]);
+    fleet.settle();
+    fleet.stop(mate);
+    // This edit is lost for good. The gateway holds its checkpoint, and so cannot join from the mate's list.
+    let rota = fleet.read(BASE, CREW).unwrap();
+    fleet.edit(BASE, &rota, vec![driftline_text::Splice { position: 0, deleted: 2, inserted: "Di".into() }]);
+    fleet.start(gateway);
+    fleet.settle();
+    fleet.cut(BASE, mate);
+    fleet.cut(mate, BASE);
+    put_the_base_back(&mut fleet, &backup);
+    fleet.start(mate);
+    fleet.settle();
+    if fleet.needs_restoring(BASE) {
+        fleet.agree(BASE, Order::RestoreCouncil);
+    }
+    fleet.run_for(Duration::from_secs(900));
+    assert_eq!([BASE, mate].map(|peer| text(&mut fleet, peer, CREW).unwrap()), ["Bo", "Cy"]);
+    assert!(fleet.waits(BASE, Work::Delivery).contains(&(Cause::CutLost, vec![mate])));
+    fleet.heal();
+    fleet.run_for(Duration::from_secs(900));
+    assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy");
+    fleet.assert_promises_kept();
+}

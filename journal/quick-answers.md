@@ -39,3 +39,12 @@ patience, and fails in the same way later. Its one recorded failure had another 
 | Folders in memory | Leaves out the real disk, and `/dev/shm` is small or not executable on some machines. |
 | **Run them apart from whatever fills the disk's queue** | Chosen. The build and the lints come before, and the process and browser tests after. It costs about two minutes. |
 | **One sync for a commit** | The root, and done for its own sake. |
+
+## Tests that failed by chance
+
+| Test | Cause | Cure |
+|---|---|---|
+| The bytes on a link | [The product](bugs/late-handshake-counted-for-no-link.md) miscounted after a slow handshake. | Mended. |
+| Two that hold a peer's port, and then start the peer | Another test was between `fork` and `exec`, and so had a copy of the socket. It showed at a load of 170. | They wait until the port refuses. |
+
+Freezing the tests' peers at random, for up to 0.8 s, found neither. At a load of 180 it once failed `markers_that_only_await_a_compaction_are_not_shown_as_kept`, which was not traced.

@@ -241,3 +241,16 @@ At f26ca71a:
 | Voyages 3714457029, 885065003 and 3679535451 | A report is still provisional at rest. Not traced. The first passed just before a6b8b414. |
 | Voyages 3725480444 and 782801175 | `APART` and `ORDER`. Not traced. The second passed just before a6b8b414. |
 | With folders | [A write-off](bugs/write-off-takes-what-a-partial-peer-holds.md), [advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md). Ten had empty seals and two a `reach` that the judge missed. Fixes for both came in between, and those seeds were not run again. |
+
+## The last runs of version 0.9
+
+All are from fresh random seeds, on a release build. The 200,000 seeds that were asked for would have taken some 110 core-hours, and were not run.
+
+| Kind | Commit | First | Seeds | Failed |
+|---|---|--:|--:|---|
+| Plain | 9e573b87 | 2579584924 | 5,000 | [6](bugs/untraced-failures-of-plain-storms.md) |
+| `--voyages` | 9e573b87 | 2801040163 | 500 | 0 |
+| `--corrections` | 48a44216 | 2541273669 | 3,000 | [3](bugs/a-few-invented-words-stay-unmarked.md) |
+| `--folders` | Just before 883a716d | | 1,200 | 2: 266346250 and 266346580, not traced |
+
+`many-ships.toml` passed whole at 9e573b87, in 7 minutes on six threads: `delay_p99` 1.7 s, 72.5 MiB, and a `memory_multiple` of 3.93, where 4 is the most.

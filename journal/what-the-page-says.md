@@ -61,3 +61,5 @@ Under `strace`, the tests of restarts connect only to 127.0.0.1 in both browsers
 
 One build had six fixes taken out: curly quotes in search, the warning of `import --replace`, the advice for two files of one name, headers in the count of bytes,
 the limit on the monitoring token, and the rule against port 443 of loopback. The test of each failed.
+
+All of `make test`, the demo's tour included, then ran in a network whose default route led nowhere. A firewall rule listed every TCP and UDP packet over IPv4 to that route, and to port 443 of loopback. There was none.

@@ -33,7 +33,7 @@ By a reader who wrote none of the product. Each difference was read, with its au
 
 ## Made by this reader
 
-Nobody else has read these.
+[A second reader](#a-second-reading) has judged these.
 
 | Check | Change |
 |---|---|
@@ -41,3 +41,19 @@ Nobody else has read these.
 | The stories' judge | `not-held` passes only while that folder is not chosen, and `read-only` only on a reader. A camp may deny that it shows its own edit from a drop until it next serves that document: that was added after a run had failed on it. A change of order that only a bystander showed has its own tag, and is still a breach. |
 | The case `snapshot_with_memory` | Its fork had no thread for the log, and so could save nothing. It now copies every thread. Its demand is the same. |
 | The outside check, only with `--folders` | A camp's search need not find what its list lacks. Delivery within one side of a partition is demanded only of full peers. A camp's `shown: false` is not recorded unless it serves the document: that was added after four runs had failed on it. |
+
+### A second reading
+
+By a reader who wrote none of it, from the differences in 701416d2 and 224108b2. No fault was planted.
+
+| Check | Verdict |
+|---|---|
+| T7, and the list's head | **Weaker but right**, and the new wording is agreed. A full peer is held to the same as before, and a camp now also fails by serving too much. |
+| `not-held` and `read-only` | **As strict.** Each is excused by the record of what was chosen or invited, and not by the peer's word. |
+| A camp denies that it shows its own edit, in both checks | **Weaker but right.** `shown` means that a read would have the edit, and [the other answer was a bug](../bugs/shown-in-a-folder-that-is-not-held.md). The excuse ends once a read is served. |
+| A bystander's tag | **As strict.** Only the breach's name changes. |
+| `snapshot_with_memory` | **As strict.** Only the way of copying the process changes. |
+| A camp's search | **Weaker but right.** It goes by the camp's own list, so a document that both wrongly leave out passes in mid-run. At rest, every camp must list all. |
+| Delivery within one side | **Wrongly weaker**, in runs with `--folders`. The three camps are left out even while they hold every folder. Two of them are in the crew of three, so the demand on a crew that is cut off asks one peer whether it shows its own edit. A camp that gets nothing until the partition ends passes it. Demand delivery of each camp that has held the edit's folder throughout the wait. Runs without folders are as before. |
+| **Not listed:** with `--folders`, reports under `/names` are dropped before they are judged, and a camp is seldom the operator. | **Weaker but right.** The record has no edit for a rename, and a camp cannot restore the council. But this check would miss a false report of a rename. |
+| **Not listed:** S3's admitted exception now names a partial peer's copy, and C4 cites the first README. | **As strict.** Both stay breaches. |

@@ -47,7 +47,7 @@ A link's acknowledgement no longer means a sync, and [dropping a folder](../bugs
 
 ## Since this reading
 
-Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. The false `reach` is mended, with a scripted test. **No second reader has read the changes below.**
+Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. The false `reach` is mended, with a scripted test. [A second reader](#a-second-reading) has judged the changes below.
 
 | Check | Now |
 |---|---|
@@ -57,3 +57,16 @@ Folder storms run seeds 0 to 99 again, and the write-off has scripted tests. The
 | The operator who follows advice | Stricter. It always brought in the full peers, and now does so only if status says so. It then has ten more minutes. |
 | A report in a dropped folder, after a write-off | `unchecked` or `absent` was allowed, and is now demanded. Once the folder is back, the report may return to exactly its earlier verdict, which the judge had wrongly forbidden. If the judge never saw an earlier one, the report is left to the checks at the end. |
 | The ten rules | Stories drop nine. Two tries at a story for `leave-unstranded` passed without the rule, probably since the drop's other conditions held it back. It stays with the model. |
+
+### A second reading
+
+By a reader who wrote none of it, from the lab's differences in a6b8b414. Nothing was built or run.
+
+| Check | Verdict |
+|---|---|
+| `reach`, with folders | **As strict, and more.** It only takes credit away. |
+| `are_sure_to_link` | **As strict, and more.** Every pair that counted still does. |
+| A storm's client calls | **As strict, and more.** The step is new. It does not look at a disk that was damaged, which was added after three seeds had failed, nor at a document that cannot be read at the next start. Those are left to the older checks. |
+| The operator who follows advice | **As strict.** It gives less help than before, and a second wait only where status asks for the full peers. A partial peer that is not awake passes for a full one and is brought in too, which the advice does not ask. |
+| A report in a dropped folder | **Weaker but right** once the folder is back, and stricter until then. Only the very verdict from before passes unexamined, or one that the judge had never seen, as after a start. |
+| The ten rules, and seeds 0 to 99 | **As strict, and more.** Nine stories and the hundred seeds are there. Still no test drops the product's `leave-unstranded`. |

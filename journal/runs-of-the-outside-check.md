@@ -627,3 +627,14 @@ By a reader who wrote none of the product. A release build, on 32 cores under a 
 
 **At 988ee398,** from seed 8532663, with folders in about half: 11 of 12 runs passed. In 8532666, [a read on a full disk showed a delete that a power cut took back](bugs/full-disk-shows-what-a-power-cut-takes.md).
 8532675 was stopped unfinished, to free the machine.
+
+## At f3032c91, the final build
+
+By another reader who wrote none of the product. A release build, with six jobs on six cores of a machine under a load of 45 to 135. Seeds 785401353 to 785401376 ran once each, the odd ones with `--folders`.
+21 of the 24 passed. None of 199,940 saved edits was found lost.
+
+| Seed | Broken | How | Filed before? |
+|---|---|---|---|
+| 785401366 | `comes-back`, `one-order` | [A council of copies was not restored](bugs/council-of-copies-is-not-restored-under-load.md). | Yes |
+| 785401361 | `reports-true` | [Three provisional reports gave a reason that the judge denies](bugs/provisional-report-gives-another-reason.md). | No |
+| 785401369 | `one-order` | ship8 showed an edit of ship6 and one of north0 in the other order than ship6 had, and gave a notice. Neither edit had a report. Not traced. | Only its like: [a passing order](bugs/shipmate-shows-a-passing-order.md), and [a change of sides](bugs/live-edit-changes-sides-with-a-merged-passage.md). The cause may differ. |

@@ -1170,3 +1170,6 @@ By a reader who wrote none of the product. The list gained twelve lines, and the
 | T4 | `no_council`, `camps_and_a_write_off`, and `upgrade` 8532669 |
 | D1 | `folder_added_at_sea`. It also broke A5, where [the judge was wrong](changed-checks/since-folders-were-audited.md#made-by-this-reader). |
 | L2 | `paused_on_bad_disks`, by its empty disk. The pause now outlasts the restart. |
+
+**At f3032c91, the final build,** by another reader: `upgrade` from d614c6e3, eight runs from seed 290670445, with release builds and four jobs on six cores. All held, with 25,844 saved edits.
+No other story was run on this build.

@@ -73,3 +73,17 @@ So the next step is a checker that reads observations while a promise is under w
 
 Its thread took 2.8% of a laptop. Notes on the peer's thread took 1.0%, and making chapters 2.0%, beyond the compaction that is needed anyway.
 That is 5.8%, where we wanted 5, and the same time is 4.5% of a gateway. These are shares of one profile: no run was made without history, so its effect on the delay was not measured.
+
+## The whole scenario
+
+`driftline-lab run scenarios/peak-short.toml --mode real`: 600 peers on 32 idle cores and one disk, three runs each in turns. The newer build has the changes that were kept, and much other work.
+
+| | d614c6e3 | 988ee398 |
+|---|--:|--:|
+| `delay_p99`, s | 7.9, 8.0, 8.9 | 3.1, 3.2, 3.6 |
+| `save_p99`, ms | 1,146, 1,015, 1,449 | 353, 346, 375 |
+| Bytes an edit | 4.95, 5.02, 4.86 | 4.14, 4.06, 4.09 |
+| Largest peer, resident MiB | 99, 125, 98 | 97, 99, 97 |
+| Processor of all peers, s | 3,571, 3,483, 3,409 | 3,565, 3,540, 3,867 |
+| `cleanup_lag`, min | 4.3, 4.4, 4.4 | 4.8, 4.8, 4.7 |
+| Passed | 3 of 3 | **2 of 3**: the last [ended with markers](bugs/peak-short-ends-with-markers.md) |

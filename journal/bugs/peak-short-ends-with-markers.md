@@ -1,7 +1,7 @@
 # Real `peak-short` ends with markers
 
 - Class: promise
-- State: mended
+- State: partly mended
 - Found by: `make figures WITH="--only real/peak-short"` at baa77075, once, with 600 peers on 32 cores and one disk
 - Cases: none
 - Test: `markers_go_while_only_hidden_documents_change` in `rigs/lab/tests/simulated/names.rs`
@@ -18,6 +18,8 @@ Only the first three failures were kept, and all were of this kind. [The record]
 With both, one simulated run gave 4.6 minutes. That build had other changes too.
 
 **Seen.** At d8b544b4 three real runs of three passed, on an idle machine of 32 cores, with a `cleanup_lag` of 4.6, 4.8 and 4.9 minutes.
+**At 988ee398 [one run of three failed](../where-a-peers-time-goes.md#the-whole-scenario).** Its cleanup began in time, and peers were still compacting at the end. For most of a minute between, over half of the cores were idle.
+So we think that they waited for the disk, on which 600 peers each write all their bases again. We did not trace it.
 
 **It is new since d614c6e3.** Three runs each, in turns, on another machine of 32 cores that did nothing else: `driftline-lab run scenarios/peak-short.toml --mode real`.
 The newer build had the seals of 82022313, and so not the last two cuts of their processor time.

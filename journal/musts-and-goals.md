@@ -5,10 +5,11 @@ A figure is from one run unless several are given. The runs are from several com
 
 | Subject | Figure | Must | Goal | Reached | |
 |---|---|--:|--:|--:|---|
-| [Real `peak-short`](runs-of-the-peak.md) | Delay, s | 2.4 | 2.0 | @DELAY | **Missed** |
-| | `save_p99`, ms | 100 | 20 | @SAVE | **Missed** |
-| | Processor, against d614c6e3 | 0.7× | 0.4× | @CPU | **Missed** |
-| | Largest peer, MiB | 90 | 64 | @MEM | **Missed** |
+| [Real `peak-short`](runs-of-the-peak.md) | Delay, s | 2.4 | 2.0 | 3.1, 3.2, 3.6 | **Missed** |
+| | `save_p99`, ms | 100 | 20 | 353, 346, 375 | **Missed** |
+| | Processor, against d614c6e3 | 0.7× | 0.4× | 1.00×, 1.02×, 1.13× | **Missed** |
+| | Largest peer, MiB | 90 | 64 | 97, 99, 97 | **Missed** |
+| | Runs that pass every gate | 3 | | 2 | **Missed** |
 | [The store](syncing-only-for-promises.md), real | Median save, in bare syncs | 2.2 | 1.2 | 3.7, 3.5, 4.0 | **Missed** |
 | | `slow-disks`: `save_p99`, ms | 60 | 50 | 58.5 | Met |
 | | A hub's GB written a day, from 60 s | 40 | 9 | 19 | Met |
@@ -49,12 +50,12 @@ A figure is from one run unless several are given. The runs are from several com
 | | Git's clean merges that equal ours | 90% | | 99.6% held out | Met, but for backports |
 | | Invented words with no conflict | None | | 3 of 1,438 | **Missed** |
 | | What seals add to `peak-short`'s changes | | 3% | 11% | |
-| [The fuzzer](runs-of-the-simulator.md) | Fresh seeds that all pass | 200,000 | | @FUZZ | **Missed** |
-| | Voyages | 5,000 | | @VOY | **Missed** |
-| | Open bugs that lose text or answer wrongly | None | | @BUGS | **Missed** |
-| [The core](quick-answers.md) | `make test` with a warm build, minutes | 8 | | @TEST | **Missed** |
+| [The fuzzer](runs-of-the-simulator.md) | Fresh seeds that all pass | 200,000 | | 6 of 5,000 fail | **Missed** |
+| | Voyages | 5,000 | | All of 500 pass | Not seen |
+| | Open bugs that lose text or answer wrongly | None | | 4 | **Missed** |
+| [The core](quick-answers.md) | `make test` with a warm build, minutes | 8 | | About 10 | **Missed** |
 | | `make check`, a clean clone's share, and two cores | 3 min, 0.7×, passes | | | Not seen |
 | | Steps of a shrunk planted bug | 20 | | 4 | Met |
 | | `rigs/` is smaller | | | The judges were not merged | **Missed** |
-| [Installing](other-systems.md) | A download, MB | 10 | | @DL | Met |
-| | Words in the README | 900 | | @WORDS | Met |
+| [Installing](other-systems.md) | A download, MB | 10 | | 7.0; Windows 10.6 | **Missed** for Windows |
+| | Words in the README | 900 | | Under 800 | Met |

@@ -254,3 +254,5 @@ All are from fresh random seeds, on a release build. The 200,000 seeds that were
 | `--folders` | Just before 883a716d | | 1,200 | 2: 266346250 and 266346580, not traced |
 
 `many-ships.toml` passed whole at 9e573b87, in 7 minutes on six threads: `delay_p99` 1.7 s, 72.5 MiB, and a `memory_multiple` of 3.93, where 4 is the most.
+
+`make figures` had time only for `vessel-returns`, at f3032c91. Its delay is as at d614c6e3, but it takes 1.7 times the memory, and nine times the processor, on a busy machine. That is not traced.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 0d7b917: 454 mended, 18 partly mended, 16 open, and 5 that no program can mend.
+One file for each bug that has been found since 0d7b917: 453 mended, 19 partly mended, 16 open, and 5 that no program can mend.
 Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
 [open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
 
@@ -35,6 +35,7 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [A claim that was no longer needed withdrew text that had come home, and a member's edits with it](needless-claim-killed-what-had-come-home.md) | promise | partly mended | `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` |
 | [A ship believed no member that it had not heard of](no-proof-of-admission.md) | promise | partly mended | `rigs/lab/tests/simulated/newcomers.rs` |
 | [A pause that was taken on a full disk was gone after a restart](pause-on-a-full-disk-is-forgotten.md) | promise | partly mended | `paused_on_bad_disks` |
+| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | partly mended | `markers_go_while_only_hidden_documents_change` |
 | [A peer that was started on a read-only volume served no reads](read-only-volume-serves-nothing.md) | promise | partly mended | `a_peer_that_starts_on_a_read_only_volume_serves_reads` |
 | [A crew's edits waited behind their document's seals](seals-held-up-an-old-copy.md) | promise | partly mended | `crews_that_come_and_go_keep_what_they_typed_and_deleted` |
 | [Shipmates did not see each other's edits if the link dropped during a preview](shipmates-write-apart-on-a-preview.md) | promise | partly mended | `shipmates_go_on_syncing_if_the_link_drops_during_a_preview` |
@@ -441,7 +442,6 @@ Cases that share one cause are one bug. Each file names all its tests and cases.
 | [The part of a repair stayed on the disk after another neighbour had mended the document](part-of-a-repair-stayed.md) | promise | mended | `the_part_of_a_repair_goes_once_another_neighbour_has_mended_the_document` |
 | [A full laptop said for ever that nothing moved from its partial shipmate](partial-shipmate-said-to-be-stuck.md) | promise | mended | `a_full_laptop_that_fills_its_disk_above_a_partial_shipmate_ends_with_no_wait` |
 | [Two peers in contact showed passages in different orders, after a revocation](passages-differ-in-order-between-neighbours.md) | promise | mended | `a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order` |
-| [Real `peak-short` ends with markers](peak-short-ends-with-markers.md) | promise | mended | `markers_go_while_only_hidden_documents_change` |
 | [The policy removed a member whose edits were on their way ashore](policy-outruns-a-hand-in.md) | promise | mended | `the_policy_does_not_remove_a_member_whose_edits_are_on_their_way_ashore` |
 | [The policy removed more than a quarter of the fleet](policy-removes-over-a-quarter.md) | promise | mended | `a_return_makes_no_room_for_the_policy_to_remove_another` |
 | [A preview that is made from summaries can be refused, and the whole base then comes in one piece](preview-from-summaries-is-refused.md) | promise | mended | `a_preview_keeps_the_marker_of_a_delete_that_waited_on_the_link` |

@@ -57,5 +57,5 @@ A figure is from one run unless several are given. The runs are from several com
 | | `make check`, a clean clone's share, and two cores | 3 min, 0.7×, passes | | | Not seen |
 | | Steps of a shrunk planted bug | 20 | | 4 | Met |
 | | `rigs/` is smaller | | | The judges were not merged | **Missed** |
-| [Installing](other-systems.md) | A download, MB | 10 | | 7.0; Windows 10.6 | **Missed** for Windows |
+| [Installing](other-systems.md) | A download, MB | 10 | | 7.0; for Windows 9.8 | Met |
 | | Words in the README | 900 | | Under 800 | Met |

@@ -36,6 +36,9 @@ Rustup's other targets were not to be had, so the standard library is compiled f
 We had expected stripping to be enough, as it is under xz. But Windows opens only zip by itself. The two changes were made together, so what each gains alone is not known.
 The names in an unstripped binary showed why no dependency was worth dropping: a third of the code is instances of `core` and `alloc`, and the largest library, redb, is a twentieth.
 
+By the end of version 0.9 the zip had grown to 10.6 MB. 7-Zip's best Deflate gave 10.3, and its Deflate64 10.03. So on Windows the protocol is optimised for size too, which gives 9.8.
+What that costs in speed was not measured.
+
 With one unit each build keeps only a core or two busy, so the five run side by side.
 
 ## The trial's own mistakes

@@ -45,3 +45,6 @@ With one unit each build keeps only a core or two busy, so the five run side by 
 
 The first run under Wine never caught up. The two programs were of different commits, between which the wire had changed under one number. The rig now takes both from one release.
 It also expected two reports after a removal, and got seventy: the last lines of the load were in no checkpoint yet, and were rightly reported as exact.
+
+The last trial under Wine first failed: a restart straight after a kill found its UDP port taken. We take that for Wine's server, which holds a process's sockets.
+The trial now waits until the port is free, and then passed. Nobody else has read that change.

@@ -31,6 +31,13 @@ def free_address() -> str:
         return f"127.0.0.1:{server.getsockname()[1]}"
 
 
+def can_bind(address: str) -> bool:
+    host, port = address.split(":")
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind((host, int(port)))
+    return True
+
+
 def until(what: str, check: Callable[[], object]) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
     while time.monotonic() < deadline:
@@ -46,7 +53,7 @@ def until(what: str, check: Callable[[], object]) -> None:
 class Peer:
     def __init__(self, program: list[str], home: Path, name: str) -> None:
         self.program, self.home, self.name = program, home, name
-        self.http = free_address()
+        self.http, self.listen = free_address(), free_address()
         self.process: subprocess.Popen[bytes] | None = None
 
     def command(self, *words: str, text: str = "", must_work: bool = True) -> str:
@@ -60,7 +67,7 @@ class Peer:
             return (out if must_work else errors).read().decode()
 
     def set_up(self, *words: str) -> None:
-        self.command(*words, "--name", self.name, "--http", self.http, "--listen", free_address())
+        self.command(*words, "--name", self.name, "--http", self.http, "--listen", self.listen)
         self.start()
 
     def start(self) -> None:
@@ -73,6 +80,8 @@ class Peer:
         if self.process:
             self.process.kill()
             self.process.wait()
+            # Wine's server holds a process's sockets until it has noticed the death.
+            until(f"the port of {self.name} is free", lambda: can_bind(self.listen))
 
     def stop(self) -> None:
         self.command("stop")

@@ -47,4 +47,6 @@ patience, and fails in the same way later. Its one recorded failure had another 
 | The bytes on a link | [The product](bugs/late-handshake-counted-for-no-link.md) miscounted after a slow handshake. | Mended. |
 | Two that hold a peer's port, and then start the peer | Another test was between `fork` and `exec`, and so had a copy of the socket. It showed at a load of 170. | They wait until the port refuses. |
 
-Freezing the tests' peers at random, for up to 0.8 s, found neither. At a load of 180 it once failed `markers_that_only_await_a_compaction_are_not_shown_as_kept`, which was not traced.
+Freezing the tests' peers at random, for up to 0.8 s, found neither. At a load of 180 it once failed `markers_that_only_await_a_compaction_are_not_shown_as_kept`, which later failed in a clean clone too.
+That test needs steady typing, but typed once for each try of a wait whose pauses grow. If its first seconds were missed, the pauses let every compaction through.
+It now types every 5 ms, with the same demand and the same limit. Nobody else has read that change.

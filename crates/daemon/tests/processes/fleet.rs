@@ -429,12 +429,18 @@ async fn markers_that_only_await_a_compaction_are_not_shown_as_kept() {
     // Steady typing puts the compaction off. If a busy machine lets one through, it takes new markers.
     let keys = std::cell::Cell::new(0);
     let next_id = || keys.replace(keys.get() + 1).to_string();
-    until("cleanup has discarded markers that the disk still has", async || {
-        let status = edit(next_id(), json!([0, 0, "..."])).await;
-        if status.markers < 3 {
-            edit(next_id(), json!([0, 3, ""])).await;
+    // Not `until`, whose growing pauses would let every compaction through.
+    let typing = async {
+        loop {
+            let status = edit(next_id(), json!([0, 0, "..."])).await;
+            if status.markers < 3 {
+                edit(next_id(), json!([0, 3, ""])).await;
+            } else if status.markers_in_documents == 0 {
+                return;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
-        (status.markers_in_documents == 0 && status.markers >= 3).then_some(())
-    })
-    .await;
+    };
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(120), typing).await;
+    ended.expect("cleanup discards markers that the disk still has");
 }

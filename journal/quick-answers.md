@@ -49,4 +49,4 @@ patience, and fails in the same way later. Its one recorded failure had another 
 
 Freezing the tests' peers at random, for up to 0.8 s, found neither. At a load of 180 it once failed `markers_that_only_await_a_compaction_are_not_shown_as_kept`, which later failed in a clean clone too.
 That test needs steady typing, but typed once for each try of a wait whose pauses grow. If its first seconds were missed, the pauses let every compaction through.
-It now types every 5 ms, with the same demand and the same limit. Nobody else has read that change.
+It now types every 5 ms, with the same demand and the same limit. Side by side, 13 of 171 runs of the old test passed 30 s, and none of 233 of the new. Nobody else has read that change.

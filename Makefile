@@ -86,14 +86,11 @@ fuzz-decoders: toolchain
 	rigs/decoders/run
 
 # Scenarios last a fixed time on a scaled clock, so they share the machine only with what spares its disk: see journal/quick-answers.md.
-.PHONY: programs test-python test-simulated test-processes test-units test-others test-page-units test-browser test-firefox test-page-random
+.PHONY: programs test-python test-simulated test-processes test-units test-others test-page-units test-page-on-peers
 test:
 	@$(SIDE_BY_SIDE) programs lint test-page-units
 	@$(SIDE_BY_SIDE) real-hosts real-every-fault real-smoke promises-short test-simulated
-	@$(SIDE_BY_SIDE) test-others test-browser test-processes test-units test-python damage-short
-	@# These draw their ports from the same ranges as test-browser, so each runs by itself.
-	@$(SIDE_BY_SIDE) test-firefox
-	@$(SIDE_BY_SIDE) test-page-random
+	@$(SIDE_BY_SIDE) test-others test-page-on-peers test-processes test-units test-python damage-short
 
 # One build serves every part of `make test`.
 programs: toolchain page
@@ -108,6 +105,7 @@ test-processes: programs
 
 test-python: programs $(PYTHON)/installed
 	DRIFTLINE=$(TARGET)/debug/driftline PYTHONPATH=clients/python/src $(PYTHON)/python -B -m unittest discover -s clients/python/tests
+	python3 -B -m unittest discover -s rigs/judge -t rigs
 
 test-units: programs
 	$(YIELDING) cargo test --workspace --locked --no-fail-fast --lib --bins --examples
@@ -196,19 +194,14 @@ test-networks: toolchain
 	cargo build --release --locked -p driftline -p driftline-networks
 	$$([ $$(id -u) = 0 ] || echo sudo) $(TARGET)/release/driftline-networks $(TARGET)/release/driftline $(ONLY)
 
-test-page: lint-page test-page-units test-browser test-firefox test-page-random
+test-page: lint-page test-page-units test-page-on-peers
 
 test-page-units: page
 	cd web && $(YIELDING) npm test --silent
 
-test-browser: programs chromium
-	cd web && npm run --silent test:browser
-
-test-firefox: programs firefox
-	cd web && npm run --silent test:firefox
-
-test-page-random: programs
-	cd web && npm run --silent test:random
+# In one run, since its workers share out the ports.
+test-page-on-peers: programs chromium firefox
+	cd web && npm run --silent test:browser -- --project firefox --project random
 
 # Writes web/src/peer/schema.ts again, after a change to the API's JSON.
 api-types: toolchain page

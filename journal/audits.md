@@ -322,3 +322,15 @@ Two sites that both have budgets still find each other.
 - An erasure reached a ship that heard late.
 
 By reading alone: the log's thread and the gate, the marks of `Syncs`, a step's cut and checksum, the archive's generations, and suspect ids after a claim. The merging of old copies and the coding of segments in `crates/text` were not read.
+
+## Padded logs, shared coders and sticks
+
+The product's changes from b400a554 to 799f2bb8, and then 48c46059 and a64fd9fa, by a reader who wrote none of them. [The changed checks](changed-checks/since-b400a554.md) have their own verdicts.
+Nothing was found that loses an edit. Text that had passed its seals was called fresh ashore, and that design has since been taken out.
+
+**What held,** on real peers at 799f2bb8.
+
+- 30 kills and power cuts, with one harm to a log after most cuts. 22 of those logs ended in a padded commit. None of 3,372 saves was lost, nor any of 4,831 in 60 rounds on an earlier build.
+- Sticks that were full or copied, and that met a partial peer, an old disk or an empty one. On an earlier build, also an exFAT image. After an old or empty disk, reads wait another 30 s though `stick` has said that it is done.
+
+The shared coder, and packets that pass a typist's sync, were read, and had no trial of their own.

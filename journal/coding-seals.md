@@ -44,3 +44,28 @@ The whole of `camps` now takes 7.71 MB a day. The whole of `peak-short` takes 3.
 
 - **That the order of authors was cheap to mend.** It looks regular to the eye, lump by lump. Two models of those lumps took a twentieth off it.
 - **That the riding had slowed edits.** A run that was given one second to settle showed 2.4 s for 2.0. The difference was the edits of sites that were stalled at its end.
+
+## A second try, which ended dearer
+
+The method was the same, with one peer a site. Seals took 77,000 bytes beside 663,000 of other changes, in 1,680 seals and about 1,200 answers. No part stands out:
+
+| Thousands of bytes | Seals | Answers |
+|---|--:|--:|
+| The change that carries them: author, document, anchor and clock | 9.7 | 4.5 |
+| The edit's id, the checkpoint and the counts | 4.9 | 3.9 |
+| Ids and lengths of runs | 19.2 | 18.6 |
+| Copied text | 7.6 | 9.1 |
+
+| Change | Gain | |
+|---|--:|---|
+| A run that ends with the seal's edit is coded by that | 1.5 | Kept |
+| A link remembers its last 512 lines and far ids | 3.2 | Not kept: 70 lines, and more memory for each link, for 0.01 bytes an edit |
+| Readers work out the side of a rival who only added. No answer from an author whom another has typed over, or who typed inside the conflict. An edit that left before a stall is prompt | Not measured apart | Kept. Answers fell to 930 |
+| [Marking every garbled word](bugs/a-few-invented-words-stay-unmarked.md) | A loss | Kept. Objections rose from about 35 to 170, and remnants of conflicts got 96 seals |
+
+**Together that is 88,000 bytes, or 13%, where it was 11.6%.** That scenario as a whole went from 3.83 to 3.86 bytes an edit, one run each. Its `cleanup_lag` went from 4.6 to 4.5 minutes, and a few answers still come twenty seconds after the last key.
+The first build with those cures copied every side of a conflict for each remnant, which alone took more characters than all other seals.
+
+- **Wrong guess:** that many seals were of edits from before a stall. The counts hardly moved.
+- A quarter of the bytes are the deleted text around answers, with its ids. This workload has no line ends and no punctuation, so ending that context at a sentence, or else after a few words, would save most of them. It would save nothing in real text, and was not built.
+- Publishing only the seals that break, after outages of any length, would spare most of the others. A reader could then see a garbled number before its conflict.

@@ -49,3 +49,9 @@ A lone real peer had 2,000 documents of 22 kB, each from one append, in a folder
 
 We suspected the stubs of the last 60 MB. But 40 were single pages, which redb read again for every blob. With the last 32 of those kept, a start read 16 MB of a folder of 63, and 82 after a kill.
 That folder had been compacted. A start still reads every journal.
+
+The parity now records the table's time of change after every flush, so a kill between two flushes no longer has it read through. With all 2,000 texts still in their journals, two starts after a kill read 95 MB of a folder of 75, and 75 of 56.
+One after a clean stop read 90 of 49. So it is no longer the kill that costs. A compacted folder was not measured again.
+
+On an idle machine, two runs of the benchmark's case of more text had three rows and one over 15: `GET /v1/search` (28 and 15.4), a read (16.5 and 10) and an import of one changed line (15.4 and 14).
+We think that 30 MB no longer fit the processor's cache. Search has since stopped copying a plain text, which was not timed. The case of more documents did not end within 90 s: import and export sync several times for each file.

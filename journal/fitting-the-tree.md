@@ -100,3 +100,15 @@ The limit is now half of the upper quartile, hubs aside. A fleet of equal links 
 | **The upper quartile** | 9.3 s | 27 s |
 
 Several trees were again not built. With unequal links, the relays of one tree have most of all the uplinks anyway. With equal ones, as in `mesh`, half stay idle.
+
+## Narrowing in one step
+
+`mesh` took 9.0 s, and we had put all of that down to its eight hops. But its first 15 minutes alone, with one peer a site, took 14.1 s, and sites were behind for the first 140 s.
+The root announced the second lowest of nine samples, and where people paste that is little over half of the load. So the tree narrowed in several steps, and each moved nearly everyone.
+
+| Change | By itself |
+|---|---|
+| A load that has more than doubled is announced at its usual sample. What the root receives counts 1.5 times, for headers and parities, and not 1.33. | Not run apart |
+| The last layer of a deep tree goes beneath one child of the root, if it fits. The longest way then has seven hops. | 14.1 to 13.4 s, in that short form |
+
+With both, the whole of `mesh` takes **8.3 s, and still misses 8**. Its slowest pair takes 15 s, where the short form's took 46. Shorter waits for a batch at each relay might give the rest, for more packets. That was not tried.

@@ -52,9 +52,9 @@ Each but the last applies only to a peer that lacks, or has lacked, some folder.
 `driftline-lab run scenarios/camps.toml`, one run at 7ccededc: **8.7 MB a day** at the median camp, where it was 116 and must be 8. So the run fails its gate. The dearest camp takes 20.5 MB, and `delay_p99` is 6.9 s.
 The ledger, which all folders share, takes 0.6 MB of it. The rest has not been split into edits and headers, and nothing has been tuned.
 
-## Still open
+## What the fuzzer found later
 
 Of 1,480 fresh seeds at d8b544b4, 19 failed. With most of the cures of a6b8b414 and stricter checks, 56 of 10,120 did. Many of the cured had one root: a voter that has chosen few folders and still holds all, which
 [the tree](bugs/voter-with-few-folders-links-with-no-camp.md) and [the council](bugs/partial-voter-held-up-a-drop-or-a-removal.md) each took for partial. A folder also left while its base was ahead of the held cut (seed 796570475). It now waits, and no scripted test shows that.
 
-[A write-off beside a partial holder](bugs/write-off-takes-what-a-partial-peer-holds.md) has since been mended. Open are [some advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md).
+[A write-off beside a partial holder](bugs/write-off-takes-what-a-partial-peer-holds.md) has since been mended. So have [some advice](bugs/advice-to-reach-a-partial-peer.md) and [the untraced](bugs/untraced-failures-with-folders.md).

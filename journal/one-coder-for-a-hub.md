@@ -1,6 +1,6 @@
 # One coder for a hub's children
 
-**This was built, and is not merged.** It passed 200 fuzz seeds, but never ran beside chosen folders, and no gain has been seen on real peers.
+The [second design](#the-second-design) is in the product. The first was built, and showed no gain on real peers.
 
 ## The problem
 
@@ -9,7 +9,7 @@ so most of that time is spent on cache misses. [Sharing one](a-hubs-memory.md#ha
 
 ## Options
 
-Only the last was built.
+Only the last was built. This section and the next two are of the first design.
 
 | Option | |
 |---|---|
@@ -57,8 +57,52 @@ By `perf`, coding for the children was only about a third of that. The rest is s
 So the guess at the top of this page was wrong, at least on a processor with 300 MB of cache: the time does not go on misses.
 The shared coder stayed out for another reason too. It would begin afresh in the surge of `peak-short`, which already [takes too many bytes](coding-seals.md).
 
+## The second design
+
+A profile of the real hub at b400a554, which took 67 µs an edit, had three parts for each child: the coder, the queue of deferred changes, and questions whose answers are the same for every link.
+A tenth was a hash table of odds for spelling letters. It was meant to become an array once it filled, and English never fills it.
+
+| Option | |
+|---|---|
+| Only make each of those cheaper | Reckoned at 33 µs, and no less memory. Its cheap parts were done anyway, since children with chosen folders can share nothing. |
+| Pass each child's batches on as they came | Every site would keep a picture for every other, and each would learn the words alone. Not built. |
+| One shared log, with a place in it for each link, and open documents sent ahead | A link could stay on it however far behind. But it replaces the queue on which the order of claims and withdrawals rests. Not built. |
+| **The tape again, with a picture that is copied on write** | Chosen. |
+
+What differs from the first:
+
+- **There is no shared coder to join or leave.** Links are in step if they point to the same picture, and one that codes anything alone gets a copy. So no policy can make a reader go wrong.
+- **A link says for a whole run of changes whether it can take them all**, and then asks little about each. What all links ask about a change is worked out once.
+- **Links restart in their first seconds**, when they have learnt nothing yet. Later only the strays restart, among themselves, so one stalled ship costs the others nothing.
+- **Fast links share too, and on easier terms**, since [it is the relay that starves](overload.md#the-relay-starves-first) in an overloaded fleet.
+
+### Its figures
+
+`one-hub.toml` on **real** peers for 30 s, one run each, on a machine with three times as many runnable threads as cores. The hub's processor time was read over 20 s. None was given time to settle, so no gate was checked.
+
+| | d614c6e3 | b400a554 | Shared |
+|---|--:|--:|--:|
+| µs an edit | 40 | 67 | 23 |
+| Median delay | 4.9 s | 2.0 s | 1.3 s |
+| Bytes sent, for each edit | 2.84 | 3.20 | 3.73 |
+| The hub's peak resident memory | 67 MiB | 55 MiB | 35 MiB |
+
+Only the last kept up, so the other two did only part of the work. 23 µs is 0.58 of that run of d614c6e3, 0.40 of the 58 above, and 0.28 of the 84 at the top. No run has been made on an idle machine.
+
+Simulated `peak-short` with one peer a site, one run each, when links shared from 20,000 codings a second:
+
+| | A coder each | Shared | Shared, a parity for six batches, and batches 80 ms apart between hubs |
+|---|--:|--:|--:|
+| Bytes an edit | 3.81 | 3.87 | 3.85 |
+| `delay_p99` | 1.93 s | 1.93 s | 2.02 s |
+| `peak_memory` | 39.5 MiB | 32.9 MiB | 33.2 MiB |
+| The simulator's processor time | 503 s | 436 s | 456 s |
+
+So sharing cost 1.7% of the bytes, where a hub needs only a sixteenth of a core. Thin links now share from 40,000, which that scenario reaches only in its surge. That was not run again.
+The last column was not kept: it saved 6% of the packets, but its changes took 2% more.
+
 ## What is left
 
-- A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture.
-- Under 40,000 codings a second nothing is shared, so an idle hub's memory for each child is what it was.
-- Each link still keeps its own set of the ids that its neighbour has, and looks each change up in it twice.
+- A deferred change is still encoded into each link's queue, decoded, and coded by that link's own picture. One paste that takes over 0.4 s takes every thin link out of step, for up to 400,000 changes.
+- Children with chosen folders, as in `target`, share nothing. Nor do metered ones.
+- Each link still keeps its own set of the ids that its neighbour has.

@@ -47,4 +47,4 @@ The first run under Wine never caught up. The two programs were of different com
 It also expected two reports after a removal, and got seventy: the last lines of the load were in no checkpoint yet, and were rightly reported as exact.
 
 The last trial under Wine first failed: a restart straight after a kill found its UDP port taken. We take that for Wine's server, which holds a process's sockets.
-The trial now waits until the port is free, and then passed. Nobody else has read that change.
+The trial now waits until the port is free, and then passed. A second reader [calls that weaker](changed-checks/since-b400a554.md).

@@ -96,6 +96,26 @@ the others, and 22 for the rest of the day once a power loss had made it forget 
 and a cut of 600 streams takes 24 kB. Quiet documents become owed one at a time, so the link would keep over a thousand cuts, and no more once all
 are owed. That fits the size and the shape, but is arithmetic and not a profile.
 
+## The relay starves first
+
+Past its limit, `headroom-steps` was [far worse](the-target.md#headroom) at f29053ab than at d614c6e3. We held 40 real peers at eight sites to two cores, on fast links, with 1,000 documents. They had 1,000 edits/s for 20 s, then 2,500 for 30 s and 5,000 for 30 s.
+
+Every peer gets an equal share of the processors, and an ordinary one makes do with less by taking fewer, larger turns. The root cannot: 55% of its time went on coding each change for each of its seven children.
+Its traffic came in lumps some twelve seconds apart, and the whole fleet waited for it. So **the limit is a relay's cost against an equal share**, long before the sum of all the work is. Its links now [share one coder](one-coder-for-a-hub.md#the-second-design).
+
+Two more costs grew with the backlog at b400a554. Before each edit an author went through all its pending seals, and those pile up while checkpoints are late. That was about a sixth of all peers' time, and the edits of one turn now share a pass.
+And authors who are behind publish seals: that run took 6.8 bytes an edit, where d614c6e3 took 4.0. That is still so.
+
+| One run each | d614c6e3 | d614c6e3 | b400a554 | With both changes |
+|---|--:|--:|--:|--:|
+| Cores that the peers got under load | 1.4 | 1.9 | 1.5 | 1.2 |
+| `all_p99` | 54 s | 34 s | 82 s | 49 s |
+| `save_p99` | 1.7 s | 6.3 s | 38 s | 38 s |
+| Time to settle | 100 s | 150 s | 100 s | 150 s |
+| Verdict | passed | passed | markers left | passed |
+
+Other work took a different share of the cores in each, so these rank nothing closely. The fleet recovers. But **saves are still far slower than d614c6e3's under overload**, and we have not found why. `headroom-steps` [still fails](the-target.md#still-4000-edits-a-second).
+
 ## What is not cured
 
 - **Among slow peers, a real failure is noticed late.** In the run with a partition, the median edit that had to find another way took 6.2 min of that
@@ -106,7 +126,7 @@ are owed. That fits the size and the shape, but is arithmetic and not a profile.
 - **Cleanup waits for the slowest member**, which counts as in contact. So `memory_multiple` fails on a busy document: 24 and
   228 in [two runs](runs-at-scale.md#headroom), which have not been repeated. The markers go once the fleet has caught up.
 - **Both kinds of memory above.** A silent link could keep one old checkpoint for all that it owes, and so at most one cut.
-- **A hub codes each change once for each child**, and a transfer still begins again after a move.
+- **A hub codes each change again for each child that is behind**, and a transfer still begins again after a move.
 - One link was dropped for garbage as a partition healed, in one run of twelve. We think that it named a checkpoint older than the eight that a link remembers.
 
 Only slowing authors down would bound the backlog. We have not built that: a peer cannot tell a fleet that is overloaded from

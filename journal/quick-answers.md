@@ -46,7 +46,20 @@ patience, and fails in the same way later. Its one recorded failure had another 
 |---|---|---|
 | The bytes on a link | [The product](bugs/late-handshake-counted-for-no-link.md) miscounted after a slow handshake. | Mended. |
 | Two that hold a peer's port, and then start the peer | Another test was between `fork` and `exec`, and so had a copy of the socket. It showed at a load of 170. | They wait until the port refuses. |
+| A new camp lists the folders | It asked at the moment of its admission, and was truly told that nobody had answered. Its link was probably being opened again. It failed once, and not in 120 more runs. | It waits for an answered list, and demands the same of that. Nobody else has read this. |
 
 Freezing the tests' peers at random, for up to 0.8 s, found neither. At a load of 180 it once failed `markers_that_only_await_a_compaction_are_not_shown_as_kept`, which later failed in a clean clone too.
 That test needs steady typing, but typed once for each try of a wait whose pauses grow. If its first seconds were missed, the pauses let every compaction through.
-It now types every 5 ms, with the same demand and the same limit. Side by side, 13 of 171 runs of the old test passed 30 s, and none of 233 of the new. Nobody else has read that change.
+It now types every 5 ms, with the same demand and the same limit. Side by side, 13 of 171 runs of the old test passed 30 s, and none of 233 of the new. A second reader [found it as strict](changed-checks/since-b400a554.md).
+
+## The longest parts, again
+
+| Part | Change | Gain |
+|---|---|---|
+| Interrupted conversions went through each format in turn. | Each format has its own threads. | 236 s for three formats on a busy machine, where two had taken 250. They seem to wait for the disk. |
+| Firefox and the random runs came after all else, for their ports' sake. | One run of all the page's tests shares the ports out. | Two stages, of 76 s together, are gone. |
+| Nine rules were each shown to be needed by a search through seeds. That was about three quarters of the simulated tests' 75 core-minutes, and varies with every change. | A kept history is tried first. | Not timed by itself. |
+
+On 32 idle cores with a warm build, at 72b41ff4, `make test` then took 5.3 minutes, and `make check` 1.8.
+
+**What failed:** shrinking each new history in the test. Two had not ended after ten minutes, so a search now leaves its history as it is.

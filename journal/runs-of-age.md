@@ -69,3 +69,27 @@ The median peer of the last run took 43 MiB. It also showed that [a newcomer wai
 | The same, real | 4.8 s | **4.0 min** |
 
 Epochs, claims and the roster still only grow. They are part of the 15.7 MiB.
+
+## A second try, after the costs were traced
+
+[Several costs that grew](what-a-seal-costs.md#why-the-long-scenarios-took-hours) were cured first. All runs are simulated, one each, and those that ended passed every gate.
+**Each had [text pass a long backlog of seals](seals-in-a-long-return.md), which was then taken out.** So their delays are that design's, and not this version's.
+
+| Scenario | `delay_p99` | Heap, MiB | |
+|---|--:|--:|---|
+| `half-returns`, whole | 3.0 min, for a must of 200 s | 341 | Before subscriptions named tips. Its seals take the claimant's uplink about 100 s (reasoned), so with seals first it would miss. |
+| `vessel-returns`, whole | 60 s, from 94 | 19.0 | It took 25 s of processor time, from 37. d614c6e3 takes 12 s and 11.0 MiB. The rest of that time is mostly seals, and the heap was not traced. |
+| `heal`, with a split of 6 hours for 54 | 48 s | 24.4 | The smaller part brought 0.43 MB of text and 0.49 MB of seals. Nine times that takes its uplink six minutes, so the whole would miss 131 s. |
+
+Three whole runs were stopped again, on a machine with three times more work than cores:
+
+| | Reached | After | The whole would take, at that pace |
+|---|---|--:|--:|
+| `aged` | 3.5 of 6 hours | 100 core-minutes | About 170 |
+| `heal` | 31 of 59 hours | 70 | About 160 |
+| `catch-up-busiest` | 31 of 76 hours | 70 | About 230 |
+
+`no-checkpoints` reached the end of its 72 hours in one hour. Twenty minutes later it had printed nothing more, and we stopped it. That is not traced.
+
+After a day of `heal`, reviews of seals were still 38% of the samples. The next thing to try is to keep parsed wordings from one review to the next.
+The newcomer of the table above [now reads after 7.5 s](a-newcomer-and-the-past.md).

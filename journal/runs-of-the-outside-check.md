@@ -638,3 +638,36 @@ By another reader who wrote none of the product. A release build, with six jobs 
 | 785401366 | `comes-back`, `one-order` | [A council of copies was not restored](bugs/council-of-copies-is-not-restored-under-load.md). | Yes |
 | 785401361 | `reports-true` | [Three provisional reports gave a reason that the judge denies](bugs/provisional-report-gives-another-reason.md). | No |
 | 785401369 | `one-order` | ship8 showed an edit of ship6 and one of north0 in the other order than ship6 had, and gave a notice. Neither edit had a report. Not traced. | Only its like: [a passing order](bugs/shipmate-shows-a-passing-order.md), and [a change of sides](bugs/live-edit-changes-sides-with-a-merged-passage.md). The cause may differ. |
+
+## At b400a554
+
+By a reader who wrote none of the product. A release build, under a load of 60 to 110 on 32 cores, with the peers' folders on a busy disk. Ten seeds from 647466705, and the next ten with `--folders`.
+16 of the 20 passed. None of 192,060 saved edits was found lost.
+
+| Seed | Broken | How |
+|---|---|---|
+| 647466712, 647466723 | `comes-back`, and in the second the order | [A council of copies was not restored](bugs/council-of-copies-is-not-restored-under-load.md), in two tries of three. |
+| 647466719 | `comes-back`, and the order | [Eight of nine returned at once](bugs/mass-return-does-not-come-to-rest.md). |
+| 647466721 | `removal-explicit` | A living council was restored. The last checks, which take a few seconds, took 108 with no line in the logs that were read. So the disk had probably stalled, for longer than the 90 s of listening on the peers' clocks. |
+
+The record of 785401369, above, was not kept, so its `one-order` is still not traced. No run here that came to rest broke the order.
+
+## At 799f2bb8
+
+By a reader who wrote none of the product. A release build, with four jobs and the folders in memory, under a load of 45 to 110 on 32 cores. Eight seeds from 923911682, and the next eight with `--folders`.
+12 of the 16 passed. None of 133,637 saved edits was found lost.
+
+| Seed | Broken | How |
+|---|---|---|
+| 923911682 | `T3/no-one-order` | [Two inserts changed sides on a third peer](bugs/stranded-inserts-change-sides-on-a-third-peer.md), which said so. |
+| 923911683 | `F1/runs-at-all` | [No answer within 8 s](bugs/crowded-api-gave-no-answer-in-time.md), while the API was being filled. |
+| 923911691 | `C2/cleans-up` | A crew's return took 66 of the 90 real seconds that are allowed, and cleanup was still going on at their end. It is like [a slow return](bugs/mass-return-does-not-come-to-rest.md) that was filed before. |
+| The same | `F1/comes-back` | [Two partial peers answered no search in time](bugs/first-searches-take-seconds-on-partial-peers.md). |
+| 923911695 | `M3/removal-explicit` | [A living council was restored](bugs/living-council-is-restored-under-load.md) again, and now with no disk to blame. |
+
+923911695 was then run once more, under a profiler, to find its slow searches. It had none at rest, and passed, which clears nothing.
+
+## At 3bc69b57
+
+The final build, in the same way, under a load of 40 to 125. Eight seeds from 419581729, and the next eight with `--folders`.
+15 of the 16 passed. None of 147,806 saved edits was found lost. In 419581733, [an early joiner was admitted late](bugs/early-joiner-waits-and-answers-searches.md), which broke F1 and F3.

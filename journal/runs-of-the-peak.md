@@ -85,3 +85,18 @@ Real `peak-short` in full, in turns, on 32 cores of an AMD EPYC with one disk, w
 **The new code was worse in every pair**: 1.7 times the delay by the medians, 3.7 times the wait for a save, 1.6 times the bytes, twice the memory and 1.4 times the processor.
 The median delay was 1.3 s in all six. `steady_p99` is as high as `delay_p99` in each, so the slowest hundredth does not come from outages. We take it to be the surge on a
 shared machine, since the simulator, which has no processor time, gives d8b544b4 2.1 s and 3.99 bytes. These runs do not say which change cost what, nor whether the lab itself kept up.
+
+## After packets could pass a typist's sync
+
+The same command, on 32 cores of an AMD EPYC with one ext4 disk, in this order.
+
+| | `delay_p99` | `save_p99` | `bytes_per_edit` | Largest peer | `cleanup_lag` | Peers' processor | Waited for the host's cores | Passed |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| d614c6e3 | 8.5 s | 1,144 ms | 4.97 | 111 MiB | 264 s | 3,525 s | 22 s | yes |
+| 17c6fb25 | 2.3 s | 278 ms | 3.97 | 94 MiB | 299 s | 3,332 s | 25 s | yes |
+| d614c6e3 | 7.6 s | 950 ms | 5.12 | 116 MiB | 263 s | 3,455 s | 63 s | yes |
+| 17c6fb25 | 7.1 s | 1,431 ms | 4.65 | 114 MiB | 266 s | 4,147 s | 1,021 s | **no: markers were left** |
+| d614c6e3 | 8.7 s | 919 ms | 4.97 | 103 MiB | 265 s | 3,401 s | 95 s | yes |
+| 17c6fb25 | 2.3 s | 292 ms | 3.99 | 91 MiB | 287 s | 3,270 s | 14 s | yes |
+
+The failed run lost far more time to the host than any other. But [cleanup has little slack](bugs/peak-short-ends-with-markers.md) in the sound ones too. The busiest peer took 0.2 cores under load, where it had taken 0.12, which is not traced.

@@ -256,3 +256,23 @@ All are from fresh random seeds, on a release build. The 200,000 seeds that were
 `many-ships.toml` passed whole at 9e573b87, in 7 minutes on six threads: `delay_p99` 1.7 s, 72.5 MiB, and a `memory_multiple` of 3.93, where 4 is the most.
 
 `make figures` had time only for `vessel-returns`, at f3032c91. Its delay is as at d614c6e3, but it takes 1.7 times the memory, and nine times the processor, on a busy machine. That is not traced.
+
+## While those were mended
+
+Each batch began at a fresh random seed. The simulator was built with thin LTO, for its own processor, and with a profile of 48 seeds and two scenarios (`-C profile-use`). Thirty seeds then took 33 core-seconds, where they had taken 52.
+
+| Commit | Plain: seeds, failed | `--folders` | `--voyages` |
+|---|--:|--:|--:|
+| b400a554 | 9,000, 1 | 2,400, 8 | 900, 2 |
+| 2720a61e | 4,200, 1 | 900, 3 | 450, 1 |
+| 932b5024 | 2,400, 0 | 600, 4 | 300, 0 |
+| bb2305cb and 48c46059 | 600, 0 | 300, 1 | |
+| 3bc69b57, the last | 7,800, 0 | 600, 0 | 300, 0 |
+
+These are not traced:
+
+- `--folders` 3415332168, at 48c46059: cleanup still waits for a lost cut after its advice was followed. It may be [an open bug](bugs/write-off-waits-for-an-empty-partial-peer.md).
+- `--folders` 2012226150 and 3674949474, at 932b5024: the fleet did not come to rest, and a report that the judge denies.
+- On drafts that no commit has: `--folders` 2 did not come to rest, 899387328 gave no true reason for a wait, and `--corrections` 698603730 left a word unmarked. `--folders` 170784226 wrote off what a peer held; two shrunk histories of that kind pass now.
+
+**Run a scenario on one thread if the machine is busy.** The whole of `quiet` then took two minutes, and `mean` seven. We had thought both too long to run.

@@ -1173,3 +1173,35 @@ By a reader who wrote none of the product. The list gained twelve lines, and the
 
 **At f3032c91, the final build,** by another reader: `upgrade` from d614c6e3, eight runs from seed 290670445, with release builds and four jobs on six cores. All held, with 25,844 saved edits.
 No other story was run on this build.
+
+**At b400a554,** from seed 177125169, by a reader who wrote none of the product: every story once, with a release build and three jobs, under a load of 60 to 110 on 32 cores.
+48 of the 54 held. No saved edit was doubled, or lost while a disk had it.
+
+| Broken | In | Whose fault |
+|---|---|---|
+| F2 | `lost_cut`, `backups_of_three_days` | As above |
+| T4 | `camps_and_a_write_off` | As above |
+| R5 | The same run | [The judge's](bugs/provisional-report-gives-another-reason.md) |
+| D1, L2 | `folder_added_at_sea`, `paused_on_bad_disks` | The product's, and filed before |
+| L3 | `silent_site` | [Probably the rig's](bugs/usage-counts-three-percent-too-much.md) |
+
+**At 799f2bb8,** from seed 300035766, by a reader who wrote none of the product: every story once, with a release build and six jobs, with the folders in memory, under a load of 45 to 110 on 32 cores.
+50 of the 54 held. None of 83,930 saved edits was doubled, or lost while a disk had it. `folder_added_at_sea` and `paused_on_bad_disks` now hold.
+
+| Broken | In | Whose fault |
+|---|---|---|
+| F2 | `lost_cut`, `backups_of_three_days` | As above |
+| T4 | `camps_and_a_write_off` | As above |
+| L3 | `silent_site` 300035787 | [Not known. Our first guess was wrong.](bugs/usage-counts-three-percent-too-much.md) |
+
+**At 3bc69b57, the final build,** from seed 841493955, in the same way, with seven jobs and a load of 40 to 125.
+45 of the 54 held. None of 76,936 saved edits was doubled, or lost from a text while a disk had it.
+
+| Broken | In | Whose fault |
+|---|---|---|
+| F2 | `backups_of_three_days` | As above |
+| T3 | `comings_and_goings` | Edits changed sides on a bystander, and were reported `exact`. It looks like the known breach, and was not traced. |
+| T4 | `camps_and_a_write_off`, `removed_again`, `no_council` | As above |
+| C4 | `steady_churn` | As above |
+| D5 | `restores` | [New, and not traced](bugs/history-lacks-three-own-lines.md) |
+| R5; A9 and W4 | `give_up`; `commands` | [The rig's, by reading](bugs/two-stories-blame-a-sound-peer.md) |

@@ -65,10 +65,11 @@ A line that is typed anew loses its neighbour either way, whether the rival repl
 keeping the line's end would run two wordings into one line; comparing the lines would be a guess again; and naming the deleted ids in the seal helps only once both seals have come.
 
 Flagging neighbouring words that each side changed would find about one merge in thirty more. It was not built: each seal would name a word more on both sides, and more would break.
+Both were [built later](neighbouring-changes.md), in another way.
 
 ## The two gaps
 
-- **A changed line break** is closed: added lines must still begin and end lines. In 100,000 random merges with one side sealed (`SEEDS=100000`, in `seals/tests.rs`), 76,594 words
+- **A changed line break** is closed: added lines must still begin and end lines. In 100,000 random merges with one side sealed (`SEEDS=100000`, in `seals/tests/mod.rs`), 76,594 words
   were invented. The seal alone left 411 unmarked, and with the rival's answer 25. In each of those a seal lacked a neighbour, and could not say how far its passage reached.
 - **A laptop that is shut at once** is narrowed. An edit that is no keystroke is sealed in its own commit, and a gateway seals for a silent shipmate. In 1,200 seeds of `fuzz --corrections`,
   all 602 invented words were under a conflict in the end, and 11 times one was not while a laptop was still shut. On the build before that, seed 13296940, one of 2,000, left a word unmarked

@@ -83,4 +83,4 @@ Two more changes were built, and are on the branch `links-returns`. Neither has 
 - **Issuing a seal as blanks, if it was deleted again at sea.** By reckoning that takes four fifths off the seals of the whole scenario. But the checker demands that a change is issued again with its own text, and failed 20 tests and 81 of 200 seeds.
   To loosen that check for speed did not seem worth it, since the edits alone would still take 150 s on that uplink.
 - **Claiming a large return at once.** A stream's ids alternate between documents, so a claim on nine of them had 2,972 spans, where one on all would have about ten. And four other gateways sent such claims only to be locked out.
-  So a ragged claim takes in the documents that are still catching up, and a rival is left alone while its changes keep coming. It has unit tests, and has not been fuzzed.
+  So a ragged claim takes in the documents that are still catching up, and a rival is left alone while its changes keep coming. That one has [since been merged](seals-in-a-long-return.md).

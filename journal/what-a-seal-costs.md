@@ -77,3 +77,21 @@ With `no-checkpoints` cut to two hours, `delay_p99` was 60 s, and 24 s at d614c6
 Seals also shared their author's stream. A peer that has the text and not yet the seals, or the reverse, then has a gap in its version for each seal: two million after three days, in every copy of that version (reasoned).
 A stream of their own from the first seal would double what each start leaves for ever. So they get one after 500 changes.
 The price is that a neighbour keeps no hashes of that stream. A machine that is reverted with its memory, and writes nothing but seals in both lives, is found out only by its ids or by a digest.
+
+## Why the long scenarios took hours
+
+Call graphs of each scenario, by `perf` with frame pointers, at its start and again hours in. Most of the time is simply their size: `catch-up-busiest` has 24 million edits, and `heal` delivers 4 million to 60 peers.
+Seals were 15 to 75% at the start. Three costs then grew.
+
+| Found in | Share | Cause | Cure |
+|---|--:|---|---|
+| `no-checkpoints` | 40% | Each key passed over every published seal, and copied every line of the companion. | A sketch of 64 bytes for each seal picks those near a typed key. Lines are read in place. |
+| `vessel-returns` | 40% | Out of contact, each of five shipmates parsed and judged all of a document's seals five times after each new one, and parsed them every 30 s. | One review for each change, and rests ten times as long. |
+| `heal`, after 13 hours | 50%, growing | Such a review loaded its document, by a journal that no checkpoint shortened. | The rest grows with that journal. |
+| `aged`, after an hour | 40%, growing | Every start reviewed every document at once. | A start falls at a random point of each rest. |
+| `catch-up-busiest`, after 8 hours | 37% | A review read up to 2,000 kept wordings, and rested only for its seals. | It rests for both. |
+| `no-checkpoints`, after 18 hours | 38%, growing | [Compactions in vain](bugs/compactions-in-vain.md), which have nothing to do with seals. | |
+
+The cures were not timed apart. Their price is that shipmates who are out of contact see each other's fuller wordings later, and that a busy author's answer can take a minute.
+
+**Wrong guess:** that one cost grew with markers or segments. Making segments is a steady few percent.

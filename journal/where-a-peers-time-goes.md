@@ -59,20 +59,28 @@ Any other promise, a change to the ledger, or a link's reading of a document hel
 
 The whole scenario passed once, with 4.0 s, 1,067 ms and 121 MiB. Only two hubs were over 70 MiB, from the moment that they took a third one's children in the surge.
 
-**It is not in the product.** It failed 24 of 800 fuzz seeds. Most had other seals than the checker expected, some a `reach` that it could not confirm, and one fleet did not come to rest.
-The checker learns nothing of a peer that has a promise unsynced, and so far such a peer has sent nothing. We think that this explains most of them, but traced none.
-So the next step is a checker that reads observations while a promise is under way. We never timed the 600 peers with and without this change alone.
-
-## Wrong guesses
-
-- **That the old build was the cheaper one.** It is so only in the surge, where it is seconds behind, and so takes fewer and larger turns.
-- **That the processor was what filled up.** Six cores were still idle in the surge, while saves took 400 ms. We reckon that 600 peers then ask one disk for about 5,000 commits a second, each of five or six writes.
-  It has done 39,000 writes a second at best. Four in five of those commits are saves, which no pace can put off. To take fewer writes for each, the log needs another format.
+At first it failed 24 of 800 fuzz seeds. Most had other seals than the checker expected, some a `reach` that it could not confirm, and one fleet did not come to rest.
+The checker learned nothing of a peer that had a promise unsynced, since until then such a peer had sent nothing. [Once observations left with the packets](changed-checks/own-changes-and-reused-logs.md), 1 of 700 plain seeds failed, over a wait's reason,
+and 2 of 280 of the other kinds. We traced none of those three. It is now in the product, and [was timed together with the log's changes](what-a-commit-asks-of-the-disk.md#the-result).
 
 ## History
 
 Its thread took 2.8% of a laptop. Notes on the peer's thread took 1.0%, and making chapters 2.0%, beyond the compaction that is needed anyway.
 That is 5.8%, where we wanted 5, and the same time is 4.5% of a gateway. These are shares of one profile: no run was made without history, so its effect on the delay was not measured.
+
+We then had a delete tell its text as it is applied, made the queue's entries small, woke the thread less often, and encoded records in place. Twelve laptops in one fleet of 30 played the whole load, half of them without history.
+By `perf`, the thread took 2.0% of a laptop, the notes 0.7% and the chapters 1.5%: **4.2% in all**, or 4.5% if the thread goes by the scheduler's count. Their totals, 4.9 s with history and 5.2 s without, differ more by what each has open.
+Two smaller cuts followed, to the encoding and to finding a deleted text, and were not timed.
+
+With 600 peers for 35 s, three runs each in turns, the host's load hid any effect on the delay. The peers took 4 to 16% more processor with history, which is more than the profile explains, and 8% in the one pair that waited alike.
+
+| | Without history | With |
+|---|--:|--:|
+| `delay_p99`, s | 1.7, 1.7, 6.3 | 2.2, 3.6, 5.6 |
+| Cores under load | 13.0, 13.5, 13.3 | 15.1, 14.1, 14.3 |
+| Seconds waited for the host | 1, 2, 447 | 85, 152, 423 |
+
+On a quiet host, [a longer surge with history](what-a-commit-asks-of-the-disk.md#the-result) gave 1.8 s.
 
 ## The whole scenario
 

@@ -6,19 +6,17 @@ in a row make one: the middle is the base, and its two neighbours are the sides.
 merges equal ours.
 """
 import difflib
-import json
 import re
-import socket
 import subprocess
 import sys
 import tempfile
-import time
-import urllib.request
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
+
+from laptop import Laptop, until
 
 PROGRAM = Path(sys.argv[1]).resolve()
 MOST_VERSIONS = 14
@@ -34,57 +32,20 @@ def output(*command: str | Path) -> str:
     return subprocess.run(command, capture_output=True, check=True).stdout.decode()
 
 
-def until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 300
-    while time.monotonic() < deadline:
-        with suppress(OSError):
-            if condition():
-                return
-        time.sleep(0.1)
-    raise TimeoutError
-
-
-def free_address(kind: socket.SocketKind) -> str:
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
-
-
-class Peer:
+class Peer(Laptop):
     def __init__(self, folder: Path, *how: str) -> None:
-        self.folder, self.export, self.http = folder, folder.with_suffix(".export"), free_address(socket.SOCK_STREAM)
-        self.command(*how, "--name", folder.name, "--site", folder.name, "--http", self.http,
-                     "--listen", free_address(socket.SOCK_DGRAM), "--up-kbit", "100000", "--down-kbit", "100000")
-        self.start()
-
-    def start(self) -> None:
-        command: list[str | Path] = [PROGRAM, "run", "--clock-scale", "10", "--dir", self.folder]
-        self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        until(lambda: self.ask("status"))
-
-    def stop(self) -> None:
-        self.process.terminate()
-        self.process.wait()
-
-    def command(self, *words: str | Path) -> str:
-        return output(PROGRAM, *words, "--dir", self.folder).strip()
-
-    def ask(self, path: str, body: object = None) -> Any:
-        token = (self.folder / "api-token").read_text().strip()
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        data = None if body is None else json.dumps(body).encode()
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(urllib.request.Request(f"http://{self.http}/v1/{path}", data, headers)) as answer:
-            return json.load(answer)
+        super().__init__(folder.parent, folder.name, scale=10, program=PROGRAM)
+        self.export = folder.with_suffix(".export")
+        self.join(*how, site=self.name, kbit=100_000)
 
     def imports(self, texts: list[str]) -> None:
         self.export.mkdir(exist_ok=True)
         for number, text in enumerate(texts):
             (self.export / str(number)).write_bytes(text.encode())
-        self.command("import", "--force", self.export)
+        self.cli("import", "--force", self.export)
 
     def rests(self) -> None:
-        until(lambda: (status := self.ask("status"))["confirmed"] and status["reach"] == "everyone")
+        until("it rests", lambda: (status := self.status())["confirmed"] and status["reach"] == "everyone")
 
 
 def merges(repository: str) -> Iterator[Merge]:
@@ -112,12 +73,12 @@ def by_words(old: str, new: str) -> list[tuple[int, int, str]]:
 def by_import(cases: list[Merge], are_apart: bool, scratch: Path) -> list[tuple[str, bool]]:
     """Each text, and whether it has a conflict. The colleague types before the import, or imports while apart."""
     ada = Peer(scratch / "ada", "init")
-    bo = Peer(scratch / "bo", "join", ada.command("invite"))
+    bo = Peer(scratch / "bo", "join", ada.cli("invite"))
     try:
         bo.rests()
         ada.imports([merge.base for merge in cases])
         ada.rests()
-        bo.command("export", bo.export)
+        bo.cli("export", bo.export)
         if are_apart:
             bo.stop()
             ada.imports([merge.theirs for merge in cases])
@@ -125,15 +86,15 @@ def by_import(cases: list[Merge], are_apart: bool, scratch: Path) -> list[tuple[
             bo.start()
         else:
             for number, merge in enumerate(cases):
-                ada.ask(f"docs/{number}/edits", {"id": "theirs", "patches": by_words(merge.base, merge.theirs)})
+                ada.call(f"/v1/docs/{number}/edits", {"id": "theirs", "patches": by_words(merge.base, merge.theirs)})
             ada.rests()
         bo.imports([merge.ours for merge in cases])
         if are_apart:
             ada.start()
         bo.rests()
         ada.rests()
-        flagged = {conflict["doc"] for conflict in ada.ask("conflicts")}
-        return [(ada.ask(f"docs/{number}")["text"], str(number) in flagged) for number in range(len(cases))]
+        flagged = {conflict["doc"] for conflict in ada.call("/v1/conflicts")}
+        return [(ada.call(f"/v1/docs/{number}")["text"], str(number) in flagged) for number in range(len(cases))]
     finally:
         ada.stop()
         bo.stop()

@@ -17,17 +17,17 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cache
 from itertools import accumulate, pairwise
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).parent / "upgrade"))
 from laptop import Laptop, start, stop, until
 
 Patch = tuple[int, int, str]
 Stretch = tuple[int, int]
 
 
-@dataclass
+@dataclass(frozen=True)
 class Merge:
     base: str
     ours: str
@@ -71,6 +71,7 @@ def phrases(text: str) -> Iterator[tuple[str, Stretch]]:
             yield " ".join(text[begin:end].split()), (begin, end)
 
 
+@cache
 def garbled_parts(merge: Merge, text: str) -> list[Stretch]:
     """Wording that no version has, and lines that stand more often than in any."""
     versions = [it for it in (merge.base, merge.ours, merge.theirs, merge.by_git, merge.by_hand) if it is not None]
@@ -108,7 +109,7 @@ def await_rest(*peers: Laptop) -> None:
 
 
 def judge(reader: Laptop, merges: dict[str, Merge]) -> None:
-    conflicts = reader.get("/v1/conflicts")
+    conflicts = reader.call("/v1/conflicts")
     print("| Edits | Garbled, flagged there | Good, flagged | Equal to git's |\n|---|--:|--:|--:|")
     for way in WAYS:
         columns: list[dict[str, bool]] = [{}, {}, {}]
@@ -133,11 +134,11 @@ def judge(reader: Laptop, merges: dict[str, Merge]) -> None:
 def main(corpus: Path, root: Path) -> None:
     merges = {f"{folder.name}.txt": read_merge(folder) for folder in sorted(corpus.iterdir())}
     names = ["reader", "shore", "ship"]
-    reader, shore, ship = (Laptop(root, name, name, f"127.0.0.{2 + n}") for n, name in enumerate(names))
+    reader, shore, ship = (Laptop(root, name, scale=20, host=f"127.0.0.{2 + n}") for n, name in enumerate(names))
     try:
-        reader.set_up("init")
+        reader.join("init", site=reader.name, kbit=10_000)
         for peer in shore, ship:
-            peer.set_up("join", reader.cli("invite"))
+            peer.join("join", reader.cli("invite"), site=peer.name, kbit=10_000)
         reader.cli("voters", "reader")
         for way in WAYS:
             write(root / "first", way, {name: merge.base for name, merge in merges.items()})

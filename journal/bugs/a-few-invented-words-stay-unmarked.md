@@ -1,10 +1,27 @@
-# About one invented word in 500 stays without a conflict
+# About one invented word in 500 stayed without a conflict
 
 - Class: wrong
-- State: open
+- State: partly mended
 - Found by: `fuzz --corrections`, seeds 2541274180, 2541276163 and 2541276511, which fail at d8b544b4 and at f3032c91
-- Test: none
+- Cases: none
+- Test: `every_word_that_nobody_wrote_stays_under_a_conflict_while_people_go_on_correcting` in `crates/protocol/src/seals/tests/voyages.rs`
 
-**How it shows.** In 3,000 seeds, merges made 1,438 words that nobody wrote. Three of those lay under no conflict in the end.
+**How it showed.** In 3,000 seeds, merges made 1,438 words that nobody wrote. Three of those lay under no conflict in the end.
 
-**Cause.** Not traced. In the second seed a ship pressed Backspace beside a passage that it had sealed. That removed the published seal, and no new one was published.
+**Causes.** Each seed had its own, and a model without peers found more.
+
+| Cause | Fix |
+|---|---|
+| An edit to one end of a conflict left its seal spent or intact, though a garbled word stood at the other end. The first seed. | Such a word gets a seal of its own. |
+| Two seals were joined, and a word that one had checked became the unchecked inside of the other's paste. The second seed. | What either had checked stays checked. |
+| A ship deleted the end of a text, and its seal took what rivals had put there for appended lines. The third seed. | Those rivals object. |
+| Only a rival's answer marked a word, and the conflict had three sides already, or the document was crowded. | Such an answer is never held back. |
+| A side was partly the merged text, so typing a key and taking it back "chose" that side, and settled the conflict. | No edit settles one while it leaves a garbled word. |
+| A seal took over an older one's additions, and passed for undone or already seen by those. | Only its own last edit counts for that. |
+| A paste that had lost its last character was intact whatever followed. | Whoever deletes that character seals the passage anew. |
+
+**Seen.** `fuzz --corrections --seeds 20000 --first 3860507463` passes, with 9,702 invented words, on the seals of 0713a064. 139 times one was unmarked while a laptop was still shut.
+
+**What is left.** The model invents words about a hundred times faster, and still finds some: 7 of 118,213 at 8df383aa, where it found 13 of 9,028 before. `SEED=794012599 SEEDS=40000` replays them.
+They were not read. In the run before, those that were not mended had several people editing inside one unsettled conflict, while apart. A conflict's extent follows from characters that each of them may delete.
+Giving a conflict a seal of its own at the first edit inside it should end that, and would cost bytes.

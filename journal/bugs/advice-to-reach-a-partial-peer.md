@@ -1,9 +1,9 @@
 # Status asks for contact with a peer that is in reach, and lacks folders
 
 - Class: promise
-- State: partly mended
+- State: mended
 - Found by: `driftline-lab fuzz --folders`, seeds 334474, 334519 and 334588
-- Test: `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder`. None for what is open.
+- Test: `a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder`
 
 **How it showed.** A joining or returning peer said that no member was in reach, and named members to which it could talk.
 
@@ -12,5 +12,8 @@
 **Mended.** Such a peer says that no member with every folder can be reached, and names those. It goes by the roster and by the offers that it has heard.
 Any advice for contact adds that the full peers must be in contact too, if one end is partial. The three seeds passed with that.
 
-**Open.** At f26ca71a, 16 of 10,120 storms with folders still failed on a wait for contact: in 12 it outlasted its advice, as in 3760052535, and in 4 a peer was called out of contact that the judge takes to be in reach, as in 2204317308.
-Two earlier ones like the 12 were traced to the lab's operator, which left out a voter that had chosen few folders and still held all. That is mended, and the 16 were not run again.
+At f26ca71a, 16 of 10,120 storms with folders still failed on a wait for contact. At b400a554, once the lab's operator no longer left out a voter that had chosen few folders, 15 of them passed.
+The last was [a revoked hub](camps-stay-with-a-revoked-hub.md).
+
+Seeds 2749014683 and 502288014 then showed the same of a partial shipmate, which was taken to be as good as a full one. It is not if it has chosen other folders, or has moved.
+Status now makes no exception for shipmates. Both are kept, shrunk, as `partial-shipmate-*` in `rigs/lab/histories`.

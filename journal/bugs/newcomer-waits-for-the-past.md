@@ -1,13 +1,14 @@
-# A newcomer to an old fleet waits minutes for its past, even beside a shipmate
+# A newcomer to an old fleet waited minutes for its past, even beside a shipmate
 
 - Class: promise
-- State: open
+- State: mended
 - Found by: [ten real peers](../runs-of-age.md#real-peers) with the past of `three-years.toml`
+- Test: `a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs` in `rigs/lab/tests/simulated/age.rs`
 
-**How it shows.** A laptop that joined on a ship read its open documents after 4.0 minutes, and after 4.8 s in a young fleet. About 9 MB crossed one link of 352 kbit/s, and some edits between other peers waited three minutes.
-Nothing was lost. An empty disk that is alone at its site waits 3.1 minutes (simulated).
+**How it showed.** A laptop that joined on a ship read its open documents after 4.0 minutes, and after 4.8 s in a young fleet. About 9 MB crossed one link of 352 kbit/s, and some edits between other peers waited three minutes.
+Nothing was lost.
 
-**Cause.** A peer reads nothing until it has a ledger, whose cut has [every stream](../old-streams.md). The simulator gives a newcomer its shipmates as contacts, and so takes 4.1 s.
-The real one had a ticket from ashore, and presumably fetched from there. That was not traced.
+**Cause.** A peer reads nothing until it has a ledger, whose cut has [every stream](../old-streams.md). Its ticket names members ashore, and it learnt of its shipmates only from that ledger.
+The simulator gave a newcomer its shipmates as contacts, and so never showed it.
 
-**Next.** Have a newcomer look for a peer at its own site before it fetches old streams from another. The first peer of a site would have to read through its neighbour until it has joined.
+**Cure.** The host [names them first](../a-newcomer-and-the-past.md). [The first peer of a site](first-at-a-site-waits-for-the-past.md) still waits.

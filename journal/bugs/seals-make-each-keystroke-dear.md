@@ -4,7 +4,7 @@
 - State: mended
 - Found by: `make figures` at baa77075
 - Cases: none
-- Test: `so_is_typing_in_a_text_that_has_no_white_space` in `crates/protocol/src/seals/tests.rs`; the time is measured, and not tested
+- Test: `so_is_typing_in_a_text_that_has_no_white_space` in `crates/protocol/src/seals/tests/mod.rs`; the time is measured, and not tested
 
 **How it shows.** Simulated `week-away` took 993 s of processor time for its seven days at d614c6e3. At baa77075 its first 80 minutes took 191 s, which is about 24 times as much for each edit.
 That run had several threads and the older one a single core, so some of it is the scheduler's. It was stopped with over four hours to go. Seals also took 40% of the fuzzer's time at 753dc47e.

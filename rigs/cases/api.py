@@ -6,13 +6,10 @@ Every case takes `trigger`. With --control each is run without its trigger, and 
 """
 import ctypes
 import functools
-import json
 import os
 import random
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -25,7 +22,7 @@ from peers import *
 
 def command(peer, *args, before=(), timeout=170, **options):
     """Like `Peer.cli`, but returns the exit status and both outputs."""
-    line = [*before, PROGRAM, *map(str, args), "--dir", peer.dir]
+    line = [*before, *peer.line(*args)]
     return subprocess.run(line, capture_output=True, text=True, timeout=timeout, **options)
 
 
@@ -55,38 +52,6 @@ def merged(peer, base, theirs, ours):
     (peer.root / "work/doc").write_bytes(ours.encode())
     ran = command(peer, "import", peer.root / "work")
     return peer.text("doc"), ran
-
-
-class Socket:
-    def __init__(self, peer, where="/v1/live"):
-        host, port = peer.http.split(":")
-        self.stream = socket.create_connection((host, int(port)), timeout=120)
-        token = (peer.dir / "api-token").read_text().strip()
-        self.stream.sendall(f"GET {where} HTTP/1.1\r\nHost: {peer.http}\r\nAuthorization: Bearer {token}\r\n"
-                            "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-                            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
-        self.file = self.stream.makefile("rb")
-        if b" 101 " not in self.file.readline():
-            raise Refused("no WebSocket")
-        while self.file.readline().strip():
-            pass
-
-    def send(self, **message):
-        self.send_bytes(json.dumps(message).encode())
-
-    def send_bytes(self, data):
-        size = len(data)
-        head = bytes([128 + size]) if size < 126 else struct.pack(">BH", 254, size) if size < 65536 else struct.pack(">BQ", 255, size)
-        self.stream.sendall(b"\x81" + head + bytes(4) + data)
-
-    def next(self, *kinds):
-        """None if the peer closes the socket."""
-        while len(head := self.file.read(2)) == 2 and head[0] & 15 != 8:
-            size = head[1] & 127
-            size = size if size < 126 else int.from_bytes(self.file.read(2 if size == 126 else 8), "big")
-            message = json.loads(self.file.read(size))
-            if message["type"] in kinds:
-                return message
 
 
 # Lost text
@@ -341,8 +306,8 @@ def one_message_takes_a_gigabyte(trigger=True):
         patches = [[0, 0, ""]] * 2_700_000
         try:
             if trigger:
-                live = Socket(a)
-                live.send(type="edit", doc="log", id="many", patches=patches)
+                live = WebSocket(a)
+                live.send(dict(type="edit", doc="log", id="many", patches=patches))
                 live.next("error", "saved")
             else:
                 a.edit("log", *patches)
@@ -458,16 +423,16 @@ def refused_revocation_takes_effect(trigger=True):
 def reach_after_a_recall(trigger=True):
     """The newest edit is on this laptop only. The client asks whether an older one was saved."""
     with fleet("a", "b") as (a, b):
-        live = Socket(a, path("log") + "/live")
-        live.send(type="append", id="old", text="Old.\n")
+        live = WebSocket(a, path("log") + "/live")
+        live.send(dict(type="append", id="old", text="Old.\n"))
         while live.next("state")["reach"] != "everyone":
             pass
         b.stop()
-        live.send(type="append", id="new", text="New.\n")
+        live.send(dict(type="append", id="new", text="New.\n"))
         live.next("saved")
-        live.send(type="recall", id="old" if trigger else "new")
+        live.send(dict(type="recall", id="old" if trigger else "new"))
         live.next("saved")
-        live.send(type="watch")
+        live.send(dict(type="watch"))
         live.next("text")
         reach = live.next("state")["reach"]
         expect(reach == "this-peer", f"`state` says {reach}, while the last edit saved through this socket has reached nobody")
@@ -478,11 +443,11 @@ def lacks_part_of_a_run(trigger=True):
     with fleet("a", "b") as (a, b):
         b.stop()
         second = a.call(path("log") + "/append", {"id": "2", "text": "Day 2.\n"})["ids"]
-        runs = Socket(a, path("log") + "/live?runs=true").next("text")["runs"]
+        runs = WebSocket(a, path("log") + "/live?runs=true").next("text")["runs"]
         a.stop()
         b.start()
-        live = Socket(b)
-        live.send(type="watch", doc="log", expects=runs if trigger else [second])
+        live = WebSocket(b)
+        live.send(dict(type="watch", doc="log", expects=runs if trigger else [second]))
         answer = live.next("text")
         expect(answer.get("lacks"), f"it expected {runs}, got {answer['text']!r}, and was told that nothing is lacking")
 
@@ -526,10 +491,10 @@ def empty_edit_has_a_length(trigger=True):
 def busy_peer_is_called_an_impostor(trigger=True):
     """The peer has its 512 connections."""
     with fleet("a") as (a,):
-        sockets = [Socket(a) for _ in range(500)]
+        sockets = [WebSocket(a) for _ in range(500)]
         try:
             while trigger and len(sockets) < 520:
-                sockets.append(Socket(a))
+                sockets.append(WebSocket(a))
         except (Refused, ConnectionError):
             pass
         said = command(a, "status").stderr

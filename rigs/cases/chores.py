@@ -12,8 +12,7 @@ TRIGGER = not os.environ.get("CONTROL")
 
 def join(peers, name, site=None):
     peers.append(peer := Peer(peers[0].root, name, peers[0].scale, PROGRAM))
-    peer.cli("join", peers[0].cli("invite", "--operator"), "--name", name, "--site", site or name, "--http", peer.http,
-             "--listen", free_address(socket.SOCK_DGRAM))
+    peer.prepare("join", peers[0].cli("invite", "--operator"), site=site or name)
     peer.start()
     until(f"{name} joins", lambda: peer.status()["state"] == "member" and peer.status()["confirmed"])
     return peer

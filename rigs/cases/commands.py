@@ -7,7 +7,7 @@ import ctypes
 import shutil
 
 from api import command
-from council import another, configure, join
+from council import configure
 from peers import *
 
 TRIGGER = not os.environ.get("CONTROL")

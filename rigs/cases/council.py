@@ -8,7 +8,6 @@ Each case has one keyword argument. Setting it to False takes the trigger out, a
 import base64
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -23,39 +22,11 @@ LIAR, SHORE = os.environ.get("LIAR"), ("a", "b", "c")
 DAY = 86_400
 
 
-def another(peers, name, program=PROGRAM):
-    """A peer with no folder yet, which stops with the fleet."""
-    peers.append(Peer(peers[0].root / str(len(peers)), name, peers[0].scale, program))
-    return peers[-1]
-
-
-def join(peers, name):
-    peer = another(peers, name)
-    peer.set_up("join", peers[0].cli("invite"), kbit=100_000)
-    until(f"{name} joins", lambda: peer.status()["state"] == "member")
-    return peer
-
-
 def configure(peer, **settings):
     """Changes config.toml, and restarts the peer."""
     stop(peer)
-    config = peer.dir / "config.toml"
-    for key, value in settings.items():
-        config.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", config.read_text()))
+    peer.configure(**settings)
     start(peer)
-
-
-def is_cleaned_up(*peers, seconds=120):
-    """Whether a new deletion comes to be cleaned away on these peers."""
-    peers[0].write("scrap", "x")
-    peers[0].edit("scrap", [0, 1, ""])
-    reached = lambda: peers[0].status()["reach"] == "everyone"
-    return soon(lambda: reached() and not any(peer.status()["markers"] for peer in peers), seconds)
-
-
-def clean_up(*peers):
-    if not is_cleaned_up(*peers):
-        raise TimeoutError("set-up: cleanup")
 
 
 def agrees(peer, *motion):
@@ -375,9 +346,7 @@ def expired_ticket_comes_back(clock_is_wrong=True):
     with fleet("a") as peers:
         (a,) = peers
         stop(a)
-        a.process = subprocess.Popen([PROGRAM, "run", "--dir", a.dir, "--clock-scale", "10", "--adjustable-clock"],
-                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        until("a answers", a.status)
+        a.start("--adjustable-clock")
         ticket = a.cli("invite")
         a.call("/v1/clock", {"offset_seconds": 8 * DAY}, method="PUT")
         stranger = another(peers, "stranger")

@@ -213,7 +213,7 @@ def passing_read_errors_at_a_start(fail=TRIGGER):
         (a.dir / "warm").write_text("The file system's own records are in the cache too.")
         sh("sync", "-f", a.dir)
         drive.faults.reads_fail = fail
-        a.process = subprocess.Popen([PROGRAM, "run", "--dir", a.dir], stderr=subprocess.DEVNULL)
+        a.launch(scale=1)
         time.sleep(5)
         drive.faults.reads_fail = 0
         until("it answers", a.status)
@@ -470,8 +470,7 @@ def crowd_holds_up_a_busy_peer(crowd=700 if TRIGGER else 500):
         sh(rustc, "--edition=2024", "--crate-type=cdylib", "-O", "-Cpanic=abort", "rigs/promises/src/fleet/bad_disk.rs", "-o", shim)
         stop(a)
         ailing = {**os.environ, "LD_PRELOAD": str(shim), "BAD_DISK": str(a.dir.resolve())}
-        a.process = subprocess.Popen([PROGRAM, "run", "--dir", a.dir], env=ailing, stderr=subprocess.DEVNULL)
-        until("it answers", a.status)
+        a.start(scale=1, env=ailing)
         (a.dir / "ailment").symlink_to("slow")
         def keep_typing():
             link = http.client.HTTPConnection(a.http)
@@ -588,7 +587,7 @@ def snapshot_with_memory(typed_after_the_snapshot=TRIGGER):
         sh("cc", "-shared", "-fPIC", "-o", vm.root / "snapshot.so", vm.root / "snapshot.c")
         stop(vm)
         hooked = {**os.environ, "LD_PRELOAD": str(vm.root / "snapshot.so"), "SNAPSHOT": str(vm.root / "now")}
-        vm.process = subprocess.Popen([PROGRAM, "run", "--dir", vm.dir, "--clock-scale", "10"], env=hooked, stderr=subprocess.DEVNULL)
+        vm.launch(scale=10, env=hooked)
         until("it has caught up", lambda: vm.status()["confirmed"])
         vm.write("log", "Day 2.\n")
         until("everyone holds it", lambda: vm.status()["reach"] == "everyone")
@@ -661,7 +660,7 @@ def emptied_settings(truncate=TRIGGER):
         stop(a)
         config = a.dir / "config.toml"
         config.write_bytes(b"" if truncate else bytes(len(config.read_bytes())))
-        a.process = subprocess.Popen([PROGRAM, "run", "--dir", a.dir], stderr=subprocess.DEVNULL)
+        a.launch(scale=1)
         soon(lambda: a.process.poll() is not None or a.status())
         has_spare = "site-a" in (a.dir / "config.toml.spare").read_text()
         expect(a.process.poll() is None, f"it does not start, and the spare still has the settings: {has_spare}")

@@ -10,15 +10,10 @@ import subprocess
 import time
 from contextlib import contextmanager
 
-from known import SHORE, clean_up, flip_past_parity, reports, without_its_trigger
+from known import SHORE, flip_past_parity, reports, without_its_trigger
 from peers import *
 
 LINE = "Sound entry.\n"
-
-
-def send(how, *peers):
-    for peer in peers:
-        peer.process.send_signal(how)
 
 
 def is_damaged(peer, doc="log"):
@@ -116,25 +111,25 @@ def agree_late(a, b, c, office, is_interrupted):
     """The voters answer the empty motion, and are paused before the real one. This leaves the office paused, before it hears."""
     is_agreed = lambda: not any(map(is_damaged, (a, b, c)))
     # A program that sends no empty motion is late at the first try.
-    send(signal.SIGSTOP, a, b, c)
+    pause(a, b, c)
     office.cli("give-up", "log", "--wait", "1s", check=False)
-    send(signal.SIGSTOP, office)
-    send(signal.SIGCONT, a, b, c)
+    pause(office)
+    resume(a, b, c)
     if soon(is_agreed, 8):
         return
-    send(signal.SIGCONT, office)
+    resume(office)
     office.cli("invite")
     time.sleep(3)
-    send(signal.SIGSTOP, a, b, c)
+    pause(a, b, c)
     command = begin(office, "give-up", "log", "--wait", "60s" if is_interrupted else "3s")
     for running, paused, seconds in (([office], [], 0.4), ([a, b, c], [office], 0.6), ([office], [a, b, c], 0.4)):
-        send(signal.SIGSTOP, *paused)
-        send(signal.SIGCONT, *running)
+        pause(*paused)
+        resume(*running)
         time.sleep(seconds)
     interrupt(command, after=0) if is_interrupted else command.wait()
     time.sleep(0.2)
-    send(signal.SIGSTOP, office)
-    send(signal.SIGCONT, a, b, c)
+    pause(office)
+    resume(a, b, c)
     until("it is agreed", is_agreed, 20)
     until("it was late", lambda: command.returncode, 1)
     expect(not soon(lambda: a.text() == "", 1), "it reads empty")
@@ -146,13 +141,13 @@ def colleague_puts_the_text_back(is_interrupted, is_apart):
         agree_late(a, b, c, office, is_interrupted)
         if is_apart:
             stop(b)
-            send(signal.SIGSTOP, a, c)
+            pause(a, c)
             start(b)
         if soon(lambda: b.text() == "", 1):
             b.write("log", LINE)
         time.sleep(2)
         stop(b)
-        send(signal.SIGCONT, a, c, office)
+        resume(a, c, office)
         time.sleep(12)
         start(b)
         until("they agree", lambda: b.status()["confirmed"] and LINE in b.text() == office.text())
@@ -172,7 +167,7 @@ def late_give_up_cannot_be_finished(is_killed=True):
     """The text arrives though the command has ended, and the office is killed."""
     with hopeless("log") as (a, b, c, office, camp):
         agree_late(a, b, c, office, False)
-        send(signal.SIGCONT, office)
+        resume(office)
         until("it hears", lambda: not is_damaged(office))
         time.sleep(8)
         if is_killed:

@@ -6,7 +6,6 @@ Each case has a keyword argument that takes its trigger away. CONTROL=1 runs the
 import contextlib
 import functools
 import http.client
-import json
 import os
 import random
 import re
@@ -27,20 +26,6 @@ TANKS = "Tank 2: OPEN\nTank 3: OPEN\nTank 4: OPEN\n"
 PAGE = 4096
 
 
-def clean_up(*peers):
-    """Waits until a new deletion has been cleaned away on these peers."""
-    peers[0].write("scrap", "x")
-    peers[0].edit("scrap", [0, 1, ""])
-    reached = lambda: peers[0].status()["reach"] == "everyone"
-    until("cleanup", lambda: reached() and not any(peer.status()["markers"] for peer in peers))
-
-
-def configure(peer, **settings):
-    config = peer.dir / "config.toml"
-    for key, value in settings.items():
-        config.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", config.read_text()))
-
-
 def reports(peer):
     return [it["outcome"] + " (provisional)" * it["provisional"] for it in peer.call("/v1/reports")]
 
@@ -50,11 +35,6 @@ def last_reports(peer, count):
     until("it has its reports", lambda: len(reports(peer)) == count and "provisional" not in str(reports(peer)))
     time.sleep(5)
     return reports(peer)
-
-
-def launch(peer, **options):
-    command = [PROGRAM, "run", "--dir", peer.dir, "--clock-scale", str(peer.scale)]
-    peer.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **options)
 
 
 # Reports
@@ -78,7 +58,7 @@ def exact_after_a_second_removal(removed_again=True):
         a.cli("remove", "ship")
         a.write("tanks", os.urandom(1_000_000).hex())
         a.edit("tanks", [13, 13, ""])
-        configure(ship, down_kbit=88)
+        ship.configure(down_kbit=88)
         start(ship)
         until("it is admitted", lambda: ship.status()["state"] == "rejoining" and "SHUT" in a.text("tanks"))
         stop(ship)
@@ -87,7 +67,7 @@ def exact_after_a_second_removal(removed_again=True):
         start(other)
         if removed_again:
             clean_up(a, b, c, other)
-        configure(ship, down_kbit=100_000)
+        ship.configure(down_kbit=100_000)
         start(ship)
         until("it is home", lambda: ship.status()["state"] == "member" and ship.text("tanks") == a.text("tanks"))
         said = last_reports(ship, 2)
@@ -162,9 +142,8 @@ class Mains:
                         "-o", self.notes / "shim.so"], check=True)
 
     def start(self):
-        launch(self.peer, env={"LD_PRELOAD": str(self.notes / "shim.so"), "POWERCUT_NOTES": str(self.notes),
-                               "POWERCUT_WATCHED": str(self.peer.dir.resolve() / "data")})
-        until(f"{self.peer.name} answers", self.peer.status)
+        self.peer.start(env={"LD_PRELOAD": str(self.notes / "shim.so"), "POWERCUT_NOTES": str(self.notes),
+                             "POWERCUT_WATCHED": str(self.peer.dir.resolve() / "data")})
 
     def cut(self):
         self.peer.stop(signal.SIGKILL)
@@ -187,7 +166,7 @@ def damage_after_a_power_cut(harm, power_is_cut):
     with fleet("a", "ship", scale=1) as (a, ship):
         mains = Mains(ship)
         stop(ship)
-        configure(ship, up_kbit=22)
+        ship.configure(up_kbit=22)
         mains.start()
         until("it is in contact", lambda: ship.status()["confirmed"] and ship.status()["in_contact"] == 2)
         ship.write("log", os.urandom(100_000).hex() + "\n")  # The link is up, and busy with this for five minutes.
@@ -199,7 +178,7 @@ def damage_after_a_power_cut(harm, power_is_cut):
         file = next(it for it in sorted((ship.dir / "data").iterdir()) if last in it.read_bytes() and it.suffix != ".copy")
         with file.open("r+b") as opened:
             harm(opened, file.read_bytes().index(last))
-        configure(ship, up_kbit=100_000)
+        ship.configure(up_kbit=100_000)
         start(ship)
         if soon(lambda: all(it in a.text() and it in ship.text() for it in readings), 45):
             return
@@ -245,7 +224,7 @@ def table_asks_for_four_gib(says_four_gib=True):
             file.write(data)
         ends = []
         for _ in range(3):
-            launch(ship, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (2 << 30, 2 << 30)))
+            ship.launch(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (2 << 30, 2 << 30)))
             if soon(lambda: ship.process.poll() is not None or ship.text() == "Day 1.\n", 60) and ship.process.poll() is None:
                 return
             ends.append(ship.process.poll())
@@ -257,11 +236,7 @@ def flip_past_parity(peer, text):
     """Stops the peer, takes its parity away, and flips one bit in each copy of this text in its table."""
     stop(peer)
     (peer.dir / "data" / "blobs.parity").unlink()
-    table, sound = peer.dir / "data" / "blobs.redb", text.encode()
-    data = table.read_bytes()
-    until("the text is in the table", lambda: sound in data, 1)
-    with table.open("r+b") as file:
-        file.write(data.replace(sound, bytes([sound[0] ^ 1]) + sound[1:]))
+    flip(peer, text)
 
 
 def retry_doubles_its_edit(hits_the_receipt=True):
@@ -451,13 +426,13 @@ def members_edits_wait_for_the_council(council_goes=True):
         a.cli("remove", "ship")
         a.edit("log", [0, 0, os.urandom(1_000_000).hex()])
         clean_up(a, b, c, d)
-        configure(ship, down_kbit=88)
+        ship.configure(down_kbit=88)
         start(ship)
         until("it is admitted", lambda: ship.status()["stranded"] and d.standing("ship") == "member")
         stop(ship)
         if council_goes:
             stop(a, b, c)
-        configure(ship, down_kbit=100_000)
+        ship.configure(down_kbit=100_000)
         start(ship)
         ship.write("log", "Man overboard.\n")
         d.write("log", "Ashore.\n")
@@ -475,7 +450,7 @@ def every_start_stays_in_memory(laptops_restart=True):
             for _ in range(1000):
                 if laptops_restart:
                     laptop.stop(signal.SIGKILL)
-                    launch(laptop)
+                    laptop.launch()
                 for _ in range(6000):
                     with contextlib.suppress(OSError, Refused, http.client.HTTPException):
                         laptop.edit(laptop.name, [0, 1, "x"])
@@ -516,7 +491,7 @@ def large_claim_hides_a_living_council(is_large=True):
         for end in range(2 * pairs, 0, -1000):
             a.edit("table", *([at, 1, ""] for at in range(end - 2, end - 1002, -2)))
         clean_up(a, b, c)
-        configure(ship, up_kbit=3)
+        ship.configure(up_kbit=3)
         start(ship)
         until("it is let in", lambda: a.standing("ship") == "member")
         until("it hears so", lambda: ship.status()["in_contact"] == 4 and ship.status()["checkpoint"] >= a.status()["stable"])

@@ -8,24 +8,20 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from contextlib import contextmanager
 
 from peers import *
-from council import SHORE, a_week_passes, another, back_up, clean_up, has_forked, is_anywhere, is_cleaned_up, join, put_back
-from known import configure, flip_past_parity
+from council import SHORE, a_week_passes, back_up, has_forked, is_anywhere, put_back
+from known import flip_past_parity
 
 TRIGGER = not os.environ.get("CONTROL")
 
 
 def join_at(peers, name, site):
-    peer = another(peers, name)
-    peer.cli("join", peers[0].cli("invite"), "--name", name, "--site", site, "--http", peer.http,
-             "--listen", free_address(socket.SOCK_DGRAM), "--up-kbit", 100_000, "--down-kbit", 100_000)
-    peer.start()
-    until(f"{name} joins", lambda: peer.status()["state"] == "member" and peer.text())
+    peer = join(peers, name, site)
+    until(f"{name} has the log", peer.text)
     return peer
 
 
@@ -116,13 +112,13 @@ def write_off_goes_by_an_old_word(said_so_before=TRIGGER):
         until("a cut has it", lambda: "Soundings" in ship.text() and ship.status()["held"] > before)
         time.sleep(5)
         stop(ship)
-        configure(camp, down_kbit=22)
+        camp.configure(down_kbit=22)
         start(camp)
         until("the camp reads of it", lambda: camp.call("/v1/holdings")["ledger"] >= a.call("/v1/holdings")["ledger"] > before)
         stop(a, b, camp)
         for voter in (a, b):
             shutil.rmtree(voter.dir / "data")
-        configure(camp, down_kbit=100_000)
+        camp.configure(down_kbit=100_000)
         start(a, b, camp)
         until("they have a log again", lambda: a.text() and b.text())
         a.cli("restore-council", "--reason", "both disks are lost", "--yes")
@@ -276,7 +272,7 @@ def retired_laptop_locks_its_crew_out(left_on=TRIGGER):
         a.cli("remove", "first", "mate")
         a.write("chart", os.urandom(1_000_000).hex())
         clean_up(a)
-        configure(first, down_kbit=88)
+        first.configure(down_kbit=88)
         start(first)
         until("it is admitted", lambda: first.status()["state"] == "rejoining")
         time.sleep(2)
@@ -313,7 +309,7 @@ def claims_in_batches_lock_a_mate_out(in_batches=TRIGGER):
         has_all = lambda peer: all("Cast 2" in peer.text(doc) for doc in docs)
         until("the mate has them", lambda: has_all(mate))
         stop(gateway, mate)
-        configure(gateway, up_kbit=8, down_kbit=32 if in_batches else 100_000)
+        gateway.configure(up_kbit=8, down_kbit=32 if in_batches else 100_000)
         a.process.send_signal(signal.SIGCONT)
         start(gateway)
         until("it has issued them again", lambda: len(gateway.call("/v1/reports")) == len(docs), 200)

@@ -3,7 +3,7 @@
 import shutil
 
 from peers import *
-from returns import at_sea, outcomes, pause, rest, resume, sites
+from returns import at_sea, rest, sites
 
 
 def note(*what):

@@ -15,20 +15,11 @@ from peers import *
 SCALE = 10
 
 
-class Laptop(Peer):
-    """A peer at a site of the case's choosing."""
-
-    def set_up(self, *how, site, kbit):
-        self.cli(*how, "--name", self.name, "--site", site, "--http", self.http,
-                 "--listen", free_address(socket.SOCK_DGRAM), "--up-kbit", kbit, "--down-kbit", kbit)
-        self.start()
-
-
 @contextmanager
 def sites(*names, kbit={}):
     """Each name is NAME or NAME@SITE. The first is the founder and the only voter. All hold `log`."""
     with tempfile.TemporaryDirectory() as root:
-        peers = [Laptop(Path(root), name.split("@")[0], SCALE, PROGRAM) for name in names]
+        peers = [Peer(Path(root), name.split("@")[0], SCALE, PROGRAM) for name in names]
         try:
             for peer, name in zip(peers, names):
                 how = ["init"] if peer is peers[0] else ["join", peers[0].cli("invite")]
@@ -52,23 +43,9 @@ def rest(*peers):
     until("cleanup", lambda: all(is_clean(peer.status()) and peer.text("scrap") == "" for peer in peers))
 
 
-def outcomes(peer):
-    return [report["outcome"] for report in peer.call("/v1/reports")]
-
-
 def prose(size, seed=1):
     words = random.Random(seed)
     return "".join(f"{words.randrange(10**9):09}\n" for _ in range(size // 10))
-
-
-def pause(*peers):
-    for peer in peers:
-        peer.process.send_signal(signal.SIGSTOP)
-
-
-def resume(*peers):
-    for peer in peers:
-        peer.process.send_signal(signal.SIGCONT)
 
 
 @contextmanager

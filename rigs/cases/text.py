@@ -8,7 +8,6 @@ import base64
 import functools
 import random
 import resource
-import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,45 +21,16 @@ def control(**arguments):
 
 def save_all(peer, messages):
     """Sends edits on one socket without waiting, and returns once all are saved."""
-    host, port = peer.http.split(":")
-    token = (peer.dir / "api-token").read_text().strip()
-    with socket.create_connection((host, int(port)), timeout=300) as stream:
-        stream.sendall(f"GET /v1/live HTTP/1.1\r\nHost: {peer.http}\r\nAuthorization: Bearer {token}\r\n"
-                       "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-                       "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
-        replies = stream.makefile("rb")
-        while replies.readline() not in (b"\r\n", b""):
-            pass
-
-        def frame(message):
-            body = json.dumps({**message, "id": uuid.uuid4().hex}).encode()
-            length = bytes([0x80 | len(body)]) if len(body) < 126 else b"\xfe" + struct.pack(">H", len(body))
-            return b"\x81" + length + bytes(4) + body
-
-        threading.Thread(target=stream.sendall, args=(b"".join(map(frame, messages)),), daemon=True).start()
-        saved = 0
-        while saved < len(messages):
-            kind, length = replies.read(2)
-            body = replies.read(struct.unpack(">H", replies.read(2))[0] if length == 126 else length)
-            if kind & 15 == 1 and json.loads(body)["type"] == "error":
-                raise Refused(body)
-            saved += kind & 15 == 1
-
-
-def signal_all(which, *peers):
-    for peer in peers:
-        peer.process.send_signal(which)
+    live = WebSocket(peer, timeout=300)
+    with live.stream:
+        threading.Thread(target=live.send, args=[{**it, "id": peer.new_id()} for it in messages], daemon=True).start()
+        for _ in messages:
+            if (reply := live.next("saved", "error"))["type"] == "error":
+                raise Refused(reply)
 
 
 def at_rest(*peers):
     until("cleanup", lambda: all((it["markers"], it["reach"]) == (0, "everyone") for it in map(Peer.status, peers)), 200)
-
-
-def checkpointed(peer):
-    """Brings about a checkpoint."""
-    first = peer.status()["checkpoint"]
-    peer.write("log", ".")
-    until("a checkpoint", lambda: peer.status()["held"] > first)
 
 
 def noise(size, seed=1):
@@ -94,14 +64,14 @@ def half_a_backlog(take_turns, lines):
             for doc in "wind", "sonar":
                 ship.write(doc, "")
             at_rest(shore, laptop, ship)
-            signal_all(signal.SIGSTOP, shore, laptop)  # A lone voter that restarts would have to hear from the ship.
+            pause(shore, laptop)  # A lone voter that restarts would have to hear from the ship.
             until("the link is dead", lambda: ship.status()["in_contact"] == 1)
             pings = noise(60 * lines)
             wind = [{"type": "append", "doc": "wind", "text": "40 kn\n"}] * lines
             sonar = [{"type": "append", "doc": "sonar", "text": pings[at:at + 60]} for at in range(0, len(pings), 60)]
             save_all(ship, [it for pair in zip(wind, sonar) for it in pair] if take_turns else wind + sonar)
             with ship.opened("wind"):
-                signal_all(signal.SIGCONT, shore, laptop)
+                resume(shore, laptop)
                 until("one log is ashore", lambda: time.sleep(0.5) or len(shore.text("wind")) == 6 * lines, 200)
                 ship.stop(signal.SIGKILL)
         finally:
@@ -131,12 +101,12 @@ def half_a_backlog_makes_catching_up_quadratic(take_turns=True):
 def half_a_backlog_makes_a_return_take_gigabytes(take_turns=True, documents=400):
     """Then the laptop is away, adds a line to each of some small documents, and is removed. It has 2 GiB for its return."""
     with half_a_backlog(take_turns, 150_000) as (shore, laptop):
-        signal_all(signal.SIGSTOP, shore)
+        pause(shore)
         until("the link is dead", lambda: laptop.status()["in_contact"] == 1)
         for number in range(documents):
             laptop.write(f"note-{number}", "Checked.\n")
         laptop.stop()
-        signal_all(signal.SIGCONT, shore)
+        resume(shore)
         shore.call("/v1/fleet/remove?wait=150", {"names": ["ship", "laptop"]})
         shore.edit("log", [0, 1, ""])
         at_rest(shore)
@@ -147,8 +117,7 @@ def half_a_backlog_makes_a_return_take_gigabytes(take_turns=True, documents=400)
             resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
         for _ in range(3):
-            laptop.process = subprocess.Popen([PROGRAM, "run", "--dir", laptop.dir, "--clock-scale", str(laptop.scale)],
-                                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, preexec_fn=limit_memory)
+            laptop.launch(preexec_fn=limit_memory)
             until("the laptop is back", lambda: laptop.process.poll() is not None or has_all(), 200)
             if laptop.process.poll() is None:
                 break

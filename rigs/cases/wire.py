@@ -100,9 +100,7 @@ class World:
     def peer(self, name, *how, kbit, site=None):
         peer = Peer(self.root, name, self.scale, PROGRAM)
         self.ending.callback(peer.stop, signal.SIGKILL)
-        peer.cli(*how, "--name", name, "--site", site or f"site-{name}", "--http", peer.http,
-                 "--listen", free_address(socket.SOCK_DGRAM), "--up-kbit", kbit, "--down-kbit", kbit)
-        peer.start()
+        peer.set_up(*how, kbit=kbit, site=site)
         return peer
 
     def shore(self, kbit=100_000):
@@ -137,13 +135,6 @@ def world(scale=10):
 
 def all_hold(*peers):
     until("everyone holds all", lambda: all(it.status()["reach"] == "everyone" for it in peers))
-
-
-def checkpointed(shore):
-    """A checkpoint has all that the shore has written."""
-    first = shore.status()["checkpoint"]
-    shore.write("log", ".")
-    until("a checkpoint", lambda: shore.status()["held"] > first)
 
 
 class Stranger:

@@ -24,8 +24,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ageing, bills, camps, conflicts, guests, mirror, names, restores, retries  # More stories.
-import judge
 from fleet import PROGRAM, Fleet, SetUp
+from judge import Facts, Record, Verdict, judge
+from judge.record import load
+from judge.rules import continuity, outcomes
+from judge.rules.reports import lacked_at_removal
 from stories import STORIES
 
 if "RELEASED" in os.environ:
@@ -46,7 +49,7 @@ def record(root, story, seed, scale):
         fleet.last_look()
     finally:
         fleet.close()
-    return judge.load(Path(root) / "record.jsonl")
+    return load(Path(root) / "record.jsonl")
 
 
 def one(story, seed, options):
@@ -54,7 +57,7 @@ def one(story, seed, options):
     with tempfile.TemporaryDirectory(prefix="promises-") as root:
         failed = True
         try:
-            verdict = judge.verdict(record(root, story, seed, options.scale))
+            verdict = judge(record(root, story, seed, options.scale))
             failed = verdict["breaches"] or verdict["set_up"]
             print(json.dumps(verdict))
         finally:
@@ -113,20 +116,20 @@ def self_test(options):
     """Makes one real record, plants one fault at a time in a copy, and demands the right breach."""
     with tempfile.TemporaryDirectory(prefix="promises-") as root:
         sound = record(root, "removal", options.first, options.scale)
-    known = judge.Judge(sound)
-    print(line(judge.verdict(sound)))
-    text = known.finals["log.md"]["ada"]["text"]
+    verdict, known = judge(sound), Facts(Record(sound), Verdict(True))
+    continuity.check(known, Verdict(True))
+    print(line(verdict))
+    text = known.finals["log.md"]["ada"].text
     kept = next(it for it in text if known.origin[it].peer == "ada" and known.origin[it].ids and len(known.origin[it].ins) < 9)
-    at_sea = next(it for it in known.edits.values() if it.ids and known.lacked_at_removal(it) and it.ins)
-    moved = next(it.id for it in known.edits.values() if "moved" in known.outcomes(it) and it.seen and len(it.seen[1]) == 1 and it.seen[1][0][0]
-                 and known.gone_ashore(it.seen[0][it.seen[1][0][0] - 1], it))
-    exact = next(it.id for it in known.edits.values() if known.outcomes(it) == {"exact"} and it.ins and not it.dels)
+    at_sea = next(it for it in known.edits.values() if it.ids and lacked_at_removal(known, it) and it.ins)
+    moved = next(it.id for it in known.edits.values() if "moved" in it.outcomes and outcomes.had_left_the_voters(known, it))
+    exact = next(it.id for it in known.edits.values() if it.outcomes == {"exact"} and it.ins and not it.dels)
     deleted = next(it.dels[0] for it in known.edits.values() if it.ids and it.dels and (it.peer, it.doc) == ("ada", "log.md"))
-    a, b = [it for it in text if not known.reports.get(known.origin[it].id)][:2]
+    a, b = [it for it in text if not known.origin[it].reports][:2]
 
     def last_texts(change, only=None):
         def plant(event):
-            if event.get("final") and event.get("doc") == "log.md" and only in (None, event["peer"]):
+            if event["kind"] == "read" and event["t"] > known.record.rest and event["doc"] == "log.md" and only in (None, event["peer"]):
                 event["body"]["text"] = change(event["body"]["text"])
                 event["body"].update(hash=event["body"]["text"], version="planted")
         return plant
@@ -168,8 +171,8 @@ def self_test(options):
         faulty = copy.deepcopy(sound)
         for event in faulty:
             plant(event)
-        new = {it for it, evidence in judge.Judge(faulty).breaches.items() if len(evidence) > len(known.breaches.get(it, ()))}
-        caught = any(it == promise for it, _ in new)
+        counts = [sum(it["count"] for it in found["breaches"] if it["promise"] == promise) for found in (verdict, judge(faulty))]
+        caught = counts[1] > counts[0]
         missed += not caught
         print("caught" if caught else "MISSED", f"as {promise}: {what}", flush=True)
     return missed
@@ -190,7 +193,7 @@ def main():
     options = parser.parse_args()
     options.story = options.story or list(STORIES)
     if options.judge:
-        verdicts = [judge.verdict(judge.load(it)) for it in options.judge]
+        verdicts = [judge(load(it)) for it in options.judge]
         for verdict in verdicts:
             print(line(verdict), *(f"  {it['promise']}/{it['tag']}: {one}" for it in verdict["breaches"] for one in it["evidence"]), sep="\n")
         return any(it["breaches"] for it in verdicts)

@@ -22,7 +22,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from laptop import HTTP_PORT, PROGRAM, UNANSWERED, Laptop, start, stop, until
+sys.path.append(str(Path(__file__).parent.parent))
+from laptop import PROGRAM, UNANSWERED, Laptop, start, stop, until
 
 HERE = Path(__file__).parent
 LOG, BUSY, HOPELESS, MANUAL = "log.md", "busy.md", "hopeless.md", "manuals/engine.md"
@@ -39,15 +40,24 @@ class Fleet:
 
     def add(self, name: str, site: str, *invite: str) -> Laptop:
         """The first founds the fleet, and invites the others."""
-        laptop = Laptop(self.root, name, site, f"{self.net}.{len(self.laptops) + 1}")
+        laptop = Laptop(self.root, name, scale=20, host=f"{self.net}.{len(self.laptops) + 1}")
         self.laptops.append(laptop)
         founder = self.laptops[0]
-        laptop.set_up(*(["init"] if laptop is founder else ["join", founder.cli("invite", *invite)]))
+        how = ["init"] if laptop is founder else ["join", founder.cli("invite", *invite)]
+        laptop.join(*how, site=site, kbit=10_000)
         return laptop
 
 
 def day(number: int) -> str:
     return f"Day {number}: wind {10 + number} kn.\n"
+
+
+def insert_after(laptop: Laptop, doc: str, line: str, text: str) -> None:
+    laptop.edit(doc, (laptop.text(doc).index(line) + len(line), 0, text))
+
+
+def delete(laptop: Laptop, doc: str, line: str) -> None:
+    laptop.edit(doc, (laptop.text(doc).index(line), len(line), ""))
 
 
 def spread(doc: str, first: Laptop, *others: Laptop) -> None:
@@ -56,8 +66,8 @@ def spread(doc: str, first: Laptop, *others: Laptop) -> None:
 
 def clean_up(first: Laptop, *others: Laptop) -> None:
     """Waits until all that these have now is stable, and its markers are gone."""
-    first.append("scrap", "x")
-    first.delete("scrap", "x")
+    first.write("scrap", "x")
+    delete(first, "scrap", "x")
     until("all have it", lambda: first.status()["reach"] == "everyone")
     until("cleanup", lambda: not any(it.status()["markers"] for it in (first, *others)))
 
@@ -75,10 +85,10 @@ def damage(laptop: Laptop, text: str) -> None:
 def give_up(voters: list[Laptop], camp: Laptop) -> None:
     """The voters lose a document and give it up. The camp had a good copy, and finds that among its losses."""
     lost = os.urandom(16).hex()
-    voters[0].append(HOPELESS, lost)
+    voters[0].write(HOPELESS, lost)
     clean_up(*voters, camp)
     stop(camp)
-    voters[0].append(HOPELESS, "Sound entry.\n")
+    voters[0].write(HOPELESS, "Sound entry.\n")
     spread(HOPELESS, *voters)
     stop(*voters)
     start(*voters)
@@ -96,7 +106,7 @@ def give_up(voters: list[Laptop], camp: Laptop) -> None:
     voters[0].cli("give-up", HOPELESS)
     start(camp)
     spread(HOPELESS, *voters, camp)
-    until("the camp is told", lambda: any(it["kind"] == "given-up" for it in camp.get("/v1/losses")))
+    until("the camp is told", lambda: any(it["kind"] == "given-up" for it in camp.call("/v1/losses")))
 
 
 def kill_in_mid_flush(laptop: Laptop) -> None:
@@ -107,7 +117,7 @@ def kill_in_mid_flush(laptop: Laptop) -> None:
         until("strace has it", lambda: "TracerPid:\t0" not in Path(f"/proc/{laptop.pid}/status").read_text())
         try:
             for _ in range(500):
-                laptop.append("filler", "-" * 50_000)
+                laptop.write("filler", "-" * 50_000)
                 laptop.edit("filler", (0, 50_000, ""))
         except UNANSWERED:
             return
@@ -132,12 +142,12 @@ def return_half_way(stray: Laptop, news: str) -> None:
             os.kill(stray.pid, signal.SIGCONT)
         return found
 
-    stray.configure("_kbit = 10000", "_kbit = 16")
+    stray.configure(up_kbit=16, down_kbit=16)
     stray.start(scale=2)
-    with stray.open(BUSY):
+    with stray.opened(BUSY):
         until("it has a preview and a stranded edit", has_both)
         stray.stop(signal.SIGKILL)
-    stray.configure("_kbit = 16", "_kbit = 10000")
+    stray.configure(up_kbit=10_000, down_kbit=10_000)
 
 
 def fleet(it: Fleet) -> None:
@@ -145,14 +155,14 @@ def fleet(it: Fleet) -> None:
     ada, bo, cy = voters = [it.add("ada", "rothera"), it.add("bo", "halley", "--operator"), it.add("cy", "signy")]
     camp = it.add("camp", "sky-blu")
     ada.cli("voters", "ada", "bo", "cy")
-    until("the voters sit", lambda: sorted(ada.get("/v1/fleet")["council"]["voters"]) == ["ada", "bo", "cy"])
-    ada.append(LOG, "".join(map(day, range(1, 13))))
-    ada.append(BUSY, "Top.\nStruck out.\nBottom.\n")
-    ada.append(MANUAL, "# Engine\n\nOil: 15W-40.\n\nTorque: 80 Nm.\n\nFilter: monthly.\n")
-    bo.append("odd-text.md", "\ufeffCRLF\r\nCR\rNUL\0 e\u0301 🐧\n")
+    until("the voters sit", lambda: sorted(ada.call("/v1/fleet")["council"]["voters"]) == ["ada", "bo", "cy"])
+    ada.write(LOG, "".join(map(day, range(1, 13))))
+    ada.write(BUSY, "Top.\nStruck out.\nBottom.\n")
+    ada.write(MANUAL, "# Engine\n\nOil: 15W-40.\n\nTorque: 80 Nm.\n\nFilter: monthly.\n")
+    bo.write("odd-text.md", "\ufeffCRLF\r\nCR\rNUL\0 e\u0301 🐧\n")
     for name in ODD_NAMES:
         # Since the first release, such a name is made only by its identity, as a backup is restored.
-        cy.append(name + "\x1f0" if "identity" in ada.get("/v1/docs")[0] else name, f"This is {name}.\n")
+        cy.write(name + "\x1f0" if "identity" in ada.call("/v1/docs")[0] else name, f"This is {name}.\n")
     give_up(voters, camp)
 
     ship, mate, stray = it.add("ship", "aurora"), it.add("mate", "aurora"), it.add("stray", "polarstern")
@@ -163,18 +173,18 @@ def fleet(it: Fleet) -> None:
     # Each site writes while all the others are off.
     for site, number in ([ship, mate], 2), ([camp], 5):
         start(*site)
-        site[0].insert_after(LOG, day(number), f"{site[0].name}, after a line that the shore deletes.\n")
-        site[0].delete(LOG, day(8))
+        insert_after(site[0], LOG, day(number), f"{site[0].name}, after a line that the shore deletes.\n")
+        delete(site[0], LOG, day(8))
         spread(LOG, *site)
-        site[-1].append(LOG, f"{site[-1].name}, at the end.\n")
-        site[-1].append(f"{site[0].name}/new.md", "Begun out of contact.\n")
+        site[-1].write(LOG, f"{site[-1].name}, at the end.\n")
+        site[-1].write(f"{site[0].name}/new.md", "Begun out of contact.\n")
         spread(f"{site[0].name}/new.md", *reversed(site))
         stop(*site)
     start(stray)
-    stray.insert_after(BUSY, "Struck out.\n", "stray, after a line that the shore deletes.\n")
+    insert_after(stray, BUSY, "Struck out.\n", "stray, after a line that the shore deletes.\n")
     stop(stray)
     start(stolen, cy)
-    stolen.append(LOG, "A thief's line.\n")
+    stolen.write(LOG, "A thief's line.\n")
     spread(LOG, stolen, cy)
     stop(stolen, cy)
 
@@ -185,17 +195,17 @@ def fleet(it: Fleet) -> None:
     it.laptops.remove(sold)
     bo.cli("remove", "ship", "mate", "stray", "camp", "--reason", "wintering")
     for number in 2, 5, 8:
-        ada.delete(LOG, day(number))
-    ada.delete(BUSY, "Struck out.\n")
+        delete(ada, LOG, day(number))
+    delete(ada, BUSY, "Struck out.\n")
     clean_up(*voters, killed)
     start(camp)
-    until("camp has its reports", lambda: [not r["provisional"] for r in camp.get("/v1/reports")] == [True] * 4)
+    until("camp has its reports", lambda: [not r["provisional"] for r in camp.call("/v1/reports")] == [True] * 4)
 
     # From here on a member is silent, so markers stay.
     stop(killed)
     ada.edit(BUSY, *((random.randint(0, count), 0, "x") for count in range(6000)))
     ada.edit(BUSY, (0, 6000, ""))
-    ada.append(BUSY, "News.\n")
+    ada.write(BUSY, "News.\n")
     checkpoint = ada.status()["checkpoint"]
     until("a checkpoint has it", lambda: all(voter.status()["held"] > checkpoint for voter in voters))
     time.sleep(4)
@@ -206,40 +216,40 @@ def fleet(it: Fleet) -> None:
     (export / MANUAL).write_text((export / MANUAL).read_text().replace("80 Nm", "85 Nm"))
     (export / "%2Eprofile").write_text("This is .profile.\nChanged as a file.\n")
     (export / "added.md").write_text("Added as a file.\n")
-    bo.insert_after(MANUAL, "Filter: monthly.\n", "Belt: yearly.\n")
+    insert_after(bo, MANUAL, "Filter: monthly.\n", "Belt: yearly.\n")
     spread(MANUAL, bo, ada, cy, camp)
     stop(camp, cy, ada)
     bo.stop(signal.SIGKILL)
 
     start(killed)
-    killed.insert_after(LOG, day(10), "killed, just before the flush.\n")
-    killed.delete(LOG, day(11))
+    insert_after(killed, LOG, day(10), "killed, just before the flush.\n")
+    delete(killed, LOG, day(11))
     kill_in_mid_flush(killed)
 
 
 def lone(it: Fleet) -> None:
     """A fleet of one, with an unused ticket, and typing that waits in a browser."""
     solo = it.add("solo", "rothera")
-    solo.append(LOG, day(1) + day(2))
+    solo.write(LOG, day(1) + day(2))
     clean_up(solo)
-    it.facts["ticket"] = solo.call("POST", "/v1/fleet/invite", {"expires_seconds": 50 * 365 * 86400})["ticket"]
-    solo.append(LOG, day(3))
-    query = urllib.parse.urlencode({**solo.call("POST", "/v1/sign-in-codes"), "to": f"/doc?name={LOG}"})
-    link, typed = f"http://{solo.host}:{HTTP_PORT}/#{query}", "Typed while the peer was down."
+    it.facts["ticket"] = solo.call("/v1/fleet/invite", {"expires_seconds": 50 * 365 * 86400})["ticket"]
+    solo.write(LOG, day(3))
+    query = urllib.parse.urlencode({**solo.call("/v1/sign-in-codes", method="POST"), "to": f"/doc?name={LOG}"})
+    link, typed = f"http://{solo.http}/#{query}", "Typed while the peer was down."
     stored = subprocess.check_output(["node", str(HERE / "draft.mjs"), link, str(solo.pid), typed])
     it.facts["draft"] = {"doc": LOG, "typed": typed, "storage": json.loads(stored)}
     stop(solo)
 
 
 def texts(laptop: Laptop) -> dict[str, str]:
-    until(f"{laptop.name} reads", lambda: laptop.get("/v1/docs"))
-    return {doc["name"]: laptop.text(doc["name"]) for doc in laptop.get("/v1/docs")}
+    until(f"{laptop.name} reads", lambda: laptop.call("/v1/docs"))
+    return {doc["name"]: laptop.text(doc["name"]) for doc in laptop.call("/v1/docs")}
 
 
 def look_alone(laptop: Laptop) -> dict[str, Any]:
     laptop.start()
-    seen = {"texts": texts(laptop), "reports": laptop.get("/v1/reports"), "losses": laptop.get("/v1/losses")}
-    status, roster = laptop.status(), laptop.get("/v1/fleet")
+    seen = {"texts": texts(laptop), "reports": laptop.call("/v1/reports"), "losses": laptop.call("/v1/losses")}
+    status, roster = laptop.status(), laptop.call("/v1/fleet")
     seen["status"] = {key: status[key] for key in ("name", "site", "key", "state", "operator", "stranded", "removal")}
     seen["fleet"] = {key: roster[key] for key in ("id", "epoch", "history", "policy")}
     laptop.stop()

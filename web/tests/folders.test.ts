@@ -147,4 +147,8 @@ test("the list and the search cover the folders that are chosen, and say so", as
   await comesToSay(page, /holds only: Documents in no folder, logs old/);
   await page.goto(page.url().replace(/#.*/, "") + docLink("logs/c.md"));
   await comesToSay(page, /does not hold that folder/);
+  await page.getByRole("button", { name: "Choose folders" }).click();
+  await page.getByLabel("All, also those that are made later").check();
+  await page.getByRole("button", { name: "Save" }).click();
+  await comesToSay(page, "The pack is seven tenths here");
 });

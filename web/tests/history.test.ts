@@ -87,6 +87,30 @@ test("every document is taken back to a moment, after a look at what that would 
   expect([await peer.text("ice.md"), await peer.text("wind.md")]).toEqual(["Text of ice.md", "Text of wind.md"]);
 });
 
+test("neither a held Enter nor a double click takes every document back", async () => {
+  const profile = await newProfile();
+  const applied: boolean[] = [];
+  const docs = [{ name: "ice.md", identity: "ice.md", outcome: "restored", added: 1, deleted: 0 }];
+  await profile.route("**/v1/restore", (route) => {
+    applied.push(route.request().postDataJSON().apply);
+    return route.fulfill({ json: { docs, unchanged: applied.length } });
+  });
+  const peer = await lonePeer();
+  await peer.create("ice.md", "Thin.");
+  const page = await visit(peer, "#/", profile);
+  await press(page, "Go back in time");
+  await page.getByRole("button", { name: "See what would change" }).focus();
+  await page.keyboard.down("Enter");
+  await comesToSay(page, "This would restore 1 document");
+  await page.keyboard.down("Enter");
+  await page.keyboard.up("Enter");
+  await page.locator("dialog .buttons button").last().dispatchEvent("click", { detail: 2 });
+  await page.getByLabel("The moment").fill("2020-01-01T00:00");
+  await press(page, "See what would change");
+  await comesToSay(page, /This would restore 1 document. Unchanged since then: [2-9]/);
+  expect(applied).toEqual([false, false]);
+});
+
 test("a colleague's caret follows their typing, bears their name, and goes when they stop", async () => {
   const { station, ship } = await stationAndShip();
   await station.create("log.md", "Day 1.\nDay 2.\n");

@@ -82,6 +82,21 @@ test("on a phone, a folder is renamed and deleted, and its documents restored or
   await comesToSay(page, "The trash is empty");
 });
 
+test("a deleted folder is restored in one step, and the rest of the trash stays", async () => {
+  const peer = await lonePeer();
+  for (const name of ["logs/ice.md", "logs/2026/wind.md", "logs old/a.md", "logs old/b.md"])
+    await peer.create(name, name);
+  await peer.command("rm", "-r", "logs", "logs old");
+  const page = await visit(peer, "#/trash", await newProfile(PHONE));
+  await press(page, "Restore a folder");
+  await page.getByRole("combobox").selectOption({ label: "logs (2 documents)" });
+  await isUsable(page);
+  await press(page, "Restore");
+  const trashed = async () => (await page.locator(".filed a").allTextContents()).sort();
+  await expect.poll(trashed).toEqual(["logs old/a.md", "logs old/b.md"]);
+  for (const name of ["logs/ice.md", "logs/2026/wind.md"]) expect(await peer.text(name)).toBe(name);
+});
+
 test("renames that cross are warned of, and one click settles them everywhere", async () => {
   const { station, ship, link } = await stationAndShip();
   await station.create("plan.md", "South.");

@@ -76,6 +76,8 @@ pub enum Request {
         base: Revision,
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
+        /// Otherwise it is rejected if the text has changed since `base`, as by another reader who restored it first.
+        may_rebase: bool,
     },
     /// Operators only: has every peer forget the document's earlier texts, and answers `Done`.
     EraseHistory {
@@ -475,6 +477,8 @@ pub struct Retained {
     pub ids: Version,
     /// Then its markers are lost too.
     pub was_preview: bool,
+    /// It was pieced together from a base that had been purged by a checkpoint which damage has taken.
+    pub was_purged_further: bool,
 }
 
 /// How a peer stands with the fleet, as far as it has heard.

@@ -8,7 +8,7 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::naming::{Identity, is_hidden};
 use crate::time::Time;
-use driftline_text::{Document, Id, Splice, deleters, push_doomed_text};
+use driftline_text::{Document, Id, Splice, apply_telling, deleters};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,20 +128,19 @@ impl Chapter {
     /// Does what [`Change::apply_to`] does, and takes it down.
     pub(crate) fn apply(&mut self, change: &Change, document: &mut Document) {
         let (id, count) = (change.edits[0].id(), self.steps.len());
-        let (author, mut splices) = (Some(PeerId::author_of(id.stream)), Vec::new());
+        let author = Some(PeerId::author_of(id.stream));
         for edit in &change.edits {
-            let mut start = self.words.len();
-            push_doomed_text(document, edit, &mut self.words);
-            let _garbage = document.apply_reporting(edit, &mut splices);
-            // An edit either deletes or inserts, so the words of its splices are in order.
-            for Splice { position, deleted, inserted } in splices.drain(..) {
-                let deleted = take(&mut &self.words[start..], deleted).len();
-                self.words += &inserted;
-                start += deleted + inserted.len();
-                let [position, deleted, inserted] = [position, deleted, inserted.len()].map(|count| count as u32);
-                self.steps.push(Step { change: Some(id), author, position, deleted, inserted });
-            }
-            self.words.truncate(start);
+            let first = self.steps.len();
+            let _garbage = apply_telling(document, edit, |position, deleted, inserted| {
+                // Only a delete has several parts.
+                match self.steps[first..].last_mut().filter(|last| last.position as usize == position) {
+                    Some(last) => {
+                        last.deleted += deleted.len() as u32;
+                        self.words += deleted;
+                    }
+                    None => self.push(Some(id), author, position, deleted, inserted),
+                }
+            });
         }
         if self.steps.len() == count {
             self.push(Some(id), author, 0, "", "");

@@ -20,6 +20,8 @@ pub struct Config {
     pub is_silent: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
     pub contacts: Vec<Key>,
+    /// Those of them that were last known to be at this site. A silent peer with no ledger calls no other.
+    pub mates: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
     pub invitation: Option<Invitation>,
     /// A member that has read the ledger this far has heard of the invitation.
@@ -89,8 +91,14 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
+    /// Links restart their coders, so as to share one, if that saves coding a change so many times a second.
+    pub shared_codings: usize,
+    /// Unless it is new, a link carries so many changes between two such restarts, each of which costs it some 30 kB.
+    pub restart_changes: u64,
     /// With more gaps than this in what it holds, a subscription to a parent elsewhere leaves out the scraps between them.
     pub subscription_holes: usize,
+    /// With more spans than this to claim, a return counts as large: see `recovery/large_returns.rs`.
+    pub claim_spans: usize,
     /// Once the newest group of streams has so many in a cut, new streams go into the next. So many also go into the
     /// archive together, and into one answer on a link.
     pub group_streams: usize,
@@ -148,7 +156,10 @@ impl Thresholds {
         resumable_after: Duration::from_secs(2),
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
+        shared_codings: 40_000,
+        restart_changes: 400_000,
         subscription_holes: 500,
+        claim_spans: 200,
         group_streams: 256,
         prioritised_docs: 8,
         limits: Limits::USUAL,
@@ -170,7 +181,10 @@ impl Thresholds {
         resumable_after: Duration::ZERO,
         batch_bytes: 60,
         low_priority_bytes: 1,
+        shared_codings: 40_000,
+        restart_changes: 30,
         subscription_holes: 1,
+        claim_spans: 4,
         group_streams: 2,
         prioritised_docs: 1,
         limits: Limits::TINY,
@@ -194,6 +208,7 @@ impl Config {
             secret: Secret([0; 32]),
             guesses_address: false,
             is_silent: false,
+            mates: Vec::new(),
             contacts: Vec::new(),
             invitation: None,
             invited_at: Index(0),

@@ -115,6 +115,8 @@ pub enum EditEvent {
     StrandedBeside { ids: Span, earlier: Vec<Span> },
     /// The fleet's copy holds these changes again, which were stranded for this `cause`.
     Restored { doc: DocId, changes: Vec<Change>, cause: Cause },
+    /// Stranded text has passed these changes of this peer's, which were made in sight of it.
+    ChangedSides { doc: DocId, changes: Vec<Change> },
     /// A revoked author's inserts have left the `old_copy` for good.
     Dropped { doc: DocId, changes: Vec<Change>, old_copy: Box<Document> },
     /// These changes have found no place on the fleet's copy, and are let go.
@@ -181,6 +183,11 @@ impl Effects {
     /// Whether the links have yet to hear of something.
     pub fn has_events(&self) -> bool {
         !self.events.is_empty()
+    }
+
+    /// Whether all of that, if anything, are new changes.
+    pub fn has_only_changes(&self) -> bool {
+        self.events.iter().all(|event| matches!(event, DocEvent::Change(..)))
     }
 
     /// Oldest first. Give the list back to [`Effects::reuse`].

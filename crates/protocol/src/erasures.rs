@@ -31,11 +31,17 @@ fn parse(line: &Line) -> Option<(&str, Vec<Id>)> {
 }
 
 /// Gives the order, in place of any earlier one for this document.
-pub fn order(env: &mut Env, documents: &mut Documents, recovery: &mut Recovery, doc: DocId) -> Result<(), Rejection> {
+pub fn order(
+    env: &mut Env,
+    documents: &mut Documents,
+    recovery: &mut Recovery,
+    names: &Names,
+    doc: DocId,
+) -> Result<(), Rejection> {
     let (identity, mut line) = (documents.identity(doc).clone(), documents.identity(doc).to_string());
     let uncut = documents.catalog[doc].journal.tips.iter().filter(|&&tip| !documents.level(doc).cut.contains(tip));
     line.extend(uncut.map(|tip| format!("\t{:x}:{}", tip.stream.0, tip.counter)));
-    let orders = documents.intern(env, &Identity::new(ERASURES, 0));
+    let orders = documents.intern(env, &Identity::recorded(names.closings().current(ERASURES)));
     let is_earlier = |line: &Line| parse(line).is_some_and(|(of, _)| *of == *identity);
     hidden::rewrite(env, documents, recovery, orders, is_earlier, &[line]).map(drop)
 }
@@ -68,7 +74,7 @@ impl Eraser {
         seals: &mut Seals,
         ledger: &Ledger,
     ) {
-        let (source, progress) = (documents.catalog.find(ERASURES), &documents.progress);
+        let (source, progress) = (documents.catalog.find(names.closings().current(ERASURES)), &documents.progress);
         let revision = source.map(|doc| documents.catalog[doc].revision);
         let inputs = (progress.held().index, progress.purged().index, revision, env.chronicler.emptyings);
         if self.reviewed.replace(inputs) == Some(inputs) {

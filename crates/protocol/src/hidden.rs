@@ -54,15 +54,14 @@ pub fn splices_for(
     assert!(add.iter().all(|line| !line.contains('\n')), "a line has no line end in it");
     let document = &documents.view(env, doc)?.document;
     let (mut splices, mut kept, mut unread) = (Vec::<Splice>::new(), 0, document.len());
-    for line in lines_of(document) {
-        let len = line.text.chars().count() + 1;
+    for_each_line(document, |line, len| {
         unread -= len;
         match splices.last_mut() {
-            _ if !remove(&line) => kept += len,
+            _ if !remove(line) => kept += len,
             Some(last) if last.position == kept => last.deleted += len,
             _ => splices.push(Splice { position: kept, deleted: len, inserted: "".into() }),
         }
-    }
+    });
     if !add.is_empty() {
         // Only damage leaves text after the last line end. It goes, or the first new line would be run into it.
         let inserted = add.iter().flat_map(|line| [line.as_str(), "\n"]).collect();
@@ -72,15 +71,23 @@ pub fn splices_for(
 }
 
 fn lines_of(document: &Document) -> Vec<Line> {
-    let (text, runs) = (document.text(), document.runs(0..document.len()));
-    let (mut run, mut offset) = (0, 0);
-    let line = |text: &str| {
+    let mut lines = Vec::new();
+    for_each_line(document, |line, _| lines.push(line.clone()));
+    lines
+}
+
+/// Each with the number of its characters, its line end included.
+pub fn for_each_line(document: &Document, mut visit: impl FnMut(&Line, usize)) {
+    let (all, runs) = (document.text(), document.runs(0..document.len()));
+    let (mut run, mut offset, mut text) = (0, 0, String::new());
+    for next in all.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')) {
         while offset >= runs[run].len {
             (offset, run) = (offset - runs[run].len, run + 1);
         }
-        let id = runs[run].start.plus(offset);
-        offset += text.chars().count() as u64 + 1;
-        Line { id, text: text.into() }
-    };
-    text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')).map(line).collect()
+        next.clone_into(&mut text);
+        let line = Line { id: runs[run].start.plus(offset), text };
+        let len = 1 + if all.len() == document.len() { next.len() } else { next.chars().count() };
+        visit(&line, len);
+        (offset, text) = (offset + len as u64, line.text);
+    }
 }

@@ -20,6 +20,8 @@ pub(crate) const NAMES: &str = "\u{1f}names";
 pub(crate) const ERASURES: &str = "\u{1f}erasures";
 /// What people see the names called, if they are damaged or an edit to them is refused. No new document can have this name.
 pub const NAMES_LABEL: &str = "/names";
+/// The same for the orders to erase histories.
+const ERASURES_LABEL: &str = "/erasures";
 
 /// Generations below this count how often a name has been used. The rest are of documents that a give-up has made.
 const FIRST_SUCCESSOR: u64 = 1 << 32;
@@ -126,6 +128,15 @@ pub fn is_hidden(identity: &str) -> bool {
 /// Whether it is the hidden document that has the names, or had them until it was given up.
 pub fn has_the_names(identity: &str) -> bool {
     identity.starts_with(NAMES)
+}
+
+/// What people call a hidden document that the whole fleet shares. None for seals, and for any that is not hidden.
+pub fn label_of(identity: &str) -> Option<&'static str> {
+    match parts_of(identity).0 {
+        NAMES => Some(NAMES_LABEL),
+        ERASURES => Some(ERASURES_LABEL),
+        _ => None,
+    }
 }
 
 /// The hidden document that has this one's seals.

@@ -61,8 +61,8 @@ pub enum Cause {
     NoMemberInReach,
     /// The same of the members that hold every folder. Others may be in reach, and would pass nothing on to this site.
     NoFullPeerInReach,
-    /// Its site is silent, and it has no roster to say which of them are at the site. So it calls none.
-    SilentWithoutRoster,
+    /// Its site is silent, and it has no roster that lists it. So only a shipmate that knows it from before can answer.
+    SilentAndUnlisted,
     /// This peer has neither data nor contacts.
     NobodyToAsk,
     /// They can be heard, but have not read that this peer joined, and so do not believe it.
@@ -97,6 +97,8 @@ pub enum Cause {
     Sponsored,
     /// They have not read of this peer's ticket.
     TicketUnheard,
+    /// They made a guest's ticket with no council in reach. Only they can hand it in, and they are out of contact.
+    InviterAway,
     /// The fleet will not let this peer in.
     Refused(Denial),
     /// They have the name that this peer's configuration gives it.
@@ -183,7 +185,7 @@ impl Cause {
             Cause::OutOfContact
             | Cause::NoMemberInReach
             | Cause::NoFullPeerInReach
-            | Cause::SilentWithoutRoster
+            | Cause::SilentAndUnlisted
             | Cause::NoSuccessor => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
@@ -191,6 +193,7 @@ impl Cause {
             Cause::UnknownToNeighbour
             | Cause::UnknownNeighbour
             | Cause::TicketUnheard
+            | Cause::InviterAway
             | Cause::LacksCut
             | Cause::Expelled => Remedy::ConnectToFleet,
             Cause::Sponsored | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => Remedy::AskThem,

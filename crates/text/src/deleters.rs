@@ -1,18 +1,18 @@
-//! What a history needs of deletes: the text that one is about to take, and who made each marker.
+//! What a history needs of deletes: the text that one takes, and who made each marker.
 
 use crate::document::FORGOTTEN;
-use crate::{Document, Edit, Id, Span};
+use crate::remote::integrate;
+use crate::{Document, Edit, Error, Id, Span};
 
-/// Appends the text that `edit` is about to delete, in the order of its splices.
-pub fn push_doomed_text(document: &mut Document, edit: &Edit, text: &mut String) {
-    let Edit::Delete { targets, .. } = edit else { return };
-    for &target in targets {
-        document.for_each_present(target, |document, place, run| {
-            if run.is_live() {
-                *text += document.sequence.text_at(place, run.len);
-            }
-        });
-    }
+/// Like [`Document::apply`], and tells each change to the visible text: its position, what it deletes, and what it inserts.
+pub fn apply_telling(
+    document: &mut Document,
+    edit: &Edit,
+    mut tell: impl FnMut(usize, &str, &str),
+) -> Result<(), Error> {
+    integrate(document, edit, |Document { sequence, .. }, place, deleted, inserted| {
+        tell(sequence.position(place), if deleted > 0 { sequence.text_at(place, deleted) } else { "" }, inserted)
+    })
 }
 
 /// Cuts `ids` into stretches, each with its length and the delete that made markers of it. That is None where the characters

@@ -85,7 +85,7 @@ mod version;
 mod wire;
 mod withdraw;
 
-pub use deleters::{deleters, push_doomed_text};
+pub use deleters::{apply_telling, deleters};
 pub use delta::ids_in;
 pub use document::Document;
 pub use edit::{Edit, Splice};

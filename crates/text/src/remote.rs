@@ -15,12 +15,19 @@ impl Document {
     /// empty delete) once a purge has left nothing of that stream.
     #[inline]
     pub fn apply(&mut self, edit: &Edit) -> Result<(), Error> {
-        integrate(self, edit, None)
+        integrate(self, edit, |_, _, _, _| ())
     }
 
     /// Like [`Document::apply`], and appends to `splices` what that did to the visible text.
     pub fn apply_reporting(&mut self, edit: &Edit, splices: &mut Vec<Splice>) -> Result<(), Error> {
-        integrate(self, edit, Some(splices))
+        let first = splices.len();
+        integrate(self, edit, |document, place, deleted, inserted| {
+            let (position, deleted) = (document.sequence.position(place), deleted as usize);
+            match splices[first..].last_mut() {
+                Some(last) if last.position == position => last.deleted += deleted,
+                _ => splices.push(Splice { position, deleted, inserted: inserted.into() }),
+            }
+        })
     }
 
     /// Visits the parts of `span` that the document has, each within one run.
@@ -53,10 +60,15 @@ fn find(document: &mut Document, id: Id) -> Option<Place> {
     document.sequence.find(document.sequence.streams.name(id)?)
 }
 
-fn integrate(document: &mut Document, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
+/// Just before each change to the visible text, `tell` gets its place, how many characters go there, and what comes.
+pub(crate) fn integrate(
+    document: &mut Document,
+    edit: &Edit,
+    tell: impl FnMut(&mut Document, Place, u64, &str),
+) -> Result<(), Error> {
     let result = match edit {
-        Edit::Insert { id, anchor, clock, text } => integrate_insert(document, *id, *anchor, *clock, text, splices),
-        Edit::Delete { id, targets } => integrate_delete(document, *id, targets, splices),
+        Edit::Insert { id, anchor, clock, text } => integrate_insert(document, *id, *anchor, *clock, text, tell),
+        Edit::Delete { id, targets } => integrate_delete(document, *id, targets, tell),
     };
     let streams = &document.sequence.streams;
     let had = |span: Span| streams.slot(span.start.stream).is_some_and(|at| span.end().counter <= streams[at].next);
@@ -70,7 +82,7 @@ fn integrate_insert(
     anchor: Option<Id>,
     clock: u64,
     text: &str,
-    splices: Option<&mut Vec<Splice>>,
+    mut tell: impl FnMut(&mut Document, Place, u64, &str),
 ) -> Result<(), Error> {
     let len = utf8::count(text) as u64;
     let slot = document.check_room(id, len, text.len())?;
@@ -96,9 +108,7 @@ fn integrate_insert(
     if clock <= document.clock {
         gap = document.sequence.pass_greater(gap, clock, id.stream);
     }
-    if let Some(splices) = splices {
-        splices.push(Splice { position: document.sequence.position(gap), deleted: 0, inserted: text.into() });
-    }
+    tell(document, gap, 0, text);
     let slot = document.sequence.streams.advance(slot, id.stream, id.counter + len);
     document.sequence.insert(gap, Run { name: run::name(slot, id.counter), len, key: clock, deleted_by: LIVE }, text);
     document.clock = document.clock.max(clock + len - 1);
@@ -109,21 +119,14 @@ fn integrate_delete(
     document: &mut Document,
     id: Id,
     targets: &[Span],
-    mut splices: Option<&mut Vec<Splice>>,
+    mut tell: impl FnMut(&mut Document, Place, u64, &str),
 ) -> Result<(), Error> {
     let slot = document.check_room(id, 1, 0)?;
     let delete = run::name(document.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
-    let first_splice = splices.as_ref().map_or(0, |splices| splices.len());
     for &target in targets {
         document.for_each_present(target, |document, place, run| {
             if run.is_live() {
-                if let Some(splices) = splices.as_deref_mut() {
-                    let position = document.sequence.position(place);
-                    match splices[first_splice..].last_mut() {
-                        Some(last) if last.position == position => last.deleted += run.live(),
-                        _ => splices.push(Splice { position, deleted: run.live(), inserted: "".into() }),
-                    }
-                }
+                tell(document, place, run.len, "");
                 document.sequence.mark(place, run.len, delete);
             } else if run.deleted_by != delete && !document.is_gap(&run) {
                 let target = Span { start: document.sequence.streams.id(run.name), len: run.len };

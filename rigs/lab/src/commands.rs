@@ -83,6 +83,11 @@ pub struct Fuzz {
     /// Has peers join and drop folders among the other faults.
     #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers"])]
     folders: bool,
+    /// Draws little but damage and old disks, also in the middle of a return.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers"])]
+    // It finds faults of repair far sooner. Off, since it leaves out most other faults. Run it after a change to `repair`, `reports`
+    // or `store`. See journal/bad-disks.md.
+    bad_disks: bool,
     /// Then shrinks the first seed that failed to a few steps, and writes them to this file.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["voyages", "backups", "corrections", "readers", "trace"])]
     // Off, since it plays that seed some hundreds of times. See journal/shrinking.md.
@@ -146,6 +151,8 @@ impl Fuzz {
         let run_seed = match (self.voyages, self.backups) {
             (true, _) => fuzz::run_voyages,
             (_, true) => fuzz::run_backups,
+            _ if self.bad_disks && self.folders => fuzz::run_bad_disks::<true>,
+            _ if self.bad_disks => fuzz::run_bad_disks::<false>,
             _ if self.folders => fuzz::run_folders,
             _ if self.corrections => fuzz::run_corrections,
             _ if self.readers => fuzz::run_readers,
@@ -160,9 +167,9 @@ impl Fuzz {
         let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, run_seed, done)));
         println!("{tally}");
         if let Some((file, &seed)) = self.shrink.zip(tally.failures.keys().next()) {
-            let history = pool
-                .install(|| fuzz::shrink(seed, self.folders))
-                .context("its steps do not fail when they are played again")?;
+            let steps = if self.bad_disks { fuzz::record_bad_disks } else { fuzz::record }(seed, self.folders);
+            let history =
+                pool.install(|| fuzz::shrink(steps)).context("its steps do not fail when they are played again")?;
             std::fs::write(&file, history.to_string()).with_context(|| format!("writing {}", file.display()))?;
             println!("{} steps fail in the same way: driftline-lab replay {}", history.steps.len(), file.display());
         }

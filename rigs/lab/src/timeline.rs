@@ -376,10 +376,6 @@ impl Conditions {
         }
     }
 
-    pub fn is_link_up(&self, site: usize) -> bool {
-        self.link_up[site]
-    }
-
     /// Neither stopped nor paused.
     pub fn is_running(&self, peer: usize) -> bool {
         !self.stopped[peer] && !self.paused[peer]

@@ -1,19 +1,17 @@
 //! A peer on a host of its own, with the default ports. It is used only through its commands and its API.
 
-use crate::host::{Host, Running};
+use crate::host::Host;
 use crate::world::World;
-use anyhow::{Context, Result, bail, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use anyhow::{Context, Result, anyhow, bail};
+use driftline::local::Process;
+use driftline_promises::api::{Api, Failure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::fs;
-use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -21,13 +19,13 @@ use std::time::{Duration, Instant};
 pub const PATIENCE: u64 = 120;
 /// What the founder writes in the document "log".
 const FIRST_LINE: &str = "Day 1.\n";
-const API: &str = "127.0.0.1:7700";
+const API: ([u8; 4], u16) = ([127, 0, 0, 1], 7700);
 
 pub struct Laptop {
     pub host: Host,
     /// All that the peer finds in its environment.
     pub variables: Vec<(&'static str, String)>,
-    process: Option<Running>,
+    process: Option<Process>,
     place: String,
     program: PathBuf,
     folder: PathBuf,
@@ -87,14 +85,10 @@ impl Laptop {
         within(seconds, "it joins", is_in).map_err(|why| why.context(self.account()))
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn says(&self, line: &str) -> Result<String> {
         let mut command = Command::new(&self.program);
         command.args(line.split_whitespace()).arg("--dir").arg(&self.folder).env_clear().envs(self.variables.clone());
-        command
-    }
-
-    pub fn says(&self, line: &str) -> Result<String> {
-        self.host.output(&mut self.command(line))
+        self.host.output(&mut command)
     }
 
     /// What `status` says, to go with a failure.
@@ -103,66 +97,45 @@ impl Laptop {
     }
 
     pub fn start(&mut self) -> Result<()> {
-        // In our own process group, a paused peer would be hung up on when the shell that began this run exits.
-        let mut command = self.command("run --until-stdin-closes");
-        self.process = Some(self.host.start(command.stdin(Stdio::piped()).process_group(0))?);
+        let adjust = |command: &mut Command| _ = command.env_clear().envs(self.variables.clone());
+        let start = || Process::launch(&self.program, &self.folder, 1.0, &self.folder.with_extension("log"), adjust);
+        self.process = Some(self.host.inside(start)?);
         within(PATIENCE, "it starts", || self.get("/v1/status").map(|_| true)).map(drop)
     }
 
     pub fn stop(&mut self) -> Result<()> {
-        self.signal(Signal::SIGTERM)?;
-        self.process.take().context("it is not running")?.0.wait()?;
-        Ok(())
+        self.process.take().context("it is not running")?.stop()
     }
 
     pub fn restart(&mut self) -> Result<()> {
         self.stop().and_then(|()| self.start())
     }
 
-    pub fn signal(&self, signal: Signal) -> Result<()> {
-        let process = self.process.as_ref().context("it is not running")?;
-        Ok(kill(Pid::from_raw(process.0.id().try_into()?), signal)?)
+    pub fn process(&self) -> Result<&Process> {
+        self.process.as_ref().context("it is not running")
     }
 
     pub fn get(&self, path: &str) -> Result<Value> {
-        self.call("GET", path, &Value::Null)
+        self.call(|api| api.get(path))
     }
 
-    fn authorization(&self) -> Result<String> {
-        Ok(format!("Bearer {}", fs::read_to_string(self.folder.join("api-token"))?.trim()))
+    fn api(&self) -> Api {
+        Api::with_patience(API.into(), self.folder.join("api-token"), Duration::from_secs(PATIENCE))
     }
 
-    fn call(&self, method: &str, path: &str, body: &Value) -> Result<Value> {
-        let request = ureq::http::Request::builder()
-            .method(method)
-            .uri(format!("http://{API}{path}"))
-            .header("Authorization", self.authorization()?)
-            .header("Content-Type", "application/json")
-            .body(if body.is_null() { String::new() } else { body.to_string() })?;
-        let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(PATIENCE)));
-        let reply = self.host.inside(|| Ok(config.build().new_agent().run(request)?.body_mut().read_to_vec()?))?;
-        Ok(serde_json::from_slice(&reply)?)
+    fn call(&self, request: impl FnOnce(Api) -> Result<Value, Failure> + Send) -> Result<Value> {
+        self.host.inside(|| request(self.api()).map_err(|why| anyhow!(why)))
     }
 
     /// A WebSocket that nobody reads. "log" is open for as long as it is kept.
     pub fn open(&self) -> Result<TcpStream> {
-        let mut socket = self.host.inside(|| Ok(TcpStream::connect(API)?))?;
-        let request = format!(
-            "GET /v1/docs/log/live HTTP/1.1\r\nHost: {API}\r\nAuthorization: {}\r\nConnection: Upgrade\r\n\
-             Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
-            self.authorization()?
-        );
-        socket.write_all(request.as_bytes())?;
-        let mut status = [0; 12];
-        socket.read_exact(&mut status)?;
-        ensure!(&status == b"HTTP/1.1 101", "no WebSocket: {}", String::from_utf8_lossy(&status));
-        Ok(socket)
+        Ok(self.host.inside(|| self.api().socket("/v1/docs/log/live"))?.into_inner())
     }
 
     /// Adds to "log".
     pub fn write(&self, text: &str) -> Result<()> {
-        self.call("PUT", "/v1/docs/log", &Value::Null)?;
-        self.call("POST", "/v1/docs/log/append", &json!({"id": noise(16), "text": text})).map(drop)
+        self.call(|api| api.put("/v1/docs/log", &json!({})))?;
+        self.call(|api| api.post("/v1/docs/log/append", &json!({"id": noise(16), "text": text}))).map(drop)
     }
 
     fn shows(&self, text: &str) -> Result<bool> {

@@ -1,9 +1,10 @@
 //! What needs no load, tried on the fleet that has been through the faults: export and import, a socket, the doors, and tickets.
 
-use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, api::Api, wait_until};
+use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
 use crate::layout::{DOCS, FOUNDERS, LATECOMER};
-use crate::record::{DocNo, Event, Text};
+use crate::record::{DocNo, Text};
 use anyhow::{Context, Result};
+use driftline_promises::api::Api;
 use serde_json::{Value, json};
 use std::fs;
 use std::io::{Read, Write};
@@ -34,12 +35,14 @@ fn compare_export(fleet: &Fleet, peer: &Peer) -> Result<()> {
     let list: Vec<Value> = peer.api.get("/v1/docs").unwrap_or_default();
     for (doc, (name, _)) in DOCS.into_iter().enumerate() {
         if !in_the_end(fleet, || peer.api.get::<Text>(&peer.doc_path(doc)).is_ok_and(|got| got.fresh)) {
-            fleet.record.broke("comes-back", format!("{name} is not fresh on {}", peer.name()));
+            fleet.record.broke("F1/comes-back", format!("{name} is not fresh on {}", peer.name()));
         }
         let text = text_of(peer, doc).unwrap_or_default();
         let is_listed = list.iter().any(|listed| listed["name"] == name && listed["live_bytes"] == text.len());
         if !is_listed || fs::read_to_string(folder.join(name)).ok() != Some(text) {
-            fleet.record.broke("exports-as-read", format!("{name} differs on {}, which lists {list:?}", peer.name()));
+            fleet
+                .record
+                .broke("I1/exports-as-read", format!("{name} differs on {}, which lists {list:?}", peer.name()));
         }
     }
     Ok(())
@@ -52,7 +55,7 @@ fn text_of(peer: &Peer, doc: DocNo) -> Option<String> {
 /// Each edit goes to the start of the text that the one before it left. The other peer is asked to tell of the last.
 fn type_without_waiting(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> {
     let ask = |peer: &Peer, messages: Vec<Value>| {
-        let mut socket = peer.api.socket()?;
+        let mut socket = peer.api.socket("/v1/live")?;
         messages.iter().try_for_each(|message| socket.send(Message::text(message.to_string())))?;
         socket.get_ref().set_read_timeout(Some(fleet.seconds(PROGRESS_LIMIT_SECONDS)))?;
         let replies = std::iter::from_fn(|| serde_json::from_str::<Value>(socket.read().ok()?.to_text().ok()?).ok());
@@ -63,7 +66,7 @@ fn type_without_waiting(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> 
     let saved = ask(peer, ('a'..='z').rev().map(edit).collect())?;
     let shown = ask(other, vec![json!({"type": "await", "doc": doc, "ids": saved["ids"], "tag": 7})])?;
     if shown["tag"] != 7 || text_of(other, 0) != Some(String::from_iter('a'..='z') + &before) {
-        fleet.record.broke("socket-in-order", format!("{saved} and {shown} left {:?}", text_of(other, 0)));
+        fleet.record.broke("A5/socket-in-order", format!("{saved} and {shown} left {:?}", text_of(other, 0)));
     }
     Ok(())
 }
@@ -75,7 +78,7 @@ fn undo_by_import(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> {
     peer.call(&["import", &folder.to_string_lossy(), "--replace"])?;
     let is_back = |doc: DocNo| text_of(other, doc) == fs::read_to_string(folder.join(DOCS[doc].0)).ok();
     if !in_the_end(fleet, || (0..DOCS.len()).all(is_back)) {
-        fleet.record.broke("import-undoes", format!("{} lacks what {} imported", other.name(), peer.name()));
+        fleet.record.broke("I3/import-undoes", format!("{} lacks what {} imported", other.name(), peer.name()));
     }
     Ok(())
 }
@@ -100,7 +103,7 @@ fn fill_the_api(fleet: &Fleet, peer: &Peer) -> Result<()> {
         })
     {
         let answer = String::from_utf8_lossy(&answer);
-        fleet.record.broke("crowd-shuts-nobody-out", format!("{} served {count}, then {answer}", peer.name()));
+        fleet.record.broke("X3/crowd-shuts-nobody-out", format!("{} served {count}, then {answer}", peer.name()));
     }
     Ok(())
 }
@@ -111,7 +114,9 @@ fn try_doors(fleet: &Fleet, peer: &Peer) {
     let sign_in = || peer.api.post("/v1/sign-in", &code).err();
     let got = [get(("Host", "evil.example")), get(("Origin", "http://evil.example")), sign_in(), sign_in()];
     if got.each_ref().map(Option::as_deref) != [Some("bad-host"), Some("bad-origin"), None, Some("unauthorized")] {
-        fleet.record.broke("strangers-out", format!("a foreign host, a foreign origin and a code twice got {got:?}"));
+        fleet
+            .record
+            .broke("X1/strangers-out", format!("a foreign host, a foreign origin and a code twice got {got:?}"));
     }
 }
 
@@ -130,7 +135,7 @@ fn try_dead_tickets(fleet: &Fleet, operator: &Peer, issuer: &Peer) -> Result<()>
     let _ = operator.api.post("/v1/fleet/revoke", &json!({"names": [issuer.name()], "preview": true}));
     let restoration = operator.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "needless"}));
     if restoration.is_ok() || operator.history() != before {
-        fleet.record.broke("removal-explicit", format!("a preview or a restoration made {:?}", operator.history()));
+        fleet.record.broke("M3/removal-explicit", format!("a preview or a restoration made {:?}", operator.history()));
     }
     let is_revoked = operator.api.post("/v1/fleet/revoke", &json!({"names": [issuer.name()]})).is_ok();
 
@@ -140,11 +145,11 @@ fn try_dead_tickets(fleet: &Fleet, operator: &Peer, issuer: &Peer) -> Result<()>
         let Some(ticket) = ticket else { continue };
         latecomer.set_up(&["join", &ticket])?;
         latecomer.start()?;
-        fleet.record.note(Event::Fault { name: name.into(), peers: vec![LATECOMER] });
+        latecomer.note("fault", json!({"name": name}));
         in_the_end(fleet, || latecomer.status().is_some_and(|status| status.refused || status.state != "joining"));
         let status = latecomer.status();
         if !status.as_ref().is_some_and(|status| status.refused && status.state == "joining") {
-            fleet.record.broke("strangers-out", format!("{name} was not refused: {status:?}"));
+            fleet.record.broke("X2/strangers-out", format!("{name} was not refused: {status:?}"));
         }
         latecomer.kill();
     }

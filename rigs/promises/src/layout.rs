@@ -73,6 +73,10 @@ pub fn name(peer: PeerNo) -> &'static str {
     PEERS[peer].0
 }
 
+pub fn names(peers: &[PeerNo]) -> Vec<&'static str> {
+    peers.iter().copied().map(name).collect()
+}
+
 /// `/` stands for no folder.
 pub fn folder_of(name: &str) -> &str {
     name.split_once('/').map_or("/", |(folder, _)| folder)

@@ -53,6 +53,9 @@ struct Runs {
     /// Where failed runs leave their record and the peers' logs
     #[arg(long, default_value = "target/promises")]
     keep: PathBuf,
+    /// Keep every run's record
+    #[arg(long)]
+    keep_all: bool,
     /// Where the peers' folders go
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     scratch: PathBuf,
@@ -84,7 +87,7 @@ struct Summary {
     failed: Vec<u64>,
     saved: usize,
     faults: BTreeMap<String, usize>,
-    checked: BTreeMap<&'static str, usize>,
+    checked: BTreeMap<String, usize>,
     runs: Vec<Outcome>,
 }
 
@@ -96,7 +99,7 @@ impl Summary {
         self.failed.extend((!verdict.breaches.is_empty()).then_some(seed));
         self.saved += verdict.saved;
         verdict.faults.iter().for_each(|(name, count)| *self.faults.entry(name.clone()).or_default() += count);
-        verdict.checked.iter().for_each(|(name, count)| *self.checked.entry(name).or_default() += count);
+        verdict.checked.iter().for_each(|(name, count)| *self.checked.entry(name.clone()).or_default() += count);
         self.runs.push(outcome);
     }
 }
@@ -106,7 +109,7 @@ fn main() -> Result<ExitCode> {
         Command::Run(runs) => run_all(runs)?,
         Command::Damage(trials) => damage::run(&trials)?,
         Command::Judge { record } => {
-            let verdict = judge::judge(&record::read(&record)?);
+            let verdict = judge::judge(&record)?;
             println!("{}", serde_json::to_string_pretty(&verdict)?);
             verdict.breaches.is_empty()
         }
@@ -125,6 +128,7 @@ fn run_all(runs: Runs) -> Result<bool> {
         has_folders: runs.folders,
         scratch: runs.scratch,
         keep: runs.keep,
+        keeps_all: runs.keep_all,
     };
     let seeds = Mutex::new(runs.first..runs.first + runs.seeds);
     let next_seed = || seeds.lock().unwrap().next();

@@ -1,16 +1,16 @@
 //! The record of a run: all that clients sent and got back, and all that was done to the fleet, in one order.
-//!
-//! A request is written down before it is sent, and a reply after it came. So whatever the record has before a
-//! request had really happened by then.
+//! `rigs/judge/record.py` has the format.
 
+use crate::layout::{DOCS, name};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Mutex;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::{Mutex, OnceLock};
+use std::time::Instant;
 
 /// An index into the record, which is also its line in the file, from 0.
 pub type Moment = usize;
@@ -19,7 +19,7 @@ pub type DocNo = usize;
 pub type Patch = (usize, usize, String);
 
 /// What a user means by an edit. No character is typed twice in a run, so a character is its own identity.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Edit {
     pub id: String,
     pub peer: PeerNo,
@@ -57,6 +57,7 @@ pub struct Status {
     pub confirmed: bool,
     pub epoch: u64,
     pub checkpoint: u64,
+    pub held: u64,
     pub stable: u64,
     pub stranded: usize,
     pub reports: usize,
@@ -87,37 +88,11 @@ impl Epoch {
 }
 
 /// The ways in which an operator takes a peer out of the fleet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     Remove,
     Retire,
     Revoke,
-}
-
-impl Exit {
-    pub fn path(self) -> &'static str {
-        match self {
-            Exit::Remove => "/v1/fleet/remove",
-            Exit::Retire => "/v1/fleet/retire",
-            Exit::Revoke => "/v1/fleet/revoke",
-        }
-    }
-
-    pub fn of(epoch: &Epoch) -> Option<Exit> {
-        match epoch.event.as_str() {
-            "removed" => Some(Exit::Remove),
-            "retired" => Some(Exit::Retire),
-            "revoked" => Some(Exit::Revoke),
-            _ => None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reach {
-    pub shown: bool,
-    pub reach: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,249 +115,94 @@ pub struct Report {
     pub position: Option<usize>,
     pub stretches: Vec<(usize, usize)>,
     #[serde(default)]
-    pub moved: Option<Move>,
+    pub moved: Value,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Move {
-    pub by: Option<String>,
+struct Entry {
+    /// Since the first. No two have the same.
+    micros: u64,
+    line: String,
+    news: Option<News>,
 }
 
-/// A notice that these passages stood in one order, and then in another. A guess has none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reordering {
-    pub before: Vec<String>,
-    pub after: Vec<String>,
-}
-
-/// A document in the answer to a search.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Found {
-    pub name: String,
-    #[serde(default)]
-    pub named: bool,
-    pub matches: usize,
-    pub hits: Vec<Hit>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hit {
-    pub position: usize,
-    pub before: String,
-    pub text: String,
-    pub after: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(tag = "is", rename_all = "kebab-case")]
-pub enum Event {
+/// What clients look up in the record.
+enum News {
     Sent(Edit),
-    Saved {
-        id: String,
-        ids: String,
-    },
-    /// The peer said that the edit has not taken effect, and it is not sent again.
-    Rejected {
-        id: String,
-        code: String,
-    },
-    /// The reply left open whether it was saved.
-    Unanswered {
-        id: String,
-        why: String,
-    },
-    /// A whole text. If it came over the peer's socket, changes follow it.
-    Read {
-        peer: PeerNo,
-        doc: DocNo,
-        asked: Moment,
-        is_live: bool,
-        got: Text,
-    },
-    Changed {
-        peer: PeerNo,
-        doc: DocNo,
-        version: String,
-        patches: Vec<Patch>,
-        id: Option<String>,
-    },
-    /// `damaged` is what the status listed just before or after.
-    Searched {
-        peer: PeerNo,
-        query: String,
-        asked: Moment,
-        found: Vec<Found>,
-        damaged: Vec<String>,
-        /// What a peer that holds only some folders left out of its list, just before or after.
-        #[serde(default)]
-        unlisted: Vec<DocNo>,
-    },
-    Reached {
-        peer: PeerNo,
-        id: String,
-        asked: Moment,
-        got: Reach,
-    },
-    Authors {
-        peer: PeerNo,
-        doc: DocNo,
-        got: Authors,
-    },
-    Status {
-        peer: PeerNo,
-        got: Status,
-    },
-    History {
-        peer: PeerNo,
-        epochs: Vec<Epoch>,
-    },
-    Reports {
-        peer: PeerNo,
-        reports: Vec<Report>,
-    },
-    Reorderings {
-        peer: PeerNo,
-        notices: Vec<Reordering>,
-    },
-    /// Each request has a reason of its own.
-    RemovalAsked {
-        by: PeerNo,
-        peers: Vec<PeerNo>,
-        reason: String,
-        exit: Exit,
-    },
-    RemovalAgreed {
-        reason: String,
-    },
-    /// From now on, the policy may remove these.
-    LeftToPolicy {
-        peers: Vec<PeerNo>,
-    },
-    /// It was `asked` to hold these folders, or all, and has now agreed.
-    Chose {
-        peer: PeerNo,
-        asked: Moment,
-        folders: Option<Vec<String>>,
-    },
-
-    Fault {
-        name: String,
-        peers: Vec<PeerNo>,
-    },
-    Started {
-        peer: PeerNo,
-    },
-    /// Its disk now has only what it had at that moment.
-    DiskLost {
-        peer: PeerNo,
-        back_to: Moment,
-    },
-    /// `hit` has the characters that stood in the damaged bytes, or in a commit that reached into them.
-    DiskDamaged {
-        peer: PeerNo,
-        #[serde(default)]
-        hit: String,
-        /// There was just one harm, which must lose nothing.
-        #[serde(default)]
-        is_single: bool,
-    },
-    /// Its status has a report of a loss.
-    OwnedUp {
-        peer: PeerNo,
-    },
-    /// From `since` until now, no packet passed between these peers and the rest.
-    WereApart {
-        peers: Vec<PeerNo>,
-        since: Moment,
-    },
-    /// They were removed or restored, and the fleet lacks what they saved from `since` until now.
-    AreOwedReports {
-        peers: Vec<PeerNo>,
-        since: Moment,
-    },
-    /// From `since` until now, it was the only voter by a copied ledger, and nothing had released it.
-    WasLoneCopy {
-        peer: PeerNo,
-        since: Moment,
-    },
-    /// It is cut off from now until the others have been judged, and nobody removes it.
-    StaysAway {
-        peer: PeerNo,
-    },
-    /// All other faults are healed. From `since` until now the others were at rest, and were looked at.
-    RestedWithout {
-        peer: PeerNo,
-        since: Moment,
-    },
-    /// All faults are healed, and the fleet has come to rest. What follows is the last look.
-    Settled,
-    /// A breach that needs no judging, such as a peer that exits by itself.
-    Broke {
-        promise: String,
-        evidence: String,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Entry {
-    /// Unix time, to find the place in the peers' logs.
-    pub millis: u64,
-    pub event: Event,
+    Saved { id: String, ids: String },
 }
 
 #[derive(Default)]
-pub struct Record(Mutex<Vec<Entry>>);
+pub struct Record {
+    entries: Mutex<Vec<Entry>>,
+    began: OnceLock<Instant>,
+}
 
 impl Record {
-    pub fn note(&self, event: Event) {
-        let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        self.0.lock().unwrap().push(Entry { millis, event });
+    pub fn note(&self, kind: &str, fields: Value) {
+        self.add(kind, fields, None);
     }
 
-    pub fn broke(&self, promise: &str, evidence: String) {
-        self.note(Event::Broke { promise: promise.into(), evidence });
+    fn add(&self, kind: &str, mut fields: Value, news: Option<News>) {
+        fields["kind"] = kind.into();
+        let (line, mut entries) = (fields.to_string(), self.entries.lock().unwrap());
+        let now = self.began.get_or_init(Instant::now).elapsed().as_micros() as u64;
+        let micros = now.max(entries.last().map_or(0, |last| last.micros) + 1);
+        entries.push(Entry { micros, line, news });
     }
 
-    /// The last edit that was sent and saved in that time, by that peer or any, and its ids.
-    pub fn last_saved(&self, peer: Option<PeerNo>, during: Range<Moment>) -> Option<(Edit, String)> {
-        let entries = self.0.lock().unwrap();
+    pub fn sent(&self, edit: &Edit) {
+        let fields = json!({
+            "id": edit.id, "peer": name(edit.peer), "doc": DOCS[edit.doc].0, "valid": !edit.is_invalid,
+            "request": {"base": edit.base, "patches": edit.patches}, "inserts": edit.inserts,
+            "ins": String::from_iter(edit.inserts.iter().map(|it| it.text.as_str())), "dels": edit.deletes,
+        });
+        self.add("edit", fields, Some(News::Sent(edit.clone())));
+    }
+
+    pub fn saved(&self, id: String, ids: String) {
+        self.add("reply", json!({"id": id, "status": 200, "body": {"ids": ids}}), Some(News::Saved { id, ids }));
+    }
+
+    /// A breach that needs no judging, such as a peer that exits by itself. `what` is a promise's id, `/` and a tag.
+    pub fn broke(&self, what: &str, evidence: String) {
+        let (promise, tag) = what.split_once('/').expect("it has both");
+        self.note("claim", json!({"promise": promise, "what": tag, "got": evidence, "expected": null}));
+    }
+
+    /// The last edit that was sent and saved in that time, of those that are wanted, and its ids.
+    pub fn last_saved(&self, during: Range<Moment>, is_wanted: impl Fn(&Edit) -> bool) -> Option<(Edit, String)> {
+        let entries = self.entries.lock().unwrap();
         let mut saved = HashMap::new();
-        entries[during].iter().rev().find_map(|entry| match &entry.event {
-            Event::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
-            Event::Sent(edit) if peer.is_none_or(|peer| edit.peer == peer) => {
-                saved.get(&edit.id).map(|ids| (edit.clone(), ids.to_string()))
-            }
+        entries[during].iter().rev().find_map(|entry| match entry.news.as_ref()? {
+            News::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
+            News::Sent(edit) if is_wanted(edit) => saved.get(&edit.id).map(|ids| (edit.clone(), ids.to_string())),
             _ => None,
         })
     }
 
     pub fn sent_before(&self, moment: Moment) -> Option<Edit> {
-        self.0.lock().unwrap()[..moment].iter().rev().find_map(|entry| match &entry.event {
-            Event::Sent(edit) => Some(edit.clone()),
-            _ => None,
+        self.entries.lock().unwrap()[..moment].iter().rev().find_map(|entry| match entry.news.as_ref()? {
+            News::Sent(edit) => Some(edit.clone()),
+            News::Saved { .. } => None,
         })
     }
 
     pub fn now(&self) -> Moment {
-        self.0.lock().unwrap().len()
+        self.entries.lock().unwrap().len()
     }
 
-    pub fn take(&self) -> Vec<Entry> {
-        std::mem::take(&mut self.0.lock().unwrap())
+    /// That moment in seconds: after every earlier event, and before every later one.
+    pub fn t0(&self, moment: Moment) -> f64 {
+        (self.entries.lock().unwrap()[..moment].last().map_or(0, |last| last.micros) as f64 + 0.5) / 1e6
     }
-}
 
-pub fn write(entries: &[Entry], path: &Path) -> anyhow::Result<()> {
-    let mut file = BufWriter::new(File::create(path)?);
-    for entry in entries {
-        serde_json::to_writer(&mut file, entry)?;
-        writeln!(file)?;
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        for Entry { micros, line, .. } in self.entries.lock().unwrap().iter() {
+            writeln!(file, r#"{{"t":{},{}"#, *micros as f64 / 1e6, &line[1..])?;
+        }
+        Ok(file.flush()?)
     }
-    Ok(file.flush()?)
-}
-
-pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
-    BufReader::new(File::open(path)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
 }
 
 /// Returns false, perhaps midway, if a patch is out of range.

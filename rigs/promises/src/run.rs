@@ -6,7 +6,7 @@ use crate::faults::{Absence, MISHAPS, Nemesis, STORIES, folders, in_mid_flush};
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
 use crate::judge::{self, Verdict};
 use crate::layout::{DOCS, INVITED, LIGHT_DOCS};
-use crate::record::{self, Event, PeerNo, Record};
+use crate::record::{PeerNo, Record};
 use anyhow::{Result, anyhow};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, thread};
 
 /// A document at rest may take this multiple of its text, and this much more, as `scenarios/README.md` says.
@@ -31,30 +31,35 @@ pub struct Plan {
     pub has_folders: bool,
     pub scratch: PathBuf,
     pub keep: PathBuf,
+    pub keeps_all: bool,
 }
 
 /// Returns the verdict, and where the evidence is if it was kept.
 pub fn run(plan: &Plan, seed: u64) -> Result<(Verdict, Option<PathBuf>)> {
     let root = tempfile::Builder::new().prefix("driftline-promises-").tempdir_in(&plan.scratch)?;
     let record = Arc::new(Record::default());
+    let unix_time = UNIX_EPOCH.elapsed()?.as_secs_f64(); // To find a place in the peers' logs.
+    let scale = plan.program.clock_scale;
+    record.note("run", json!({"seed": seed, "scale": scale, "strict": false, "unix_time": unix_time}));
     let mut fleet = Fleet::new(&root.path().canonicalize()?, &plan.program, seed, record.clone())?;
     fleet.peers.iter_mut().for_each(|peer| peer.has_folders = plan.has_folders);
     if let Err(error) = fleet.found().and_then(|()| play(plan, &fleet, seed)) {
-        record.broke("runs-at-all", format!("{error:#}"));
+        record.broke("F1/runs-at-all", format!("{error:#}"));
     }
     fleet.peers.iter().for_each(Peer::kill);
-    let entries = record.take();
-    let verdict = judge::judge(&entries);
-    if verdict.breaches.is_empty() {
-        return Ok((verdict, None));
+    let file = root.path().join("record.jsonl");
+    record.write(&file)?;
+    let verdict = judge::judge(&file);
+    if verdict.as_ref().is_ok_and(|it| it.breaches.is_empty()) && !plan.keeps_all {
+        return Ok((verdict?, None));
     }
     fs::create_dir_all(&plan.keep)?;
     let kept = tempfile::Builder::new().prefix(&format!("seed-{seed}-")).tempdir_in(&plan.keep)?.keep();
-    record::write(&entries, &kept.join("record.jsonl"))?;
+    fs::copy(file, kept.join("record.jsonl"))?;
     for peer in fleet.peers.iter().filter(|peer| peer.log().exists()) {
         fs::copy(peer.log(), kept.join(peer.name()).with_extension("log"))?;
     }
-    Ok((verdict, Some(kept)))
+    Ok((verdict?, Some(kept)))
 }
 
 fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
@@ -79,7 +84,7 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
             absence.into_iter().for_each(|absence| look_without(fleet, absence.peer));
             let has_settled = settle(fleet);
             if has_settled {
-                fleet.record.note(Event::Settled);
+                fleet.record.note("last-look", json!({}));
             }
             has_settled
         });
@@ -148,7 +153,7 @@ fn look_without(fleet: &Fleet, away: PeerNo) {
     if settle(fleet) {
         let since = fleet.record.now();
         take_last_look(fleet);
-        fleet.record.note(Event::RestedWithout { peer: away, since });
+        fleet.peers[away].note_since(since, "rested-without", json!({}));
     }
 }
 
@@ -160,14 +165,14 @@ fn settle(fleet: &Fleet) -> bool {
     let (limit, away) = (fleet.seconds(PROGRESS_LIMIT_SECONDS), *fleet.away.lock().unwrap());
     let calm = Duration::from_secs(1).max(fleet.seconds(if away.is_some() { 2.0 * CHECKPOINT_SECONDS } else { 0.0 }));
     wait_until(limit, || {
-        unrest = find_unrest(fleet, away).or_else(|| Some(("held-as-chosen", folders::put_back(fleet)?)));
+        unrest = find_unrest(fleet, away).or_else(|| Some(("H1/held-as-chosen", folders::put_back(fleet)?)));
         if unrest.is_some() {
             last_unrest = Instant::now();
         }
         last_unrest.elapsed() > calm
     });
     if let Some((promise, evidence)) = &unrest {
-        let promise = if away.is_some() { "waits-for-nobody" } else { promise };
+        let promise = if away.is_some() { "S6/waits-for-nobody" } else { promise };
         let statuses = fleet.members().into_iter().map(|peer| (peer, fleet.peers[peer].status()));
         let council = fleet.peers[0].api.get::<Value>("/v1/fleet").unwrap_or_default()["council"].take();
         let statuses: Vec<_> = statuses.collect();
@@ -186,15 +191,15 @@ fn find_unrest(fleet: &Fleet, away: Option<PeerNo>) -> Option<(&'static str, Str
         if !roster.any(|member| member["name"] == peer.name() && member["standing"] == "revoked") {
             members.push(peer);
         } else if peer.status().is_none_or(|status| status.state != "revoked") {
-            return Some(("removal-told", format!("{} has not heard that it is revoked", peer.name())));
+            return Some(("M2/removal-told", format!("{} has not heard that it is revoked", peer.name())));
         }
     }
     if let Some(peer) = members.iter().find(|peer| !peer.is_in_good_standing()) {
-        return Some(("comes-back", format!("{} is not a confirmed member", peer.name())));
+        return Some(("F1/comes-back", format!("{} is not a confirmed member", peer.name())));
     }
     let holdings = ask(members[0], "/v1/holdings")["ids"].take();
     if let Some(peer) = members.iter().find(|peer| ask(peer, "/v1/holdings")["ids"] != holdings) {
-        return Some(("reaches-all", format!("{} and {} hold different edits", members[0].name(), peer.name())));
+        return Some(("S2/reaches-all", format!("{} and {} hold different edits", members[0].name(), peer.name())));
     }
     if away.is_some() {
         return None;
@@ -206,32 +211,32 @@ fn find_unrest(fleet: &Fleet, away: Option<PeerNo>) -> Option<(&'static str, Str
             heap > MEMORY_BOUND.0 * live + MEMORY_BOUND.1
         };
         if status["markers"] != 0 {
-            return Some(("cleans-up", format!("{} keeps {} markers", peer.name(), status["markers"])));
+            return Some(("C2/cleans-up", format!("{} keeps {} markers", peer.name(), status["markers"])));
         }
         if status["reach"] != "everyone" {
-            return Some(("reach-true", format!("{}'s edits reach only {}", peer.name(), status["reach"])));
+            return Some(("S7/reach-true", format!("{}'s edits reach only {}", peer.name(), status["reach"])));
         }
         if let Some(wait) = status["waits"].get(0) {
-            return Some(("waits-show", format!("{} is at rest, and has the wait {wait}", peer.name())));
+            return Some(("W1/waits-show", format!("{} is at rest, and has the wait {wait}", peer.name())));
         }
         let bloated = memory["documents"].as_array()?.iter().find(is_bloated)?;
-        Some(("cleans-up", format!("{} has {bloated}", peer.name())))
+        Some(("C3/cleans-up", format!("{} has {bloated}", peer.name())))
     })
 }
 
 fn take_last_look(fleet: &Fleet) {
     for peer in fleet.peers[INVITED].iter().filter(|peer| peer.is_set_up()) {
         if look_at(peer, &fleet.record).is_none() && fleet.members().contains(&peer.number) {
-            fleet.record.broke("comes-back", format!("{} did not answer the last look", peer.name()));
+            fleet.record.broke("F1/comes-back", format!("{} did not answer the last look", peer.name()));
         }
     }
 }
 
 /// Returns None if the peer did not answer.
 fn look_at(peer: &Peer, record: &Record) -> Option<()> {
-    Watcher::new(peer, record).look()?;
+    Watcher::new(peer).look()?;
     let texts = (0..DOCS.len()).map(|doc| Some(clients::read(peer, doc, record)?.text));
     let texts: Vec<_> = texts.collect::<Option<_>>()?;
-    (0..DOCS.len()).try_for_each(|doc| clients::authors(peer, doc, record))?;
+    (0..DOCS.len()).try_for_each(|doc| clients::authors(peer, doc))?;
     clients::queries(&texts[LIGHT_DOCS]).iter().try_for_each(|query| clients::search(peer, query, record))
 }

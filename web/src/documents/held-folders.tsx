@@ -17,18 +17,26 @@ const STATES: Partial<Record<TopFolder["state"], string>> = {
 };
 
 export function HeldFolders() {
-  const [isChoosing, setChoosing] = useState(false);
   const chosen = status.value?.folders;
   return (
     <p class="held-folders faint">
       {chosen?.length === 0 && "This laptop holds no folder. "}
       {!!chosen?.length &&
         `This laptop holds only: ${chosen.map(labelOf).join(", ")}. Lists and searches cover no others. `}
-      <button class="quiet" onClick={() => setChoosing(true)}>
+      <ChooseFoldersButton look="quiet" />
+    </p>
+  );
+}
+
+export function ChooseFoldersButton({ look }: { look: "quiet" | "inline" }) {
+  const [isChoosing, setChoosing] = useState(false);
+  return (
+    <>
+      <button class={look} onClick={() => setChoosing(true)}>
         Choose folders
       </button>
       {isChoosing && <ChooseFolders onClose={() => setChoosing(false)} />}
-    </p>
+    </>
   );
 }
 
@@ -48,7 +56,10 @@ function ChooseFolders({ onClose }: { onClose: () => void }) {
       submit={all && { label: "Save", busyLabel: "Saving…", run }}
       onClose={onClose}
     >
-      <p class="faint">Fewer folders cost the link less. Dropping one loses no edit, and deletes nothing elsewhere.</p>
+      <p class="faint">
+        Fewer folders cost the link less. Dropping one erases this laptop’s history of it. No edit is lost, and nothing
+        is deleted elsewhere.
+      </p>
       {!all && <p role="status">{trouble || "Asking the fleet for its folders…"}</p>}
       {all && (
         <div class="folder-choices">

@@ -2,6 +2,7 @@ import type { EditorView } from "@codemirror/view";
 import { effect, untracked, useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ConflictPanel } from "../conflicts/panel";
+import { ChooseFoldersButton } from "../documents/held-folders";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
 import { Unseen } from "../history/unseen";
@@ -134,11 +135,7 @@ export function EditorPage(props: { name: string }) {
         )}
       </div>
       {view && showsAuthors && <Legend view={view} session={session} />}
-      {refusal && (
-        <Empty title={refusal.code === "no-such-document" ? "No such document here" : "This document cannot be opened"}>
-          {refusal.code === "no-such-document" ? <WhereElse /> : refusal.detail}
-        </Empty>
-      )}
+      {refusal && <Unopened {...refusal} />}
       {view && <ConflictPanel view={view} session={session} isReadOnly={isReadOnly} />}
       <div class="editor" ref={host} hidden={isPreview} />
       {view &&
@@ -147,13 +144,21 @@ export function EditorPage(props: { name: string }) {
   );
 }
 
-function WhereElse() {
-  return (
-    <>
-      It may have been <a href="#/">renamed</a>, or put in the <a href="#/trash">trash</a>. If it is new, it will open
-      as soon as it arrives.
-    </>
-  );
+function Unopened({ code, detail }: { code: string; detail: string }) {
+  if (code === "no-such-document")
+    return (
+      <Empty title="No such document here">
+        It may have been <a href="#/">renamed</a>, or put in the <a href="#/trash">trash</a>. If it is new, it will open
+        as soon as it arrives.
+      </Empty>
+    );
+  if (code === "not-held")
+    return (
+      <Empty title="This laptop does not hold that folder">
+        <ChooseFoldersButton look="inline" /> to fetch it. The document will open as soon as it arrives.
+      </Empty>
+    );
+  return <Empty title="This document cannot be opened">{detail}</Empty>;
 }
 
 function Legend({ view, session }: { view: EditorView; session: Session }) {

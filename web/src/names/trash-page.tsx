@@ -2,10 +2,11 @@
 
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
+import { foldersAround } from "../documents/folders";
 import { count, utc } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
-import { useAction, useTitle } from "../parts/hooks";
+import { once, useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
@@ -16,6 +17,8 @@ import { NoAnswer } from "../status/no-answer";
 import "./names.css";
 
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
+
+type Filled = [folder: string, documents: number];
 
 interface Doomed {
   what: string;
@@ -28,14 +31,17 @@ export function TrashPage() {
   const trash = usePolled<Trashed[]>("/trash", 4000);
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
+  const [folders, setFolders] = useState<Filled[]>();
   useTitle("Trash");
   if (!trash) return <NoAnswer />;
   if (trash.length === 0) return <Empty title="The trash is empty">A deleted document stays here for 30 days.</Empty>;
   const unedited = trash.filter(({ edited }) => !edited).length;
+  const filled = filledFolders(trash);
   return (
     <div class="page">
       <div class="heading">
         <h1>Trash</h1>
+        {mayWrite.value && filled.length > 0 && <button onClick={() => setFolders(filled)}>Restore a folder</button>}
         {isOperator && unedited > 0 && (
           <button onClick={() => setDoomed({ what: count(unedited, "document"), path: "/trash", seen: trash })}>
             Empty the trash
@@ -69,7 +75,37 @@ export function TrashPage() {
         )}
       </Some>
       {doomed && <EmptyDialog {...doomed} onClose={() => setDoomed(undefined)} />}
+      {folders && <RestoreFolderDialog folders={folders} onClose={() => setFolders(undefined)} />}
     </div>
+  );
+}
+
+/** The folders that have several documents in the trash, the last to lose one first. */
+function filledFolders(trash: Trashed[]): Filled[] {
+  const counts = new Map<string, number>();
+  for (const folder of trash.flatMap(({ name }) => foldersAround(name)))
+    counts.set(folder, (counts.get(folder) ?? 0) + 1);
+  return [...counts].filter(([, documents]) => documents > 1);
+}
+
+function RestoreFolderDialog({ folders, onClose }: { folders: Filled[]; onClose: () => void }) {
+  const run = (form: FormData) =>
+    ask("POST", `${trashPath(`${form.get("folder")}/`)}/restore`, { id: freshId() })
+      .then(pollAgain)
+      .then(onClose);
+  return (
+    <Dialog title="Restore a folder" submit={{ label: "Restore", busyLabel: "Restoring…", run }} onClose={onClose}>
+      <label>
+        Take back all that the trash has of
+        <select name="folder">
+          {folders.map(([folder, documents]) => (
+            <option value={folder}>
+              {folder} ({count(documents, "document")})
+            </option>
+          ))}
+        </select>
+      </label>
+    </Dialog>
   );
 }
 
@@ -84,7 +120,7 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
     <>
       <button
         hidden={!mayWrite.value}
-        onClick={() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain))}
+        onClick={once(() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain)))}
       >
         {label}
       </button>

@@ -27,6 +27,8 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
   return (
     <dialog ref={dialog} onClose={onClose} aria-label={title}>
       <form
+        // A key that is held, or a double click, must not also answer the question that its first half brought up.
+        onKeyDown={(event) => event.key === "Enter" && event.repeat && event.preventDefault()}
         onSubmit={(event) => {
           event.preventDefault();
           const form = new FormData(event.currentTarget);
@@ -50,7 +52,11 @@ export function Dialog({ title, submit, isPastCancelling, onClose, children }: P
             {submit && !action.isBusy && !isPastCancelling ? "Cancel" : "Close"}
           </button>
           {submit && (
-            <button class={submit.isGrave ? "grave" : "primary"} aria-disabled={action.isBusy}>
+            <button
+              class={submit.isGrave ? "grave" : "primary"}
+              aria-disabled={action.isBusy}
+              onClick={(event) => submit.isGrave && event.detail > 1 && event.preventDefault()}
+            >
               {action.isBusy ? submit.busyLabel : submit.label}
             </button>
           )}

@@ -85,6 +85,9 @@ impl Folders {
 
 fn in_words(all: &TopFolders) -> String {
     let state = |folder: &TopFolder| match folder.state {
+        Hold::Held if folder.documents == Some(0) && all.chosen.is_some() => {
+            "held, but empty: perhaps misspelt or renamed".into()
+        }
         Hold::Held => "held".into(),
         Hold::Arriving => "arriving".into(),
         Hold::Leaving => "leaving, once the fleet has this site's edits".into(),

@@ -81,6 +81,7 @@ fn in_words(docs: &[Filed]) -> String {
 }
 
 pub async fn rename(peer: &Client, Move { doc, mut new }: Move) -> Result<()> {
+    ensure!(!new.is_empty(), "the new name is empty; to move {doc} to the top, give `/`");
     let bare = doc.trim_end_matches('/');
     if new.ends_with('/') || new != doc && is_folder(peer, &new).await? {
         let last = bare.rsplit('/').next().unwrap_or(bare);

@@ -56,6 +56,7 @@ impl Demo {
             terminal::talk(&fleet, &format!("{url}/#token={token}")).await
         };
         samples::discard_a_draft(fleet.weather_mast()).await;
+        samples::refile(fleet.weather_mast()).await;
         samples::make_a_mistake(fleet.weather_mast()).await;
         tokio::select! {
             () = serve => Ok(()),

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 const DISCARDED: &str = "plans/cargo-draft.md";
+const MISFILED: &str = "logs/untitled.md";
 const TRAVEL: &str = "manuals/field/sea-ice-travel.md";
 const TRAVEL_TEXT: &str = include_str!("logs/sea-ice-travel.md");
 const WEATHER: &str = "weather/cape-petrel.md";
@@ -20,7 +21,7 @@ pub fn documents() -> Vec<(String, String)> {
         ("welcome.md", include_str!("logs/welcome.md")),
         ("logs/ice-watch.md", include_str!("logs/ice-watch.md")),
         ("logs/cape-petrel.md", include_str!("logs/cape-petrel.md")),
-        ("science/ice-core.md", include_str!("logs/ice-core.md")),
+        (MISFILED, include_str!("logs/ice-core.md")),
         ("plans/cargo.md", include_str!("logs/cargo.md")),
         ("manuals/power/generator.md", include_str!("logs/generator.md")),
         (TRAVEL, TRAVEL_TEXT),
@@ -33,6 +34,12 @@ pub fn documents() -> Vec<(String, String)> {
 /// So that the trash has something to show.
 pub async fn discard_a_draft(peer: &Client) {
     let _ = peer.delete::<Value>(&document_path(DISCARDED)).await;
+}
+
+/// One document gets a better name, in another folder.
+pub async fn refile(peer: &Client) {
+    let path = format!("{}/rename", document_path(MISFILED));
+    let _ = peer.post::<Value>(&path, &json!({"to": "science/ice-core.md"})).await;
 }
 
 /// So that the history has something to show: one laptop deletes a warning by mistake, and adds a line.

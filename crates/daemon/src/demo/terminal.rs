@@ -56,6 +56,8 @@ async fn welcome(fleet: &Fleet, tour: &str) {
     println!("\nOr try the command line, in another terminal:\n");
     println!("  echo 'Whales to port.' | {program} append logs/ice-watch.md --dir {ship}");
     println!("  {program} cat logs/ice-watch.md --dir {shore}");
+    println!("  {program} edit plans/cargo.md --dir {ship}");
+    println!("  {program} mirror {} --dir {shore}", fleet.folder.join("mirror").display());
     println!("  {program} status --dir {shore}");
     println!("\nHere you can work the links. Try `cut {}`.\n\n  {HELP}", sites[1].name);
 }

@@ -193,7 +193,7 @@ pub(super) async fn changes(
         let (kind, deletion) = match part.kind {
             Kind::Same => (PartKind::Same, None),
             Kind::Added(_) => (PartKind::Added, None),
-            Kind::Deleted(_) => (PartKind::Deleted, Some(super::restore::deletion(old, position, len))),
+            Kind::Deleted(_) => (PartKind::Deleted, Some(super::restore::deletion(old, position, &part.text))),
         };
         position += if kind == PartKind::Added { 0 } else { len };
         let (author, at) = deed.map(|deed| (names[&deed.author].clone(), deed.at_ms / 1000)).unzip();
@@ -215,6 +215,14 @@ fn points(past: &mut Past, WhichChanges { from, since, seen, to }: WhichChanges)
         }
         _ => return Err(Code::Malformed.because("give only one of from, since and seen")),
     };
+    let follows = |to: VersionId| match old {
+        Point::At(from) => from > to,
+        Point::Before(time) => past.versions().take_while(|it| it.id > to).any(|it| it.at_ms < time),
+        Point::AsOf(_) | Point::Now => false,
+    };
+    if to.is_some_and(follows) {
+        return Err(Code::Malformed.because("the old text is newer than the new one; give the older first"));
+    }
     Ok((old, to.map_or(Point::Now, Point::At)))
 }
 

@@ -9,6 +9,7 @@ pub mod folders;
 mod give_up;
 mod guard;
 pub mod history;
+pub mod holdings;
 pub mod losses;
 mod metrics;
 pub mod names;
@@ -116,7 +117,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(socket::follow_any))
         .routes(routes!(status::status))
         .routes(routes!(status::memory))
-        .routes(routes!(status::holdings))
+        .routes(routes!(holdings::holdings))
         .routes(routes!(status::history))
         .routes(routes!(usage::usage))
         .routes(routes!(usage::set_budget))

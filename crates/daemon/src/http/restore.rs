@@ -25,25 +25,31 @@ const MOST_BYTES: usize = 4 << 20;
 /// So many documents are restored at a time, and share the disk's syncs.
 const AT_ONCE: usize = 16;
 
-/// Names a stretch of an earlier text.
-pub(super) fn deletion(text: Point, position: usize, len: usize) -> String {
+/// Tells one deleted passage from whatever another document has in its place.
+fn check_of(passage: &str) -> String {
+    hex(&blake3::hash(passage.as_bytes()).as_bytes()[..3])
+}
+
+/// Names a passage of an earlier text.
+pub(super) fn deletion(text: Point, position: usize, passage: &str) -> String {
+    let place = format!("{position}.{}.{}", passage.chars().count(), check_of(passage));
     match text {
-        Point::At(id) => format!("{id}.{position}.{len}"),
-        Point::AsOf(id) => format!("s{id}.{position}.{len}"),
-        Point::Before(time) => format!("t{time:x}.{position}.{len}"),
+        Point::At(id) => format!("{id}.{place}"),
+        Point::AsOf(id) => format!("s{id}.{place}"),
+        Point::Before(time) => format!("t{time:x}.{place}"),
         Point::Now => unreachable!("the old text is never the present one"),
     }
 }
 
-fn parse_deletion(text: &str) -> Option<(Point, Range<usize>)> {
-    let [id, position, len] = Vec::from_iter(text.split('.'))[..] else { return None };
+fn parse_deletion(text: &str) -> Option<(Point, (Range<usize>, String))> {
+    let [id, position, len, check] = Vec::from_iter(text.split('.'))[..] else { return None };
     let point = match id.split_at_checked(1)? {
         ("s", id) => Point::AsOf(id.parse().ok()?),
         ("t", time) => Point::Before(u64::from_str_radix(time, 16).ok()?),
         _ => Point::At(id.parse().ok()?),
     };
     let (position, len): (usize, usize) = (position.parse().ok()?, len.parse().ok()?);
-    Some((point, position..position.checked_add(len)?))
+    Some((point, (position..position.checked_add(len)?, check.into())))
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -80,34 +86,74 @@ pub(super) async fn restore_one(
         (None, None, Some(it)) => parse_deletion(&it).map(|(at, it)| (at, Some(it))).ok_or_else(no_such_version)?,
         _ => return Err(Code::Malformed.because("give one of version, before and deletion")),
     };
-    let plan = with_past(&app, name.clone(), true, move |past| {
-        let difference = past.compare(point, Point::Now).ok_or_else(no_such_version)?;
-        let patches = match (stretch, point) {
-            (Some(stretch), _) => difference.put_back(stretch),
-            (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Unknown => {
-                return Err(Code::NoSuchVersion.because("this peer's history of the document begins after that time"));
-            }
-            (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Newer => {
-                return Err(Code::NoSuchVersion.because("this peer had no text of the document at that time"));
-            }
-            (None, _) => difference.back(MOST_PATCHES),
-        };
-        Ok((past.revision, patches))
-    });
-    let (base, patches) = plan.await?;
-    apply(&app, name, id, base, patches).await
+    let attempt = |may_rebase| {
+        let (app, name, id, stretch) = (&app, name.clone(), id.clone(), stretch.clone());
+        async move {
+            let plan = with_past(app, name.clone(), true, move |past| {
+                let difference = past.compare(point, Point::Now).ok_or_else(no_such_version)?;
+                let patches = match (stretch, point) {
+                    (Some((stretch, check)), _) => {
+                        let passage =
+                            String::from_iter(difference.old_text().chars().take(stretch.end).skip(stretch.start));
+                        if check_of(&passage) != check {
+                            return Err(Code::NoSuchVersion.because("this peer has no such deletion in that document"));
+                        }
+                        difference.put_back(stretch)
+                    }
+                    (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Unknown => {
+                        return Err(
+                            Code::NoSuchVersion.because("this peer's history of the document begins after that time")
+                        );
+                    }
+                    (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Newer => {
+                        return Err(Code::NoSuchVersion.because("this peer had no text of the document at that time"));
+                    }
+                    (None, _) => difference.back(MOST_PATCHES),
+                };
+                Ok((past.revision, patches))
+            });
+            let (base, patches) = plan.await?;
+            apply(app, name, id, base, patches, may_rebase).await
+        }
+    };
+    on_the_newest_text(attempt).await
+}
+
+/// Another reader's restore may arrive between a plan and its edit, and the text would stand twice. So a plan is made again
+/// if the text has changed. Only the last `attempt` may be rebased, for the sake of a document that never rests.
+async fn on_the_newest_text<T, F: Future<Output = Result<T, Problem>>>(
+    attempt: impl Fn(bool) -> F,
+) -> Result<T, Problem> {
+    const MOST_PLANS: usize = 4;
+    for _ in 1..MOST_PLANS {
+        match attempt(false).await {
+            Err(problem) if problem.code == Code::BaseTooOld => {}
+            result => return result,
+        }
+    }
+    attempt(true).await
 }
 
 /// Only the last edit has the `id`. A retry after an earlier one finds less to do.
-async fn apply(app: &App, doc: Arc<str>, id: String, base: Revision, patches: Vec<Splice>) -> Answer<Saved> {
+async fn apply(
+    app: &App,
+    doc: Arc<str>,
+    id: String,
+    base: Revision,
+    patches: Vec<Splice>,
+    mut may_rebase: bool,
+) -> Answer<Saved> {
     let mut edits = in_edits(patches);
     let last = edits.pop().unwrap_or_default();
     // The edits go from the end of the text to its start, so that each fits the one base.
     for patches in edits {
         let id = format!("restore-{}", hex(&random::<12>()));
-        save(app.clone(), None, Request::Restore { doc: doc.clone(), id, base, patches }).await.map(drop)?;
+        save(app.clone(), None, Request::Restore { doc: doc.clone(), id, base, patches, may_rebase })
+            .await
+            .map(drop)?;
+        may_rebase = true;
     }
-    save(app.clone(), None, Request::Restore { doc, id, base, patches: last }).await
+    save(app.clone(), None, Request::Restore { doc, id, base, patches: last, may_rebase }).await
 }
 
 /// Divides patches that go from left to right into edits that each refer to the text before them all, the rightmost first.
@@ -158,7 +204,7 @@ pub enum Restoral {
     Failed,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RestoredDocument {
     pub name: String,
     pub identity: String,
@@ -205,7 +251,7 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     });
     let (app, apply) = (&app, it.apply);
     let each = stream::iter(all.await?).map(|doc| async move {
-        let mut entry = RestoredDocument {
+        let entry = RestoredDocument {
             name: doc.name.to_string(),
             identity: pinned(&doc.identity).into(),
             outcome: Restoral::Failed,
@@ -214,10 +260,8 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
             deleted: 0,
             detail: None,
         };
-        if let Err(problem) = take_back(app, &mut entry, time, apply).await {
-            (entry.outcome, entry.detail) = (Restoral::Failed, Some(problem.detail));
-        }
-        entry
+        let result = on_the_newest_text(|may_rebase| take_back(app, entry.clone(), time, apply, may_rebase)).await;
+        result.unwrap_or_else(|problem| RestoredDocument { detail: Some(problem.detail), ..entry })
     });
     let mut docs: Vec<RestoredDocument> = each.buffer_unordered(AT_ONCE).collect().await;
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
@@ -225,7 +269,13 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
     Ok(Json(RestoredAll { docs, unchanged }))
 }
 
-async fn take_back(app: &App, entry: &mut RestoredDocument, time: u64, applies: bool) -> Result<(), Problem> {
+async fn take_back(
+    app: &App,
+    mut entry: RestoredDocument,
+    time: u64,
+    applies: bool,
+    may_rebase: bool,
+) -> Result<RestoredDocument, Problem> {
     let doc = Arc::<str>::from(entry.identity.as_str());
     let plan = with_past(app, doc.clone(), applies, move |past| {
         let difference = past.compare(Point::Before(time), Point::Now).ok_or_else(no_such_version)?;
@@ -234,15 +284,18 @@ async fn take_back(app: &App, entry: &mut RestoredDocument, time: u64, applies: 
     let (outcome, base, patches) = plan.await?;
     entry.outcome = if outcome == Restoral::Unchanged && entry.from_trash { Restoral::Restored } else { outcome };
     if entry.outcome != Restoral::Restored {
-        return Ok(());
+        return Ok(entry);
     }
     entry.added = patches.iter().map(|patch| patch.inserted.chars().count() as u64).sum();
     entry.deleted = patches.iter().map(|patch| patch.deleted as u64).sum();
-    if applies && entry.from_trash {
+    // An earlier attempt may have taken it out.
+    let name = doc.clone();
+    let is_in_the_trash = app.engine.inspect(move |node| Ok(node.peer.known(&name).is_none_or(|it| it.is_trashed)));
+    if applies && entry.from_trash && is_in_the_trash.await? {
         file(app, Request::File { id: None, filing: Filing::Restore { doc: doc.clone() } }).await?;
     }
     if applies && !patches.is_empty() {
-        apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches).await.map(drop)?;
+        apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches, may_rebase).await.map(drop)?;
     }
-    Ok(())
+    Ok(entry)
 }

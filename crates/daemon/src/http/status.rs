@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::{self, Query};
 use driftline_node::bill::Silence;
 use driftline_node::engine::{NodeView, Sample};
-use driftline_node::ids::{Ids, RunTag};
+use driftline_node::ids::RunTag;
 use driftline_node::schema;
 use driftline_node::{heap, hex};
 use driftline_protocol::Conflicts;
@@ -315,24 +315,6 @@ pub(super) async fn memory(extract::State(app): extract::State<App>) -> Answer<M
     let documents =
         views.map(|(name, heap_bytes, live_bytes)| DocumentMemory { name: name.to_string(), heap_bytes, live_bytes });
     Ok(Json(Memory { heap_bytes: heap::bytes(), peak_heap_bytes: heap::peak_bytes(), documents: documents.collect() }))
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Holdings {
-    /// In runs, which may span edits and documents.
-    pub ids: Vec<Ids>,
-    /// How far it has read the ledger.
-    pub ledger: u64,
-}
-
-/// Exactly which edits this peer holds
-#[utoipa::path(get, path = "/v1/holdings", responses((status = OK, body = Holdings)))]
-pub(super) async fn holdings(extract::State(app): extract::State<App>) -> Answer<Holdings> {
-    let holdings = app.engine.inspect(|node| {
-        let ledger = node.peer.ledger().map_or(0, |ledger| ledger.index().0);
-        Ok(Holdings { ids: node.peer.have().spans().map(Ids).collect(), ledger })
-    });
-    holdings.await.map(Json)
 }
 
 /// Markers, memory and traffic since the start, oldest first

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use utoipa::ToSchema;
 
+const UNSAVED: &str = "The link's newest rule holds, but could not be written to this peer's disk. \
+    A restart would forget it, until the disk has room or is mended.";
+
 /// Bytes are the whole site's, both ways, with the headers of IP. Days are those of UTC.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
@@ -157,7 +160,7 @@ impl Usage {
             silence: node.silence,
             silent_until: node.silence.and_then(|it| bill.silent_until(it, wall)).map(|until| until.unix_seconds),
             removal_at: removal_at(node),
-            summary,
+            summary: if node.has_unsaved_rules { format!("{summary} {UNSAVED}") } else { summary },
         }
     }
 }
@@ -190,6 +193,9 @@ pub(super) fn explain_silence(node: &NodeView, waits: &mut Vec<Wait>) {
 
 /// While the site is silent for its budget, its wait says as much.
 pub(super) fn warning(node: &NodeView) -> Option<Warning> {
+    if node.has_unsaved_rules {
+        return Some(Warning { topic: Topic::Budget, text: UNSAVED.into() });
+    }
     let is_said = matches!(node.silence, Some(Silence::OutOfBudget | Silence::NearBudget));
     let is_due = !is_said && node.bill.is_worth_a_warning(node.clock.wall());
     is_due.then(|| Warning { topic: Topic::Budget, text: budget_warning(node) })

@@ -57,7 +57,7 @@ impl Wait {
                        If they are retired or gone for good, stop this peer, and run `driftline join` with a new ticket.";
         }
         if node.peer.needs_full_peers(why) {
-            advice += " A site that holds only some folders passes nothing on, so the peers that hold them all must be in contact too.";
+            advice += " A peer that holds only some folders may pass nothing on, so the peers that hold them all must be in contact too.";
         }
         Wait {
             since: node.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(node.clock.scale).as_secs()),
@@ -107,7 +107,9 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::OutOfContact => format!("there is no contact with {them}"),
         Cause::NoMemberInReach => "no member can be reached".into(),
         Cause::NoFullPeerInReach => "no member that holds every folder can be reached".into(),
-        Cause::SilentWithoutRoster => "this site is silent, and this peer has no data to say who else is at it".into(),
+        Cause::SilentAndUnlisted => {
+            "this site is silent, and no member here that knows this peer can be reached".into()
+        }
         Cause::NewLink => format!("the link to {them} is new, and it is not known yet whether anything is to come"),
         Cause::NobodyToAsk => "this peer has no data, and knows nobody to ask".into(),
         Cause::UnknownToNeighbour => {
@@ -133,6 +135,7 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::DiskFailed => "this peer cannot write to its disk".into(),
         Cause::Sponsored => format!("this peer has asked the council through {them}, and has no answer yet"),
         Cause::TicketUnheard => "the member in contact has not heard of the ticket yet".into(),
+        Cause::InviterAway => format!("only {them} can hand a newcomer's ticket to the council, and is out of contact"),
         Cause::Refused(denial) => format!("the fleet refused this peer: {denial}"),
         Cause::NameTaken => format!("another peer is called {them}, so the fleet keeps this one's former name"),
         Cause::Cloned => {

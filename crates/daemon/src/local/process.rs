@@ -31,6 +31,18 @@ impl Process {
         log: &Path,
         adjust: impl FnOnce(&mut Command),
     ) -> Result<Process> {
+        Folder::new(folder).withdraw_announcement();
+        Process::launch(program, folder, clock_scale, log, adjust)
+    }
+
+    /// The same, on the folder just as a crash has left it. [`Process::ready`] may then take the last process for this one.
+    pub fn launch(
+        program: &Path,
+        folder: &Path,
+        clock_scale: f64,
+        log: &Path,
+        adjust: impl FnOnce(&mut Command),
+    ) -> Result<Process> {
         let mut command = Command::new(program);
         command.args(["run", "--until-stdin-closes", "--clock-scale", &clock_scale.to_string(), "--dir"]).arg(folder);
         adjust(&mut command);
@@ -39,10 +51,8 @@ impl Process {
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(log)?);
         in_its_own_group(&mut command);
-        let folder = Folder::new(folder);
-        folder.withdraw_announcement();
         let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
-        Ok(Process { child, folder, log: log.into() })
+        Ok(Process { child, folder: Folder::new(folder), log: log.into() })
     }
 
     /// Its process id.

@@ -149,3 +149,28 @@ async fn a_site_is_silent_outside_its_schedule() {
     bo.says(&window(0, 2));
     ada.shows("Day 1. More.").await;
 }
+
+#[tokio::test]
+async fn a_laptop_that_loses_its_data_at_a_paused_site_fetches_it_from_its_shipmate() {
+    let (_hub, [ada, mut bo], _link) = hub_and_hut("--metered").await;
+    bo.says("pause");
+    is_silent(&ada, Some(Silence::Paused)).await;
+    bo.stop();
+    std::fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.start().await;
+    bo.shows("Day 1.").await;
+    ada.says("resume");
+    is_silent(&bo, None).await;
+}
+
+#[tokio::test]
+async fn a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can() {
+    let [ada] = fleet(["ada"], "one").await;
+    let in_the_way = ada.folder.path().join("link-rules.json.new");
+    std::fs::create_dir(&in_the_way).unwrap();
+    assert!(ada.says("pause").contains("could not be written") && ada.says("status").contains("could not be written"));
+    assert_eq!(usage(&ada).await.silence, Some(Silence::Paused));
+    std::fs::remove_dir(in_the_way).unwrap();
+    until("it is written", async || (!usage(&ada).await.summary.contains("could not be written")).then_some(())).await;
+    assert!(ada.folder.path().join("link-rules.json").exists());
+}

@@ -7,6 +7,7 @@ use driftline::http::documents::{Document, Saved};
 use driftline::http::reports::Report;
 use driftline_node::problem::Code;
 use driftline_protocol::api::Outcome;
+use driftline_protocol::naming::pinned;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
@@ -78,6 +79,9 @@ async fn a_ship_is_cut_off_removed_and_brought_back_with_its_edit() {
     }
     let report = until("it is reported", async || ship.get::<Vec<Report>>("/v1/reports").await.unwrap().pop()).await;
     assert_eq!((&*report.id, report.outcome), ("note", Outcome::Moved));
+
+    let renamed = async || ship.get::<Value>(&document_path("science/ice-core.md")).await.ok();
+    assert_eq!(until("the sample's rename shows", renamed).await["identity"], *pinned("logs/untitled.md"));
 }
 
 #[tokio::test]

@@ -118,6 +118,21 @@ async fn a_mirror_follows_new_files_names_the_trash_and_a_restart() {
 }
 
 #[tokio::test]
+async fn a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name() {
+    let [ada] = fleet(["ada"], "Monday\n").await;
+    let _mirror = mirror(&ada);
+    has(&ada, "work/log", Some("Monday\n")).await;
+    ada.says("mv log monday");
+    has(&ada, "work/monday", Some("Monday\n")).await;
+    write(&ada, "log", "Do not open valve 3.\n").await;
+    has(&ada, "work/log", Some("Do not open valve 3.\n")).await;
+    put_file(&ada, "work/log", "Monday\nWind 10\n");
+    let text =
+        until("it is saved", async || ada.read("log").await.ok().filter(|it| it.text.contains("Wind"))).await.text;
+    assert_eq!(text, "Do not open valve 3.\nWind 10\n");
+}
+
+#[tokio::test]
 async fn a_stale_buffer_in_vim_undoes_nobodys_work_though_the_mirror_is_killed() {
     for in_place in ["yes", "no"] {
         let [ada] = fleet(["ada"], "Fuel 40\n\nCrew 6\nRamp open\n").await;

@@ -31,7 +31,8 @@ async fn a_camp_joins_with_one_folder_and_changes_it_for_another() {
     let listed = camp.output("ls", "");
     assert!(!String::from_utf8_lossy(&listed.stdout).contains("crew"));
     assert!(String::from_utf8_lossy(&listed.stderr).contains("holds only ice"));
-    let folders = camp.says("folders");
+    let answered = async || Some(camp.says("folders")).filter(|list| !list.contains("may be incomplete"));
+    let folders = until("the base has answered", answered).await;
     assert!(folders.lines().any(|line| line.starts_with("crew") && line.ends_with("not held")), "{folders}");
     camp.refuses("folders drop crew", "holds no folder called crew");
     let misused = camp.output("folders add ice/2027", "");

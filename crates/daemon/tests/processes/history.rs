@@ -70,6 +70,8 @@ async fn who_deleted_a_word_is_known_after_cleanup_and_a_kill_and_it_is_put_back
         said.contains("# bo deleted \"not\"") && said.contains("- Do not open valve 3.\n+ Do open valve 3."),
         "{said}"
     );
+    cy.refuses(&format!("diff log --from {} --to {}", ids[0], ids[1]), "give the older first");
+    cy.refuses(&format!("diff log --since 2999-01-01T00:00:00Z --to {}", ids[1]), "give the older first");
     let deletion = said.split("--deletion ").nth(1).unwrap().split(')').next().unwrap();
     for _ in 0..2 {
         cy.says(&format!("restore log --deletion {deletion}"));
@@ -87,6 +89,22 @@ async fn who_deleted_a_word_is_known_after_cleanup_and_a_kill_and_it_is_put_back
     }
     cy.refuses("restore --all --before yesterday", "is not a time");
     assert!(cy.command("restore --all").arg("--before=2999-01-04 10:31 UTC").output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_deletion_is_put_back_only_in_its_own_document() {
+    let [mut ada] = found(["ada"], vec![("a".into(), "Open valve 3.".into()), ("b".into(), "Shut valve 4.".into())]);
+    ada.start().await;
+    ada.reaches("it has caught up", |status| status.confirmed).await;
+    let before = this_moment().await;
+    for doc in ["a", "b"] {
+        edit(&ada, doc, 0, 5, "").await;
+    }
+    let Changes { parts } = ada.client().get(&format!("/v1/docs/a/changes?since={before}")).await.unwrap();
+    let deletion = parts[0].deletion.as_ref().unwrap();
+    ada.refuses(&format!("restore b --deletion {deletion}"), "no such deletion in that document");
+    ada.says(&format!("restore a --deletion {deletion}"));
+    assert_eq!([ada.says("cat a"), ada.says("cat b")], ["Open valve 3.", "valve 4."]);
 }
 
 #[tokio::test]

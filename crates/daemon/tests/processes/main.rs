@@ -31,3 +31,4 @@ mod saved_files;
 mod search;
 mod service;
 mod station;
+mod stick;

@@ -70,6 +70,9 @@ async fn a_file_means_the_same_in_any_encoding_and_with_any_line_ends() {
     }
     ada.says("export work");
     assert_eq!(fs::read_to_string(ada.path("work/log")).unwrap(), "Top\n# Air\n\n-21°C\n");
+    fs::write(ada.path("work/log"), "Peak\n# Air\n\n-21°C\n").unwrap();
+    ada.says("import work --encoding windows-1252");
+    assert_eq!(log(&ada).await, "Peak\n# Air\n\n-21°C\n");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use crate::kept::{Kept, format_of};
 use crate::station::{Station, until};
 use driftline_node::disk;
 use driftline_powercut::{Fault, Watch};
+use std::thread;
 
 macro_rules! interrupted {
     ($($(#[$mark:meta])? $name:ident of $fleet:literal;)*) => {$(
@@ -15,10 +16,10 @@ macro_rules! interrupted {
         }
     )*};
     ($(#[$mark:meta])? $fault:ident, $name:ident, $fleet:literal) => {
-        #[tokio::test]
+        #[test]
         $(#[$mark])?
-        async fn $fault() {
-            super::at_each_write($fleet, stringify!($name), super::$fault).await;
+        fn $fault() {
+            super::at_each_write($fleet, stringify!($name), super::$fault);
         }
     };
 }
@@ -33,29 +34,48 @@ interrupted! {
 }
 
 /// `interrupt` starts the peer with a fault at that write, and says whether its start came so far.
-async fn at_each_write(fleet: &str, name: &str, interrupt: impl AsyncFn(&mut Station, &Watch, u32) -> bool) {
-    for kept in Kept::all(fleet).iter().filter(|kept| kept.format < disk::FORMAT) {
-        let mut station = kept.station(name);
-        let watch = Watch::new(station.folder.path(), &station.path("notes")).unwrap();
-        // That one has megabytes in its logs, which take thousands of like writes to flush.
-        for write in (1..).step_by(if name == "killed" { 23 } else { 1 }) {
-            println!("at write {write}");
-            kept.put_back(&mut station);
-            watch.forget().unwrap();
-            if !interrupt(&mut station, &watch, write).await {
-                assert!(write > 10, "the conversion was hardly interrupted");
-                break;
+fn at_each_write(fleet: &str, name: &str, interrupt: impl AsyncFn(&mut Station, &Watch, u32) -> bool + Copy + Send) {
+    // That one has megabytes in its logs, which take thousands of like writes to flush.
+    let step = if name == "killed" { 23 } else { 1 };
+    // A start mostly waits, so a few threads share out the writes of each format.
+    let threads = thread::available_parallelism().unwrap().get().div_ceil(16);
+    let formats = Kept::all(fleet);
+    thread::scope(|scope| {
+        for kept in formats.iter().filter(|kept| kept.format < disk::FORMAT) {
+            for turn in 0..threads {
+                let writes = (1..).step_by(step).skip(turn).step_by(threads);
+                scope.spawn(move || at_writes(kept, name, writes, interrupt));
             }
-            station.start().await;
-            assert!(!station.status().await.reads_wait, "it takes its disk for a copy");
-            kept.assert_whole(&station).await;
-            assert_eq!(format_of(&station), disk::FORMAT);
-            if kept.facts.peers.len() == 1 {
-                // On a copy, a lone voter would decide nothing.
-                station.says("invite");
-            }
-            station.kill();
         }
+    });
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn at_writes(
+    kept: &Kept,
+    name: &str,
+    writes: impl Iterator<Item = u32>,
+    interrupt: impl AsyncFn(&mut Station, &Watch, u32) -> bool,
+) {
+    let mut station = kept.station(name);
+    let watch = Watch::new(station.folder.path(), &station.path("notes")).unwrap();
+    for write in writes {
+        println!("format {}, at write {write}", kept.format);
+        kept.put_back(&mut station);
+        watch.forget().unwrap();
+        if !interrupt(&mut station, &watch, write).await {
+            assert!(write > 10, "the conversion was hardly interrupted");
+            break;
+        }
+        station.start().await;
+        assert!(!station.status().await.reads_wait, "it takes its disk for a copy");
+        kept.assert_whole(&station).await;
+        assert_eq!(format_of(&station), disk::FORMAT);
+        if kept.facts.peers.len() == 1 {
+            // On a copy, a lone voter would decide nothing.
+            station.says("invite");
+        }
+        station.kill();
     }
 }
 

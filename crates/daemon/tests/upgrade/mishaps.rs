@@ -21,24 +21,31 @@ async fn on_a_full_disk_an_old_folder_can_be_read_before_it_can_be_converted() {
 }
 
 /// None of these harms cost the older build anything.
-#[tokio::test]
-async fn one_damaged_file_in_an_old_folder_loses_nothing() {
-    for kept in Kept::all("fleet") {
-        let mut station = kept.station("killed");
-        for file in fs::read_dir(kept.path("killed/data")).unwrap() {
-            let file = station.folder.data().join(file.unwrap().file_name());
-            for eighths in [0, 1, 4] {
-                println!("{} at {eighths}/8", file.display());
-                kept.put_back(&mut station);
-                let mut bytes = fs::read(&file).unwrap();
-                let at = bytes.len() * eighths / 8;
-                bytes.iter_mut().skip(at).take(40).for_each(|byte| *byte ^= 1);
-                fs::write(&file, bytes).unwrap();
-                station.start().await;
-                kept.assert_whole(&station).await;
-                assert_eq!(format_of(&station), disk::FORMAT);
-                station.kill();
-            }
+#[test]
+fn one_damaged_file_in_an_old_folder_loses_nothing() {
+    std::thread::scope(|scope| {
+        for kept in Kept::all("fleet") {
+            scope.spawn(|| damage_each_file(kept));
+        }
+    });
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn damage_each_file(kept: Kept) {
+    let mut station = kept.station("killed");
+    for file in fs::read_dir(kept.path("killed/data")).unwrap() {
+        let file = station.folder.data().join(file.unwrap().file_name());
+        for eighths in [0, 1, 4] {
+            println!("{} at {eighths}/8", file.display());
+            kept.put_back(&mut station);
+            let mut bytes = fs::read(&file).unwrap();
+            let at = bytes.len() * eighths / 8;
+            bytes.iter_mut().skip(at).take(40).for_each(|byte| *byte ^= 1);
+            fs::write(&file, bytes).unwrap();
+            station.start().await;
+            kept.assert_whole(&station).await;
+            assert_eq!(format_of(&station), disk::FORMAT);
+            station.kill();
         }
     }
 }

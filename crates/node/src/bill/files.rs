@@ -80,6 +80,10 @@ impl Files {
         }
     }
 
+    pub fn have_rules_of(&self, bill: &Bill) -> bool {
+        self.rules.0 == bill.rules
+    }
+
     fn save_rules(&mut self, now: Instant, bill: &Bill) {
         if (&self.rules.0, self.rules.1) != (&bill.rules, bill.declares_metered) {
             let rules = (bill.rules.clone(), bill.declares_metered);

@@ -18,11 +18,18 @@ pub struct Place {
 }
 
 pub fn push(out: &mut Vec<u8>, key: DocKey, contents: &[u8]) {
+    push_with(out, key, |out| out.extend_from_slice(contents));
+}
+
+/// `append` adds the contents.
+pub fn push_with(out: &mut Vec<u8>, key: DocKey, append: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
-    let len = u32::try_from(contents.len()).unwrap_or(u32::MAX);
-    for field in [&MAGIC[..], &[0; 4], &len.to_le_bytes(), &key.to_le_bytes(), contents] {
+    for field in [&MAGIC[..], &[0; 8], &key.to_le_bytes()] {
         out.extend_from_slice(field);
     }
+    append(out);
+    let len = u32::try_from(out.len() - start - HEADER_BYTES).unwrap_or(u32::MAX);
+    out[start + 8..start + 12].copy_from_slice(&len.to_le_bytes());
     let checksum = crc32fast::hash(&out[start + 8..]);
     out[start + 4..start + 8].copy_from_slice(&checksum.to_le_bytes());
 }

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 /// The first frame has this key. It holds the batch, and when the history began.
 const HEAD: DocKey = 0;
+/// Room for more than this is given back after a write.
+const USUAL_WRITE_BYTES: usize = 64 << 10;
 
 pub struct Intake {
     path: PathBuf,
@@ -65,7 +67,7 @@ impl Intake {
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
         let start = self.unwritten.len();
-        frames::push(&mut self.unwritten, key, &encode(record));
+        frames::push_with(&mut self.unwritten, key, |out| encode_onto(out, record));
         let place = Place { offset: self.written + start as u64, len: (self.unwritten.len() - start) as u32 };
         if is_read_back(record) {
             self.places.entry(key).or_default().push(place);
@@ -115,7 +117,8 @@ impl Intake {
         };
         file.seek(SeekFrom::Start(self.written))?;
         file.write_all(&self.unwritten)?;
-        self.written += std::mem::take(&mut self.unwritten).len() as u64;
+        self.written += self.unwritten.drain(..).len() as u64;
+        self.unwritten.shrink_to(USUAL_WRITE_BYTES);
         Ok(())
     }
 
@@ -142,7 +145,39 @@ fn is_read_back(record: &Record) -> bool {
 }
 
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(256)).expect("it has no maps, and memory does not run out")
+    let mut bytes = Vec::new();
+    encode_onto(&mut bytes, value);
+    bytes
+}
+
+fn encode_onto(out: &mut Vec<u8>, value: &impl serde::Serialize) {
+    postcard::serialize_with_flavor(value, Onto(out)).expect("it has no maps, and memory does not run out");
+}
+
+/// Nearly all that a record has are numbers of a few bytes, and a call to copy each was most of the encoding.
+struct Onto<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Onto<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() <= size_of::<u64>() {
+            return bytes.iter().try_for_each(|&byte| self.try_push(byte));
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Empty, and in a folder that only this user can enter.

@@ -37,6 +37,7 @@ use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
 use driftline_protocol::chronicle::{Note, Sink};
+use driftline_text::Id;
 use recorder::Recorder;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -50,10 +51,18 @@ const MOST_QUEUED_BYTES: usize = 32 << 20;
 /// Under load, notes gather for this long or up to this size, so that they share a write.
 const LINGER: Duration = Duration::from_secs(2);
 const MOST_LINGERING_BYTES: usize = 1 << 20;
+/// Room for more than these is given back once a burst is over.
+const USUAL_JOBS: usize = 1024;
 
 enum Job {
-    Note(Note),
-    Read(Recent, oneshot::Sender<Past>),
+    /// Nearly all notes are of this kind, so the rest are boxed to keep the queue small.
+    Arrived {
+        doc: Arc<str>,
+        change: Id,
+        begins_version: bool,
+    },
+    Note(Box<Note>),
+    Read(Box<Recent>, oneshot::Sender<Past>),
     Look(Arc<str>, oneshot::Sender<Option<VersionId>>),
 }
 
@@ -63,6 +72,8 @@ struct Queue {
     jobs: Vec<(u64, Job)>,
     bytes: usize,
     is_urgent: bool,
+    /// The thread has found nothing to do after lingering, and must be woken for any job.
+    is_asleep: bool,
     is_closed: bool,
     wall_offset_seconds: i64,
 }
@@ -109,7 +120,16 @@ impl Drop for Keeper {
 impl Chronicle {
     pub(crate) fn sink(&self) -> Sink {
         let chronicle = self.clone();
-        Box::new(move |note| chronicle.push(Job::Note(note)))
+        Box::new(move |note| match note {
+            Note::Arrived { doc, change, begins_version, is_large_delete } => {
+                chronicle.push(Job::Arrived { doc, change, begins_version }, size_of::<Job>(), is_large_delete)
+            }
+            Note::Chapter(ref it) => {
+                let (bytes, is_urgent) = (it.text.len() + it.words.len() + size_of_val(&*it.steps), it.is_logged());
+                chronicle.push(Job::Note(note.into()), bytes, is_urgent)
+            }
+            _ => chronicle.push(Job::Note(note.into()), 0, true),
+        })
     }
 
     pub(crate) fn set_wall_offset(&self, seconds: i64) {
@@ -118,7 +138,7 @@ impl Chronicle {
 
     /// Call it in the inspection that gave `recent`, so that no compaction comes between.
     pub fn read(&self, recent: Recent) -> Answer<Past> {
-        self.ask(|answer| Job::Read(recent, answer))
+        self.ask(|answer| Job::Read(recent.into(), answer))
     }
 
     /// Notes that this peer's user has seen the document with this identity as it is now. Gives the moment of their last look.
@@ -128,7 +148,7 @@ impl Chronicle {
 
     fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> Answer<T> {
         let (answer, answered) = oneshot::channel();
-        self.push(job(answer));
+        self.push(job(answer), 0, true);
         Answer(answered)
     }
 
@@ -136,18 +156,14 @@ impl Chronicle {
         self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn push(&self, job: Job) {
-        let (bytes, is_urgent) = match &job {
-            Job::Note(Note::Arrived { is_large_delete, .. }) => (size_of::<Job>(), *is_large_delete),
-            Job::Note(Note::Chapter(it)) => (it.text.len() + it.words.len() + size_of_val(&*it.steps), it.is_logged()),
-            _ => (0, true),
-        };
+    /// A job of no `bytes` is never dropped.
+    fn push(&self, job: Job, bytes: usize, is_urgent: bool) {
         let mut queue = self.queue();
         if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
             return;
         }
         let is_urgent = is_urgent || queue.bytes + bytes > MOST_LINGERING_BYTES;
-        let (now_ms, wakes) = (queue.now_ms(), queue.jobs.is_empty() || is_urgent && !queue.is_urgent);
+        let (now_ms, wakes) = (queue.now_ms(), std::mem::take(&mut queue.is_asleep) || is_urgent && !queue.is_urgent);
         queue.jobs.push((now_ms, job));
         (queue.bytes, queue.is_urgent) = (queue.bytes + bytes, queue.is_urgent || is_urgent);
         drop(queue);
@@ -157,27 +173,33 @@ impl Chronicle {
     }
 
     fn work(&self, mut recorder: Recorder) {
-        let mut lingers_until = Instant::now();
+        let (mut lingers_until, mut jobs) = (Instant::now(), Vec::new());
         loop {
             let mut queue = self.queue();
             while !queue.is_urgent && !queue.is_closed {
-                let due = recorder.deadline().into_iter().chain((!queue.jobs.is_empty()).then_some(lingers_until));
+                queue.is_asleep = queue.jobs.is_empty() && lingers_until <= Instant::now();
+                let due = recorder.deadline().into_iter().chain((!queue.is_asleep).then_some(lingers_until));
                 queue = match due.min().map(|due| due.saturating_duration_since(Instant::now())) {
                     Some(Duration::ZERO) => break,
                     Some(wait) => self.0.1.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0,
                     None => self.0.1.wait(queue).unwrap_or_else(PoisonError::into_inner),
                 };
             }
-            let (jobs, is_closed) = (std::mem::take(&mut queue.jobs), queue.is_closed);
-            (queue.bytes, queue.is_urgent) = (0, false);
+            std::mem::swap(&mut jobs, &mut queue.jobs);
+            (queue.bytes, queue.is_urgent, queue.is_asleep) = (0, false, false);
+            let is_closed = queue.is_closed;
             drop(queue);
-            for (now_ms, job) in jobs {
+            for (now_ms, job) in jobs.drain(..) {
                 match job {
-                    Job::Note(note) => recorder.take(now_ms, note),
-                    Job::Read(recent, answer) => drop(answer.send(recorder.read(now_ms, recent))),
+                    Job::Arrived { doc, change, begins_version } => {
+                        recorder.stamp(now_ms, &doc, change, begins_version)
+                    }
+                    Job::Note(note) => recorder.take(now_ms, *note),
+                    Job::Read(recent, answer) => drop(answer.send(recorder.read(now_ms, *recent))),
                     Job::Look(doc, answer) => drop(answer.send(recorder.look(now_ms, &doc))),
                 }
             }
+            jobs.shrink_to(USUAL_JOBS);
             recorder.write(is_closed);
             if is_closed {
                 return;

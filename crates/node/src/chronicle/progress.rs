@@ -66,7 +66,11 @@ impl Progress {
     }
 
     pub fn spend(&mut self, serials: &[u64]) {
-        let serials = FxHashSet::from_iter(serials);
+        // Changes nearly always leave a journal in the order that they came.
+        let oldest = self.stamps.iter().zip(serials).take_while(|(stamp, serial)| stamp.moment.serial == **serial);
+        let oldest = oldest.count();
+        self.stamps.drain(..oldest);
+        let serials = FxHashSet::from_iter(&serials[oldest..]);
         self.stamps.retain(|stamp| !serials.contains(&stamp.moment.serial));
         self.stamps.shrink_to_fit();
     }
@@ -94,8 +98,10 @@ impl Progress {
         let first = told.steps.iter().find_map(stamp_of).map_or(u64::MAX, |first| first.at_ms().saturating_sub(1));
         let mut moment = Moment::after(earlier, self.recorded.at_ms().max(times.started).min(first));
         let just_now = Moment::after(self.last_serial.max(moment.serial), times.now);
-        let (mut moments, mut spent, mut words) = (Vec::<(Moment, Vec<Step>)>::new(), Vec::new(), told.words.as_str());
-        let mut change = None;
+        let mut moments = Vec::<(Moment, Vec<Step>)>::with_capacity(stamps.len() + 1);
+        let (mut spent, mut words, mut change) = (Vec::with_capacity(stamps.len()), told.words.as_str(), None);
+        // Those of the last of the `moments`, and the position at which they end.
+        let (mut steps, mut end) = (Vec::<Step>::new(), 0);
         for step in &told.steps {
             let begins_change = std::mem::replace(&mut change, step.change) != step.change;
             if let Some(stamped) = stamp_of(step).filter(|&stamped| stamped != moment) {
@@ -114,14 +120,17 @@ impl Progress {
             if deleted.is_empty() && inserted.is_empty() {
                 continue;
             } else if moments.last().is_none_or(|(last, _)| *last != moment) {
+                moments.last_mut().into_iter().for_each(|(_, last)| last.append(&mut steps));
                 moments.push((moment, Vec::new()));
             }
-            let (_, steps) = moments.last_mut().expect("it was just pushed");
             let (author, position) = (step.author, step.position as usize);
-            if !steps.last_mut().is_some_and(|last| last.author == author && join(last, position, deleted, inserted)) {
+            let last = steps.last_mut().filter(|last| last.author == author);
+            if !last.is_some_and(|last| join(last, end, position, deleted, inserted)) {
                 steps.push(Step { author, position, deleted: deleted.into(), inserted: inserted.into() });
             }
+            end = position + inserted.chars().count();
         }
+        moments.last_mut().into_iter().for_each(|(_, last)| last.append(&mut steps));
         if told.is_last {
             spent = self.stamps.iter().map(|stamp| stamp.moment.serial).collect();
         }
@@ -150,13 +159,12 @@ impl Progress {
     }
 }
 
-/// Makes one step of two, if the second goes on where the first ended.
-fn join(last: &mut Step, position: usize, deleted: &str, inserted: &str) -> bool {
-    // Counting a long paste again for each key would be quadratic.
+/// Makes one step of two, if the second goes on at the `end` of the first.
+fn join(last: &mut Step, end: usize, position: usize, deleted: &str, inserted: &str) -> bool {
+    // Moving a long deletion along for each backspace would be quadratic.
     if last.inserted.len() + last.deleted.len() > 1024 {
         return false;
     }
-    let end = last.position + last.inserted.chars().count();
     if position == end {
         last.deleted += deleted;
         last.inserted += inserted;

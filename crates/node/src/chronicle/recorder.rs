@@ -9,6 +9,7 @@ use crate::{platform, random};
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::{self, Note};
+use driftline_text::Id;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::path::Path;
@@ -98,12 +99,7 @@ impl Recorder {
                     bases.filter_map(|(key, base)| self.go_back(key, base, may_be_old).then_some(key)).collect();
                 self.documents.extend(self.intake.progress_of(&undone));
             }
-            Note::Arrived { doc, change, begins_version, .. } => {
-                let key = key_of(&doc);
-                let moment = self.progress(key).next_moment(times).beginning_a_version(begins_version);
-                self.record(key, Record::Stamp(Stamp { change, moment }));
-                self.limit_stamps();
-            }
+            Note::Arrived { doc, change, begins_version, .. } => self.stamp(now_ms, &doc, change, begins_version),
             Note::Flushed => self.next_sync = Some(Instant::now()),
             Note::Chapter(chapter) => self.take_chapter(chapter, times),
             Note::Forget { doc, order, base } => {
@@ -124,6 +120,14 @@ impl Recorder {
                 self.next_sync.get_or_insert(Instant::now() + NEW_BASES_WAIT);
             }
         }
+    }
+
+    /// Takes a [`Note::Arrived`].
+    pub fn stamp(&mut self, now_ms: u64, doc: &str, change: Id, begins_version: bool) {
+        let (key, times) = (key_of(doc), self.times(now_ms));
+        let moment = self.progress(key).next_moment(times).beginning_a_version(begins_version);
+        self.record(key, Record::Stamp(Stamp { change, moment }));
+        self.limit_stamps();
     }
 
     /// If it has any. The last order stays on record, or the next start would carry that out again.

@@ -6,6 +6,7 @@
 
 use super::bad_pages::BadPages;
 use super::log::{End, Log, Reading, Stamp, files_of};
+use super::synced::SyncedEnds;
 use super::tally::{Tallies, Tally};
 use super::{aside, failure};
 use crate::platform::change_time_at;
@@ -17,6 +18,13 @@ pub const LOGS: [&str; 2] = ["first-log", "second-log"];
 /// Some file systems keep a file's times only to within so many seconds.
 const TIME_GRAIN_SECONDS: u64 = 2;
 
+/// What becomes of the bytes of a log that is emptied.
+#[derive(Clone, Copy)]
+pub enum OldFrames {
+    Removed,
+    MayStay,
+}
+
 pub struct Logs {
     data: PathBuf,
     logs: [Log; 2],
@@ -27,12 +35,21 @@ pub struct Logs {
     tally: Tally,
     /// That of the last commit that was begun.
     stamp: Stamp,
+    pub synced_ends: SyncedEnds,
+}
+
+impl Drop for Logs {
+    fn drop(&mut self) {
+        self.synced_ends.set(self.logs.each_ref().map(Log::synced_end));
+    }
 }
 
 /// Changes nothing.
 pub fn read(data: &Path, log: usize, lost: &BadPages) -> Result<Reading, DiskError> {
     let tallies = Tallies::beside(data).map_err(failure)?;
-    Reading::of(&data.join(LOGS[log]), |storage_id| tallies.confirmed(storage_id), lost)
+    let original = tallies.original().ok().flatten();
+    let original = original.map(|tally| Stamp { commit: tally.commit(), storage_id: tally.storage_id() });
+    Reading::of(&data.join(LOGS[log]), |storage_id| tallies.confirmed(storage_id), original, lost)
 }
 
 /// Both files of both logs.
@@ -52,7 +69,7 @@ pub fn create_logs(data: &Path, contents: [LogContents; 2], storage_id: Option<u
 impl Logs {
     pub fn open(data: &Path, lost: &BadPages) -> Result<Logs, DiskError> {
         let found = [read(data, 0, lost)?, read(data, 1, lost)?];
-        let tally = Tallies::beside(data).and_then(Tallies::original).map_err(failure)?;
+        let tally = Tallies::beside(data).and_then(|tallies| tallies.original()).map_err(failure)?;
         let tally = tally.filter(|tally| are_current(data, &found, tally));
         let tally = tally.unwrap_or_else(|| Tally::new(data, u64::from_le_bytes(crate::random())));
         let commit = found.iter().map(Reading::highest_commit).fold(tally.commit(), u64::max);
@@ -60,7 +77,8 @@ impl Logs {
         let mut open = |log: usize| Log::open(&data.join(LOGS[log]), &found[log], stamp.next()).map_err(failure);
         let (logs, unread) = ([open(0)?, open(1)?], found.map(|log| Some(log.contents())));
         let had_frames = unread.iter().flatten().any(|log| !log.frames.is_empty());
-        Ok(Logs { data: data.into(), logs, unread, had_frames, lost: lost.clone(), tally, stamp })
+        let synced_ends = SyncedEnds::default();
+        Ok(Logs { data: data.into(), logs, unread, had_frames, lost: lost.clone(), tally, stamp, synced_ends })
     }
 
     pub fn read(&mut self, log: usize) -> Result<LogContents, DiskError> {
@@ -85,16 +103,19 @@ impl Logs {
         if log.has_appended() {
             self.tally.begin()?;
             // The caller is told that the commit failed, so it must not turn up after a restart.
-            log.commit(self.stamp.next()).inspect_err(|_| drop(log.repeat_last(self.stamp.next())))?;
+            log.commit(&mut self.stamp).inspect_err(|_| drop(log.repeat_last(self.stamp.next())))?;
             self.tally.advance(self.stamp.commit);
         }
         Ok(())
     }
 
-    pub fn empty(&mut self, log: usize, generation: u32) -> io::Result<()> {
+    pub fn empty(&mut self, log: usize, generation: u32, old: OldFrames) -> io::Result<()> {
         self.tally.begin()?;
         let stamps = [self.stamp.next(), self.stamp.next()];
-        self.logs[log].empty(generation, stamps)?;
+        match old {
+            OldFrames::Removed => self.logs[log].empty(generation, stamps)?,
+            OldFrames::MayStay => self.logs[log].reuse(generation, stamps)?,
+        }
         self.tally.advance(stamps[0].commit);
         Ok(())
     }
@@ -127,7 +148,7 @@ fn are_current(data: &Path, found: &[Reading; 2], tally: &Tally) -> bool {
     let Some((name, last)) = lasts.max_by_key(|(_, last)| last.commit) else { return true };
     // Damage makes no copy: the store is told what it has lost. It does not look at a log of an earlier generation.
     let counts = |log: &Reading| log.last().is_none_or(|its| its.generation >= last.generation);
-    let is_damaged = found.iter().any(|log| log.end == End::Loss && counts(log));
+    let is_damaged = found.iter().any(|log| log.end == End::Loss && !log.is_cut_short && counts(log));
     // A power cut can undo the tally's last renames. A restore in place still shows, since it must change both files.
     let has_changed =
         |file: &PathBuf| !change_time_at(file).is_ok_and(|it| it.0.abs_diff(last.changed) <= TIME_GRAIN_SECONDS);

@@ -19,6 +19,7 @@ mod room;
 mod scratch;
 mod sectors;
 mod survey;
+mod synced;
 mod table;
 mod tally;
 mod tree;
@@ -36,15 +37,17 @@ pub(crate) use format::{FORMAT_FILE, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use log::format_7;
 pub(crate) use logs::{create_logs, log_files};
+pub(crate) use pages::PAGE_BYTES;
 pub(crate) use room::{LAST_KEPT_BYTES, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
+pub use synced::SyncedEnds;
 
 use crate::platform;
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore};
 use lock::LOCK_FILE;
-use logs::{LOGS, Logs};
+use logs::{LOGS, Logs, OldFrames};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -95,6 +98,11 @@ impl FileDisk {
         self.writer.with_logs(|logs| logs.storage_id())
     }
 
+    /// For a [`ScratchDisk`] that is to stand in for this one.
+    pub fn synced_ends(&self) -> SyncedEnds {
+        self.writer.with_logs(|logs| logs.synced_ends.clone())
+    }
+
     /// Has it notify the driver whenever a sync that nobody waits for has ended.
     pub fn notify_when_synced(&self, notify: Arc<Notify>) {
         self.writer.notify_when_synced(notify);
@@ -103,6 +111,13 @@ impl FileDisk {
     /// Cuts off the holes at the end of the file, which a copy would fill.
     pub fn compact(&mut self) -> Result<(), DiskError> {
         self.blobs.compact()
+    }
+
+    fn empty(&mut self, generation: u32, old: OldFrames) -> Result<(), DiskError> {
+        if std::mem::take(&mut self.are_logs_given_up) {
+            self.writer.with_logs(Logs::set_aside)?;
+        }
+        self.writer.with_logs(|logs| logs.empty(self.chosen, generation, old)).map_err(failure)
     }
 }
 
@@ -240,10 +255,11 @@ impl Disk for FileDisk {
     }
 
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
-        if std::mem::take(&mut self.are_logs_given_up) {
-            self.writer.with_logs(Logs::set_aside)?;
-        }
-        self.writer.with_logs(|logs| logs.empty(self.chosen, generation)).map_err(failure)
+        self.empty(generation, OldFrames::Removed)
+    }
+
+    fn reuse_log(&mut self, generation: u32) -> Result<(), DiskError> {
+        self.empty(generation, OldFrames::MayStay)
     }
 
     fn give_up_logs(&mut self) {

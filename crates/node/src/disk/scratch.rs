@@ -8,7 +8,7 @@ use super::bad_pages::BadPages;
 use super::blobs::Blobs;
 use super::pages::Writes;
 use super::remains::Remains;
-use super::{BLOBS, format, format_7, logs, table};
+use super::{BLOBS, SyncedEnds, format, format_7, logs, table};
 use driftline_protocol::store::{Blob, Disk, DiskError, LogContents};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -33,7 +33,14 @@ impl ScratchDisk {
         ScratchDisk::open_without(data, &BadPages::default())
     }
 
-    /// The same, and gives these pages up.
+    /// The same, without the commits that a disk had failed to sync.
+    pub fn open_as_synced(data: &Path, ends: &SyncedEnds) -> Result<ScratchDisk, DiskError> {
+        let mut disk = ScratchDisk::open(data)?;
+        ends.cut_back(&mut disk.logs);
+        Ok(disk)
+    }
+
+    /// Like [`ScratchDisk::open`], and gives these pages up.
     pub fn open_without(data: &Path, lost: &BadPages) -> Result<ScratchDisk, DiskError> {
         let format = format::read(data)?;
         let path = data.join(BLOBS);

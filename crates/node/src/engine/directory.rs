@@ -1,6 +1,6 @@
 //! Who is where. It comes from the contacts at first and from the roster later, and keeps the contacts up to date.
 
-use crate::folder::{Contact, Contacts, Folder, HexKey};
+use crate::folder::{Contact, Contacts, Folder, HexKey, Mates};
 use crate::transport::Listing;
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
@@ -19,7 +19,9 @@ pub struct Directory {
     /// Everyone in the roster but the retired and the revoked. Those that may return are not strangers.
     roster: Vec<Contact>,
     /// Those at this site.
-    mates: Vec<Key>,
+    pub mates: Vec<Key>,
+    /// See [`Settings::plugged_into`](crate::Settings::plugged_into).
+    pub plugged_into: Option<Contact>,
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
     is_unsaved: bool,
@@ -28,12 +30,13 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(contacts: Contacts, overrides: BTreeMap<String, String>) -> Directory {
+    pub fn new(contacts: Contacts, overrides: BTreeMap<String, String>, site: &str) -> Directory {
         Directory {
+            mates: contacts.mates.keys(site),
             contacts,
             overrides,
             roster: Vec::new(),
-            mates: Vec::new(),
+            plugged_into: None,
             names: FxHashMap::default(),
             read: None,
             is_unsaved: false,
@@ -46,7 +49,7 @@ impl Directory {
     }
 
     pub fn keys(&self) -> Vec<Key> {
-        self.contacts.peers.iter().map(|contact| contact.key).collect()
+        self.plugged_into.iter().chain(&self.contacts.peers).map(|contact| contact.key).collect()
     }
 
     pub fn contact(&self, key: &Key) -> Option<&Contact> {
@@ -57,7 +60,10 @@ impl Directory {
     pub fn addresses(&self) -> impl Iterator<Item = (Key, Listing)> {
         let everyone = self.roster.iter().chain(&self.contacts.peers);
         let is_one_network = everyone.clone().all(|it| it.address.is_none());
-        everyone.map(move |it| {
+        let laptop = self.plugged_into.iter().map(|it| {
+            (it.key, Listing { is_mate: true, addresses: Vec::from_iter(it.address.clone()), fallbacks: Vec::new() })
+        });
+        let others = everyone.filter(|_| self.plugged_into.is_none()).map(move |it| {
             let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
@@ -76,7 +82,8 @@ impl Directory {
             let for_other_sites = for_other_sites.as_ref().filter(|it| !is_hidden && Some(*it) != overridden);
             let fallbacks = overridden.into_iter().chain(for_other_sites).filter(|_| !is_mate).cloned().collect();
             (it.key, Listing { is_mate, addresses, fallbacks })
-        })
+        });
+        laptop.chain(others)
     }
 
     /// One under a former name holds until the peer advertises another address.
@@ -119,6 +126,15 @@ impl Directory {
         }
     }
 
+    /// They stand in for a roster until there is one. Says whether they had changed.
+    pub fn read_shipmates(&mut self, mates: &[Profile]) -> bool {
+        if mates.is_empty() || self.read.is_some() {
+            return false;
+        }
+        self.mates = mates.iter().map(|mate| mate.key).collect();
+        std::mem::replace(&mut self.roster, mates.iter().map(Contact::from).collect()) != self.roster
+    }
+
     /// Says whether the roster had changed.
     pub fn read(&mut self, ledger: &Ledger, me: &Profile, folder: &Folder) -> bool {
         if self.read.replace(ledger.roster_index()) == self.read {
@@ -127,7 +143,8 @@ impl Directory {
         let roster = ledger.roster();
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
         self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
-        self.mates = roster.iter().filter(|it| it.profile.site == me.site).map(|it| it.profile.key).collect();
+        let mates = Mates::at(&me.site, roster.iter().map(|it| &it.profile));
+        self.mates = mates.keys(&me.site);
         self.note_who_is_overridden();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let among = |standing| {
@@ -137,8 +154,10 @@ impl Directory {
         let peers = [Standing::Member, Standing::Removed].map(among).concat();
         let as_of = ledger.roster_index().0;
         let contacts = &mut self.contacts;
-        if (&peers, invitation) != (&contacts.peers, contacts.invitation) && as_of >= contacts.as_of {
-            (contacts.peers, contacts.invitation, contacts.as_of) = (peers, invitation, as_of);
+        if (&peers, &mates, invitation) != (&contacts.peers, &contacts.mates, contacts.invitation)
+            && as_of >= contacts.as_of
+        {
+            (contacts.peers, contacts.mates, contacts.invitation, contacts.as_of) = (peers, mates, invitation, as_of);
             contacts.reached.retain(|earlier| self.roster.iter().any(|known| known.key == earlier.key));
             self.is_unsaved = true;
         }
@@ -156,7 +175,7 @@ mod tests {
     fn contacts_that_could_not_be_saved_are_saved_later() {
         let home = tempfile::tempdir().unwrap();
         let (folder, now) = (Folder::new(&home.path().join("peer")), Instant::now());
-        let mut directory = Directory::new(Contacts { as_of: 7, ..Contacts::default() }, BTreeMap::new());
+        let mut directory = Directory::new(Contacts { as_of: 7, ..Contacts::default() }, BTreeMap::new(), "base");
         directory.is_unsaved = true;
         directory.save(&folder, now);
         folder.create(&crate::Settings::new("ada", "base")).unwrap();
@@ -169,7 +188,7 @@ mod tests {
         let (key, address) = (Key([1; 32]), "10.0.0.1:7701");
         let hub = Contact { key, name: "hub".into(), address: Some("nowhere:7701".into()), local_address: None };
         let contacts = Contacts { peers: vec![hub], ..Contacts::default() };
-        let mut directory = Directory::new(contacts, [("hub".into(), address.into())].into());
+        let mut directory = Directory::new(contacts, [("hub".into(), address.into())].into(), "base");
         directory.note_reached(key, address.parse().unwrap());
         directory.contacts.peers[0].name = "rothera".into();
         assert_eq!(directory.addresses().last().unwrap().1.addresses, ["nowhere:7701", address]);
@@ -180,7 +199,7 @@ mod tests {
         let (old, new) = ("10.0.0.1:7701", "10.0.0.2:7701");
         let hub = Contact { key: Key([1; 32]), name: "hub".into(), address: None, local_address: Some(old.into()) };
         let contacts = Contacts { peers: vec![hub], ..Contacts::default() };
-        let mut directory = Directory::new(contacts, [("hub".into(), old.into())].into());
+        let mut directory = Directory::new(contacts, [("hub".into(), old.into())].into(), "base");
         directory.note_who_is_overridden();
         let tried = |directory: &Directory| directory.addresses().last().unwrap().1.addresses;
         directory.contacts.peers[0].local_address = Some(new.into());
@@ -200,7 +219,9 @@ mod tests {
                 local_address: Some(format!("10.0.0.{number}:7701")),
             };
             let contacts = Contacts { peers: vec![contact(1, public), contact(2, None)], ..Contacts::default() };
-            Vec::from_iter(Directory::new(contacts, BTreeMap::new()).addresses().flat_map(|(_, it)| it.fallbacks))
+            Vec::from_iter(
+                Directory::new(contacts, BTreeMap::new(), "base").addresses().flat_map(|(_, it)| it.fallbacks),
+            )
         };
         assert_eq!(fallbacks(None), ["10.0.0.1:7701", "10.0.0.2:7701"]);
         assert_eq!(fallbacks(Some("hub:7701")), ["hub:7701"]);

@@ -41,6 +41,7 @@ use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, PeerId, Profile};
 use driftline_protocol::ledger::Ledger;
+use driftline_protocol::network::named_shipmates;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
 use driftline_protocol::{Inspector, Peer};
@@ -56,6 +57,8 @@ use wire::Wire;
 
 /// Also the most that one turn takes.
 const MAX_WAITING_COMMANDS: usize = 1024;
+/// Under a steady stream of saves some are always unsynced. After so long the peer stops for its disk, to be inspected.
+const INSPECTIONS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
@@ -72,6 +75,8 @@ pub struct Engine {
     keeper: Keeper,
     commands: mpsc::Receiver<Command>,
     inspections: Vec<Inspection>,
+    /// When the oldest of those came.
+    inspections_came: Instant,
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
     /// The stable checkpoint that the observation file last named.
@@ -105,6 +110,8 @@ pub struct NodeView<'a> {
     pub bill: &'a Bill,
     /// Why it sends nothing to other sites, if that is so.
     pub silence: Option<Silence>,
+    /// The rules for the link could not be written, so a restart would forget the newest.
+    pub has_unsaved_rules: bool,
     /// What its user should know about the machine, in a sentence.
     pub trouble: Option<String>,
     /// The peer is a stand-in, which only serves reads.
@@ -172,11 +179,16 @@ impl Engine {
         clock_scale: f64,
         observation: Option<Writer>,
     ) -> Result<(Engine, Handle)> {
+        anyhow::ensure!(
+            settings.is_on_a_stick() == settings.plugged_into.is_some(),
+            "a stick's peer is run by `driftline stick`, beside the laptop's own"
+        );
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
         let mut wire = Wire::open(&secret, settings, clock_scale)?;
         // The roster will say it all again.
         let contacts = upgrade::contacts(folder).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
-        let directory = Directory::new(contacts, settings.addresses.clone());
+        let mut directory = Directory::new(contacts, settings.addresses.clone(), &settings.site);
+        directory.plugged_into.clone_from(&settings.plugged_into);
         wire.transport.set_addresses(directory.addresses());
         let (mut profile, guesses_address) =
             (settings.profile(secret.key(), wire.address()), settings.guesses_address());
@@ -192,6 +204,7 @@ impl Engine {
             is_silent: billing.silence.is_some(),
             guesses_address,
             contacts: directory.keys(),
+            mates: directory.mates.clone(),
             invitation: directory.contacts.invitation,
             inviter: directory.contacts.inviter,
             invited_at: Index(directory.contacts.as_of),
@@ -223,6 +236,7 @@ impl Engine {
             directory,
             commands,
             inspections: Vec::new(),
+            inspections_came: Instant::now(),
             logged: None,
             observed_stable: None,
             other_versions: OtherVersions::default(),
@@ -368,7 +382,12 @@ impl Engine {
             }
             Command::Request(request, answer) => self.clients.request(supervisor, now, request, Waiter::Caller(answer)),
             Command::Submit(motion, answer) => self.clients.submit(supervisor, now, motion, answer),
-            Command::Inspect(inspection) => self.inspections.push(inspection),
+            Command::Inspect(inspection) => {
+                if self.inspections.is_empty() {
+                    self.inspections_came = Instant::now();
+                }
+                self.inspections.push(inspection);
+            }
             Command::Subscribe(outbox, answer) => drop(answer.send(Ok(self.clients.subscribers.add(outbox)))),
             Command::Live(subscriber, doc, request, done) => {
                 self.clients.live_request(supervisor, now, subscriber, (doc, request), done)
@@ -391,7 +410,7 @@ impl Engine {
     fn commit(&mut self) -> Result<(), DiskError> {
         let mut outputs = Vec::new();
         self.clients.have_asked = false;
-        if self.inspections.iter().any(|it| it.shows_text) {
+        if self.inspections.iter().any(|it| it.shows_text || self.inspections_came.elapsed() > INSPECTIONS_PATIENCE) {
             self.supervisor.working().into_iter().for_each(|peer| peer.gate.empty_in_next_poll());
         }
         self.supervisor.poll(&self.clock, &mut outputs)?;
@@ -423,9 +442,14 @@ impl Engine {
             observation.write(&ObservationRecord::Stable(stable));
         }
         self.wire.transport.take_reached().into_iter().for_each(|(key, at)| self.directory.note_reached(key, at));
-        if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
+        let has_changed = match peer.ledger() {
+            Some(ledger) => self.directory.read(ledger, &self.profile, &self.folder),
+            None => self.directory.read_shipmates(named_shipmates(peer.network())),
+        };
+        if has_changed {
             self.wire.transport.set_addresses(self.directory.addresses());
             self.supervisor.config.contacts = self.directory.keys();
+            self.supervisor.config.mates.clone_from(&self.directory.mates);
         }
         Ok(())
     }
@@ -504,6 +528,7 @@ impl Engine {
             traffic: self.wire.transport.traffic(),
             bill: &self.billing.bill,
             silence: self.billing.silence,
+            has_unsaved_rules: self.billing.has_unsaved_rules(),
             trouble,
             disk_has_failed,
             transport: &self.wire.transport,

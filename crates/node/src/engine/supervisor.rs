@@ -6,7 +6,7 @@
 use super::clock::Clock;
 use super::rationing::Rationing;
 use crate::chronicle::Chronicle;
-use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk};
+use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk, SyncedEnds};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
@@ -34,8 +34,8 @@ pub struct Supervisor {
     backoff: Duration,
     opened: Instant,
     pub failures: u64,
-    /// The disk has been synced since this process began. From then on, a write that fails is taken back.
-    has_synced: bool,
+    /// What is known to be durable. None until the disk has been synced in this process.
+    synced_ends: Option<SyncedEnds>,
     /// It takes no edits, and keeps the last of the disk for syncing and cleanup.
     is_short_of_room: bool,
     rationing: Rationing,
@@ -76,7 +76,7 @@ impl Supervisor {
             backoff,
             opened,
             failures: 0,
-            has_synced: false,
+            synced_ends: None,
             is_short_of_room: false,
             rationing: Rationing::default(),
             patience: Patience::default(),
@@ -156,7 +156,7 @@ impl Supervisor {
 
     /// Whether the last poll has left one unsynced.
     pub fn awaits_a_promise(&self) -> bool {
-        matches!(&self.mode, Mode::Working(peer) if peer.gate.holds_packets())
+        matches!(&self.mode, Mode::Working(peer) if peer.gate.awaits_a_promise())
     }
 
     /// Waits for the disk if an inspection has written to it.
@@ -209,9 +209,12 @@ impl Supervisor {
             DiskError::Full | DiskError::Failed(_) | DiskError::Unreadable(_) => {
                 tracing::error!(%error, "cannot save anything for now");
                 disk::make_room(&data).unwrap_or_else(|error| tracing::warn!(%error, "cannot compact the table"));
-                // A full disk may also refuse the write that takes a commit back, and the stand-in would then show that.
-                self.has_synced |= disk::can_sync(&data);
-                let disk = if self.has_synced { ScratchDisk::open(&data) } else { Err(error.clone()) };
+                if disk::can_sync(&data) {
+                    // Then all that can be read is durable, even a commit that could not be taken back.
+                    self.synced_ends = Some(SyncedEnds::default());
+                }
+                let ends = self.synced_ends.as_ref().ok_or_else(|| error.clone());
+                let disk = ends.and_then(|ends| ScratchDisk::open_as_synced(&data, ends));
                 let stand_in = disk.and_then(|disk| self.open_on(disk, clock));
                 let stand_in = stand_in.inspect_err(|error| tracing::error!(%error, "cannot serve reads either")).ok();
                 self.mode = Mode::Troubled { error, retry, stand_in: stand_in.map(|peer| (peer, clock.now())) };
@@ -307,8 +310,9 @@ impl Supervisor {
         let disk = FileDisk::open_without(&self.folder.data(), lost)?;
         self.config.storage_id = disk.storage_id();
         disk.notify_when_synced(self.synced.clone());
+        self.synced_ends = Some(disk.synced_ends());
         let mut peer = self.open_on(disk, clock)?;
-        (self.has_synced, self.patience, self.rationing) = (true, Patience::default(), Rationing::default());
+        (self.patience, self.rationing) = (Patience::default(), Rationing::default());
         driftline_protocol::keep_history(&mut peer, self.chronicle.sink());
         if let Some(writer) = self.observation.clone() {
             peer.observe_with(Box::new(move |observation| writer.observe(observation)));

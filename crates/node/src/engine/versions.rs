@@ -70,7 +70,7 @@ mod tests {
 
     fn directory() -> Directory {
         let bo = Contact { key: BO, name: "bo".into(), address: None, local_address: None };
-        Directory::new(Contacts { peers: vec![bo], ..Contacts::default() }, BTreeMap::new())
+        Directory::new(Contacts { peers: vec![bo], ..Contacts::default() }, BTreeMap::new(), "base")
     }
 
     #[test]

@@ -31,6 +31,28 @@ pub struct Contacts {
     /// What each was last seen to run.
     #[serde(default)]
     pub wire_formats: BTreeMap<HexKey, u8>,
+    /// Whom it may call while its site is silent.
+    #[serde(default)]
+    pub mates: Mates,
+}
+
+/// The peers at one site, as a roster had them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mates {
+    site: String,
+    keys: Vec<HexKey>,
+}
+
+impl Mates {
+    /// Those of `peers` that are at this site.
+    pub fn at<'a>(site: &str, peers: impl Iterator<Item = &'a Profile>) -> Mates {
+        Mates { site: site.into(), keys: peers.filter(|it| it.is_at(site)).map(|it| HexKey(it.key)).collect() }
+    }
+
+    /// None, if this peer has since been given another `site`.
+    pub fn keys(&self, site: &str) -> Vec<Key> {
+        self.keys.iter().filter(|_| self.site == site).map(|key| key.0).collect()
+    }
 }
 
 /// A key as that file spells it.

@@ -5,6 +5,7 @@ use crate::config::Thresholds;
 use crate::documents::Documents;
 
 const MARKERS_PER_REPLAYED: u64 = 256;
+const HEAVY_REPLAY_BYTES: u64 = 1 << 20;
 
 /// Whether the journal alone cannot do it.
 pub fn needs_base(documents: &Documents, doc: DocId, level: Index) -> bool {
@@ -43,4 +44,9 @@ pub fn most_replayed(documents: &Documents, doc: DocId, thresholds: &Thresholds)
     }
     let markers = if documents.is_large(doc, thresholds) { meta.base.markers } else { 0 };
     thresholds.replay_changes.max((markers / MARKERS_PER_REPLAYED) as usize)
+}
+
+/// Whether settled changes of so many bytes are likely to be pastes that have since been deleted, however few they are.
+pub fn is_dead_weight(documents: &Documents, doc: DocId, bytes: u64) -> bool {
+    bytes > HEAVY_REPLAY_BYTES && documents.catalog[doc].journal.deleted > bytes / 2
 }

@@ -6,12 +6,14 @@ use super::resume::{Fingerprint, Prefix};
 use crate::change::Index;
 use crate::documents::{Documents, Fetch};
 use crate::identity::PeerId;
-use crate::store::{Kind, Store};
+use crate::store::{Kind, Room, Store};
 use driftline_text::Span;
 use serde::{Deserialize, Serialize};
 
 /// From one sender. It has four transfers under way at most, and the oldest part gives way.
 pub(super) const MOST_PARTS: usize = 8;
+/// Of one part, on a volume that has room only for cleanup.
+const MOST_BYTES_IF_SPENT: usize = 512 << 10;
 
 /// What a transfer brings.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl Parts {
     pub fn keep(&mut self, store: &mut Store, id: Option<PartId>, label: &Label, bytes: &[u8]) -> PartId {
         let known = self.all.iter().position(|part| Some(part.id) == id).map(|at| self.all.remove(at));
         let mut part = known.unwrap_or_else(|| self.begin(store, label));
+        let bytes = if store.room == Room::Spent { &bytes[..bytes.len().min(MOST_BYTES_IF_SPENT)] } else { bytes };
         let (id, fresh) = (part.id, bytes.get(part.hasher.count() as usize..).unwrap_or_default());
         store.append(Kind::Partial.slot(id.0), fresh);
         part.hasher.update(fresh);
@@ -137,7 +140,7 @@ impl Parts {
         store.delete(Kind::Partial.slot(id.0));
     }
 
-    pub(super) fn delete_if(&mut self, store: &mut Store, is_useless: impl Fn(&Label) -> bool) {
+    pub(crate) fn delete_if(&mut self, store: &mut Store, is_useless: impl Fn(&Label) -> bool) {
         for part in self.all.extract_if(.., |part| is_useless(&part.label)) {
             store.delete(Kind::Partial.slot(part.id.0));
         }

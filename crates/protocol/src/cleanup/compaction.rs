@@ -3,14 +3,15 @@
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
 //! every document is done, but for large ones that have only grown a little. A *review* lists the work, and *steps* with pauses between them go through the list.
 
-use crate::change::DocId;
-use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, purge_view, review_views};
+use crate::change::{DocId, Index};
+use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, journal, purge_view, review_views};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::naming::is_hidden;
 use crate::store::Room;
 use crate::time::Time;
 use rand::Rng;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ const REVIEW_WAIT: Duration = VIEW_IDLE_AFTER;
 /// How long after a start the long journals that it has found are compacted. A peer that is stopped before any of the other
 /// waits has ended would otherwise never compact, and each of its starts would take longer than the last.
 const START_WAIT: Duration = Duration::from_secs(2);
+/// The same on a volume that is nearly full.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(60);
 /// How long after a checkpoint it is put to use.
 const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(28);
 
@@ -57,14 +60,18 @@ pub struct Compactor {
     flush_after: bool,
     /// The last review put work off because there were edits that are not stable.
     was_busy: bool,
+    /// The documents in which a compaction has found nothing to do, with their [`levels`] then. With no checkpoint for days,
+    /// each further try would read a longer journal in vain.
+    fruitless: BTreeMap<DocId, Levels>,
 }
 
 impl Compactor {
     pub(super) fn new(started: Time, documents: &Documents) -> Compactor {
         let is_long = |meta: &Metadata| has_many_markers(meta) || meta.journal.bytes > STEP_BYTES;
         let wait = if documents.catalog.iter().any(|(_, meta)| is_long(meta)) { START_WAIT } else { REVIEW_WAIT };
-        let (review_at, (to_compact, to_purge, flush_after, was_busy)) = (started + wait, Default::default());
-        Compactor { started, review_at, step_at: Time::NEVER, to_compact, to_purge, flush_after, was_busy }
+        let (review_at, step_at) = (started + wait, Time::NEVER);
+        let (to_compact, to_purge, flush_after, was_busy, fruitless) = Default::default();
+        Compactor { started, review_at, step_at, to_compact, to_purge, flush_after, was_busy, fruitless }
     }
 
     /// When the next review or step is due.
@@ -106,6 +113,8 @@ impl Compactor {
         };
         self.to_compact =
             documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
+        self.fruitless.retain(|&doc, then| !is_quiet && levels(documents, doc) == *then);
+        self.to_compact.retain(|doc| !self.fruitless.contains_key(doc));
         self.flush_after |= is_quiet && !self.to_compact.is_empty();
         let patience = if is_quiet { Duration::ZERO } else { REVIEW_WAIT };
         let views = review_views(env, documents, patience);
@@ -149,12 +158,18 @@ impl Compactor {
 
     /// Returns the work done, in bytes.
     fn compact(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, large: LargeBases) -> u64 {
-        if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds) {
+        if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds)
+            || waits_for_room(env, documents, doc, self.started)
+        {
             self.review_later(env.now);
             return 0;
         }
         let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
-        documents.compact(env, doc);
+        let before = levels(documents, doc);
+        if documents.compact(env, doc).is_some() && levels(documents, doc) == before {
+            env.counts.bump("compacted in vain");
+            self.fruitless.insert(doc, before);
+        }
         work
     }
 
@@ -165,6 +180,14 @@ impl Compactor {
             assert!(view.purging.is_none() || self.to_purge.contains(&doc), "a view's purge will never end");
         }
     }
+}
+
+type Levels = [Index; 4];
+
+/// How far the document's base is compacted and purged, and how far it could be.
+fn levels(documents: &Documents, doc: DocId) -> Levels {
+    let base = &documents.catalog[doc].base;
+    [base.at, base.purged, documents.level(doc).index, documents.purge_level(doc).index]
 }
 
 /// Whether all that people have written is stable, and may be purged.
@@ -186,6 +209,19 @@ fn can_wait(env: &Env, meta: &Metadata) -> bool {
     let (base, journal) = (&meta.base, &meta.journal);
     let is_slight = base.live_bytes > SMALL_BASE_BYTES && journal.bytes < base.live_bytes / REPLAY_COST.pow(2);
     is_slight && base.markers + journal.deleted == 0 && env.now - meta.dirty_since < FEW_LINES_WAIT
+}
+
+/// Whether to put a long journal off, on a volume that has less free than it takes.
+///
+/// What lies beyond the cut is written again, or keeps the whole journal in place. So the compaction would only take the room
+/// that the next one needs. And one that finds no room starts the peer again, so a neighbour's newer base must get a turn first.
+fn waits_for_room(env: &mut Env, documents: &Documents, doc: DocId, started: Time) -> bool {
+    let bytes = documents.catalog[doc].journal.bytes;
+    let is_tight = env.store.room == Room::Spent || matches!(env.store.room, Room::Free(free) if free < bytes);
+    is_tight
+        && bytes > env.thresholds.long_journal_bytes
+        && (env.now < started + TIME_TO_CATCH_UP
+            || journal::bytes_beyond(&mut env.store, doc, &documents.level(doc).cut) > SMALL_BASE_BYTES)
 }
 
 fn has_many_markers(meta: &Metadata) -> bool {

@@ -228,7 +228,8 @@ impl Leader {
         for (batch, _) in self.batches.values() {
             let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(batch)));
             // Two batches that each remove the other's sender would leave nobody to take a seat, so one goes first.
-            if turn.ledger.roster().members().any(|it| turn.reaches(it.id) && !with_these.contains(&it.id)) {
+            if crate::ledger::possible_voters(turn.ledger).any(|peer| turn.reaches(peer) && !with_these.contains(&peer))
+            {
                 leaving = with_these;
             }
         }

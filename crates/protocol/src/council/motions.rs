@@ -52,8 +52,7 @@ impl PendingMotion {
     /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
     fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Vec<PeerId> {
         let expelled = self.motion.expels();
-        let able = ledger.roster().members().filter(|it| it.holds_all() || ledger.voters().contains(&it.id));
-        let staying = able.map(|member| member.id).filter(|peer| !expelled.contains(peer));
+        let staying = crate::ledger::possible_voters(ledger).filter(|peer| !expelled.contains(peer));
         let must_wait = expelled.contains(&me)
             && staying.clone().all(|peer| !contact.contains(peer))
             && ledger.check(me, self.on_behalf_of, &self.motion).is_ok();
@@ -93,9 +92,6 @@ impl Motions {
     }
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
-        if matches!(motion, Motion::Restore { .. }) {
-            self.quorum_probe.begin_again();
-        }
         self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
     }
 

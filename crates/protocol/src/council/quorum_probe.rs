@@ -16,6 +16,9 @@ const ROUND: Duration = Duration::from_secs(10);
 const ROUNDS: u32 = 9;
 
 /// It counts rounds rather than time, in which the process may have stood still.
+///
+/// Slow voters can take longer to answer them all than an operator's request waits. So an order that is given again at once
+/// goes on from the last one's count. A longer gap between two counts as a sleep.
 #[derive(Default)]
 pub(super) struct QuorumProbe {
     rounds: u32,

@@ -8,6 +8,7 @@ use super::holding::Holding;
 use super::journal;
 use super::replacements::{do_without_base, drop_closed};
 use super::state::{Documents, Parts};
+use super::stranded::Fidelity;
 use crate::change::{DocId, Index};
 use crate::chronicle::Note;
 use crate::env::Env;
@@ -33,6 +34,13 @@ impl Parts {
     /// Whether it has just been joined, and its own base is yet to come.
     pub fn is_first_base_awaited(&self, doc: DocId) -> bool {
         self.holding.arriving.contains(&doc) && self.catalog[doc].is_damaged()
+    }
+
+    /// Whether it has just been joined, and could not be read since. Changes that die before its base has come get their old
+    /// copy only after that.
+    pub(super) fn is_unread(&self, doc: DocId) -> bool {
+        let lacks_old_copy = || self.stranded.get(doc).is_some_and(|it| it.provenance.fidelity == Fidelity::Missing);
+        self.holding.arriving.contains(&doc) && (self.catalog[doc].is_damaged() || lacks_old_copy())
     }
 
     /// Whether its folder has been dropped, or has not brought it yet.
@@ -114,11 +122,11 @@ pub fn join(env: &mut Env, documents: &mut Documents, part: &Selection, listed: 
 
 /// Forgets which documents were arriving, once the last has come.
 pub fn note_arrivals(store: &mut Store, documents: &mut Documents) {
-    let Parts { holding, catalog, .. } = &mut documents.parts;
-    while holding.arriving.first().is_some_and(|&doc| !catalog.is_listed(doc) || !catalog[doc].is_damaged()) {
-        holding.arriving.pop_first();
-        if holding.arriving.is_empty() {
-            holding.save(store);
+    let parts = &mut documents.parts;
+    while parts.holding.arriving.first().is_some_and(|&doc| !parts.catalog.is_listed(doc) || !parts.is_unread(doc)) {
+        parts.holding.arriving.pop_first();
+        if parts.holding.arriving.is_empty() {
+            parts.holding.save(store);
         }
     }
 }

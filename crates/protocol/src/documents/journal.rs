@@ -80,14 +80,18 @@ impl Journal {
     ) -> Replay {
         // Usually only the last few streams have any, and this spares looking up the rest.
         let streams: FxHashSet<_> = self.tips.iter().filter(|&&tip| !known(tip)).map(|tip| tip.stream).collect();
-        let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, is_complete: true };
+        let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, settled_bytes: 0, is_complete: true };
         scan_while(store, doc, |record| {
             let span = record.span;
             if streams.contains(&span.start.stream) && !known(span.start) {
                 replay.is_complete = replay.records.len() < most_bytes;
                 if replay.is_complete {
+                    let before = replay.records.len();
                     record.write(&mut replay.records);
-                    replay.settled += usize::from(cut.covers(span));
+                    if cut.covers(span) {
+                        replay.settled += 1;
+                        replay.settled_bytes += (replay.records.len() - before) as u64;
+                    }
                 }
             }
             replay.is_complete
@@ -102,6 +106,8 @@ pub struct Replay {
     taken: usize,
     /// How many of them the document's checkpoint covers, so that a net change could stand for them.
     pub settled: usize,
+    /// What those take.
+    pub settled_bytes: u64,
     /// Whether the journal had no more.
     pub is_complete: bool,
 }
@@ -141,6 +147,16 @@ pub fn spans(store: &mut Store, doc: DocId) -> Vec<Span> {
         true
     });
     spans
+}
+
+/// What a compaction at `cut` would leave of [`Journal::bytes`].
+pub fn bytes_beyond(store: &mut Store, doc: DocId, cut: &Version) -> u64 {
+    let mut bytes = 0;
+    scan_while(store, doc, |record| {
+        bytes += if cut.covers(record.span) { 0 } else { record.weight() };
+        true
+    });
+    bytes
 }
 
 /// Decodes the changes that are `wanted`, one at a time.

@@ -8,10 +8,11 @@ use super::display::with_visible;
 use super::reorderings::Reorderings;
 use super::segments::ThinCopy;
 use super::state::Documents;
+use super::stranded;
 use super::transition::{Copies, Effect, Transition};
 use crate::api::SwappedPassage;
-use crate::change::DocId;
-use crate::env::Env;
+use crate::change::{Change, DocId};
+use crate::env::{EditEvent, Env};
 use crate::first::First;
 use crate::naming::is_hidden;
 use driftline_text::{Document, Span, Swapped, Version, swapped};
@@ -63,9 +64,11 @@ pub fn replace_visible(
     tell_of_detour(env, documents, doc, transition);
     let (effect, from) = (transition.effect(documents, doc), Copies::of(documents, doc));
     // A document that is arriving cannot be read, and has shown no order that could change.
-    let is_arriving = documents.is_first_base_awaited(doc);
+    let is_arriving = documents.is_unread(doc);
     let earlier = (effect == Effect::MayReorder).then(|| with_visible(env, documents, doc, first_ids));
     let earlier = earlier.filter(|earlier| earlier.is_some() || !is_arriving);
+    let may_have_some = earlier.is_some() && documents.stranded.contains(doc);
+    let beside = if may_have_some { stranded::made_beside(&mut env.store, doc) } else { Vec::new() };
 
     let mut replacing = Replacing { documents, doc, at_hand: None };
     replace(env, &mut replacing);
@@ -83,12 +86,19 @@ pub fn replace_visible(
         documents.observe_growth(env, doc);
     }
     if let Some(earlier) = earlier {
-        note_new_order(env, documents, doc, earlier);
+        note_new_order(env, documents, doc, earlier, beside);
     }
 }
 
-/// Compares the visible text with the `earlier` one, which is None if that could not be read.
-fn note_new_order(env: &mut Env, documents: &mut Documents, doc: DocId, earlier: Option<Vec<Span>>) {
+/// Compares the visible text with the `earlier` one, which is None if that could not be read. Of the changes that were
+/// made `beside` stranded text, those that have changed sides get a report.
+fn note_new_order(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    earlier: Option<Vec<Span>>,
+    mut beside: Vec<Change>,
+) {
     if is_hidden(documents.identity(doc)) {
         return;
     }
@@ -101,7 +111,11 @@ fn note_new_order(env: &mut Env, documents: &mut Documents, doc: DocId, earlier:
     for passages in swaps.into_iter().filter(|passages| !passages.is_empty()) {
         env.counts.bump("new order shown");
         let own = passages.iter().flat_map(|passage| &passage.ids).copied().filter(|&ids| documents.is_ours(ids));
-        Reorderings::note_own(&mut env.store, &Vec::from_iter(own).into());
+        let own = Version::from(Vec::from_iter(own));
+        Reorderings::note_own(&mut env.store, &own);
+        let changes = Vec::from_iter(beside.extract_if(.., |change| own.touches(change.span())));
+        env.counts.add("live edit changed sides", changes.len() as u64);
+        env.effects.tell(EditEvent::ChangedSides { doc, changes });
         documents.parts.reorderings.note(env, Some(&name), Some(passages));
     }
     documents.parts.reorderings.at_start_of_poll.entry(doc).or_insert(earlier);

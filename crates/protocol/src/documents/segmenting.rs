@@ -82,7 +82,9 @@ pub fn needs_segments(env: &Env, documents: &Documents, doc: DocId) -> bool {
     let meta = &documents.catalog[doc];
     let has_many = meta.base.markers + meta.journal.deleted > most_markers(env, meta.base.live_bytes);
     // The markers of a long passage that was deleted at once take next to no room.
-    let pieces = meta.base.bytes / BYTES_PER_PIECE + meta.journal.deleted_pieces;
+    // Nor is a large paste many pieces. Segments would keep its text, and send it, long after it was deleted.
+    let text_bytes = if meta.base.live_bytes > LARGE_TEXT_BYTES { meta.base.live_bytes * 3 / 2 } else { 0 };
+    let pieces = meta.base.bytes.saturating_sub(text_bytes) / BYTES_PER_PIECE + meta.journal.deleted_pieces;
     meta.has_segments || has_many && pieces > env.thresholds.segment_markers / 4
 }
 
@@ -261,6 +263,7 @@ const TEXT_PER_MARKER: u64 = 4;
 
 /// In a snapshot, roughly.
 const BYTES_PER_PIECE: u64 = 8;
+const LARGE_TEXT_BYTES: u64 = 1 << 20;
 
 fn most_markers(env: &Env, live_bytes: u64) -> u64 {
     env.thresholds.segment_markers.max(live_bytes / TEXT_PER_MARKER)

@@ -25,7 +25,7 @@ pub enum Fidelity {
     Exact,
     /// It was pieced together after damage, and changes may be missing from among them.
     Reconstructed,
-    /// The same, but there was nothing to put them on. It is empty, and is never shown.
+    /// The same, but there was nothing true to put them on. It is never shown, and is at most a [`guide`].
     Missing,
 }
 
@@ -53,6 +53,9 @@ pub struct Provenance {
     pub others: Version,
     /// The checkpoint that it holds in full. Its cut can be megabytes, so [`Progress`] keeps one for all old copies.
     pub level: Index,
+    /// Further [`made_beside`] them, on their way to the disk.
+    #[serde(skip)]
+    pub beside: Vec<Change>,
 }
 
 impl Provenance {
@@ -145,14 +148,14 @@ impl StrandedDoc {
     }
 }
 
-/// In its slot it is followed by the live changes that were made on it.
+/// In its slot it is followed by the changes that were [`made_beside`] the stranded ones.
 #[derive(Serialize, Deserialize)]
 struct OldCopy {
     snapshot: Vec<u8>,
     /// How many of the stranded changes it holds. The later ones were made on it.
     changes: usize,
     provenance: Provenance,
-    /// They name nothing that is stranded.
+    /// Those that `snapshot` lacks. They name nothing that is stranded.
     #[serde(skip)]
     live: Vec<Change>,
 }
@@ -163,8 +166,12 @@ impl OldCopy {
         let (mut old, mut rest) = postcard::take_from_bytes::<OldCopy>(&bytes).map_err(|_| Damaged)?;
         while !rest.is_empty() {
             let (change, after) = postcard::take_from_bytes::<Change>(rest).map_err(|_| Damaged)?;
-            old.provenance.others.insert(change.span());
-            old.live.push(change);
+            if old.provenance.others.covers(change.span()) {
+                old.provenance.beside.push(change);
+            } else {
+                old.provenance.others.insert(change.span());
+                old.live.push(change);
+            }
             rest = after;
         }
         Ok(Some(old))
@@ -177,7 +184,7 @@ impl OldCopy {
 
     fn save(&self, store: &mut Store, doc: DocId) {
         store.save(Kind::OldCopy.slot(doc.0), self);
-        self.live.iter().for_each(|change| store.push(Kind::OldCopy.slot(doc.0), change));
+        self.provenance.beside.iter().for_each(|change| store.push(Kind::OldCopy.slot(doc.0), change));
     }
 
     fn document(&self) -> Option<Document> {
@@ -220,8 +227,18 @@ impl Stranded {
         doc: DocId,
         copy: &Document,
         changes: &[Change],
-        provenance: Provenance,
+        mut provenance: Provenance,
     ) {
+        if provenance.fidelity == Fidelity::Exact {
+            let mut known = Version::from_iter(changes.iter().map(Change::span));
+            provenance.beside.extend(made_beside(&mut env.store, doc));
+            provenance
+                .beside
+                .retain(|change| (!known.touches(change.span())).then(|| known.insert(change.span())).is_some());
+            provenance.others.extend(provenance.beside.iter().map(Change::span));
+        } else {
+            provenance.beside.clear();
+        }
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance, live: Vec::new() };
         let mut entries = Entries::default();
         changes.iter().for_each(|change| entries.push(&store::encode(change)));
@@ -232,6 +249,7 @@ impl Stranded {
 
     fn insert(&mut self, doc: DocId, changes: &[Change], provenance: Provenance, copied_at: Time) {
         let (ids, changes) = (changes.iter().map(Change::span).collect(), changes.len());
+        let provenance = Provenance { beside: Vec::new(), ..provenance };
         self.docs.insert(doc, StrandedDoc { ids, changes, provenance, copied_at, outstanding: Outstanding::Unknown });
         self.is_disturbed = true;
     }
@@ -349,7 +367,22 @@ pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
     old.document().filter(|_| old.provenance.fidelity != Fidelity::Missing)
 }
 
+/// The same, even if it is unfit to show. It says where an insert stood whose anchor is lost.
+pub fn guide(store: &mut Store, doc: DocId) -> Document {
+    OldCopy::try_load(store, doc).ok().flatten().and_then(|old| old.document()).unwrap_or_default()
+}
+
 /// The changes that were made on the old copy and went into the journal, as far as they can be read.
 pub fn live_changes(store: &mut Store, doc: DocId) -> Vec<Change> {
     OldCopy::try_load(store, doc).ok().flatten().map(|old| old.live).unwrap_or_default()
+}
+
+/// This peer's own changes that are not stranded, and were made while its user saw some that are. One that changes sides is owed
+/// a report, and the journal may have been compacted by then.
+pub fn made_beside(store: &mut Store, doc: DocId) -> Vec<Change> {
+    OldCopy::try_load(store, doc)
+        .ok()
+        .flatten()
+        .map(|old| [old.provenance.beside, old.live].concat())
+        .unwrap_or_default()
 }

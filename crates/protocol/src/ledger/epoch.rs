@@ -2,6 +2,7 @@
 //!
 //! Each epoch is sealed with a hash of all before it, so two ledgers can tell whether they share a history.
 
+use super::held::HeldIds;
 use super::position::Age;
 use super::roster::{Member, Standing};
 use super::warrant::Warrant;
@@ -81,7 +82,7 @@ pub struct Epoch {
     pub reason: String,
     /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest: see
     /// [`Epoch::fleet_held`]. For a write-off, the ids that it may have given up.
-    pub(super) held: Box<[Span]>,
+    pub(super) held: HeldIds,
     /// Unless the council may begin such an epoch by itself.
     pub(super) warrant: Option<Box<Warrant>>,
     /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
@@ -107,8 +108,9 @@ impl Epoch {
     /// For the groups that the epoch leaves out, it goes by the `newest` cut. An edit there that has been cut since was dead at
     /// the removal, because it is older than the stable checkpoint, and so is reported as one that was stranded.
     pub(crate) fn fleet_held(&self, newest: &Version) -> Version {
-        let mut held = Version::from(self.held.to_vec());
-        if let Some(mark) = self.held.iter().map(|span| span.start.stream).find(|it| it.author() == NOBODY) {
+        let mut held = self.held.unpack();
+        let mark = held.streams().find(|it| it.author() == NOBODY);
+        if let Some(mark) = mark {
             held.merge(&newest.within(&(StreamId(0)..=StreamId(mark.first_of_its_group().0.saturating_sub(1)))));
         }
         held

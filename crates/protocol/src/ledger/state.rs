@@ -281,7 +281,7 @@ impl Ledger {
     pub fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
         let epochs = &self.history[self.history.partition_point(|epoch| epoch.index <= index)..];
         let write_offs = epochs.iter().filter(|epoch| epoch.event == EpochKind::Lost);
-        write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.to_vec().into() })
+        write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.unpack() })
     }
 
     /// Oldest first. No two claims share an index. Each is unpacked as it is reached.

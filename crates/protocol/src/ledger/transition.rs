@@ -76,7 +76,7 @@ impl Transition<'_> {
             peers,
             by,
             reason,
-            held: held.spans().collect(),
+            held: held.into(),
             warrant: warrant.map(Box::new),
             follows: self.follows,
             seal,

@@ -49,6 +49,12 @@ struct Candidate<'a> {
     is_metered: bool,
 }
 
+/// The members that have a seat, or could be given one.
+pub(crate) fn possible_voters(ledger: &Ledger) -> impl Iterator<Item = PeerId> + Clone {
+    let is_able = |it: &&Member| it.may_sit() && it.holds_all() || ledger.voters().contains(&it.id);
+    ledger.roster.members().filter(is_able).map(|it| it.id)
+}
+
 /// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
 ///
 /// Voters that an operator has named keep their seats, and others stand in for those that do not `stay`.

@@ -34,6 +34,7 @@ pub fn plan(
     filing: &Filing,
 ) -> Result<Plan, Rejection> {
     names.require_readable()?;
+    require_joined(documents, names, filing)?;
     let (state, mut moves) = match filing {
         Filing::Rename { doc, to } => {
             let moves = vec![(live(documents, names, doc)?.0, composed(to).into())];
@@ -83,6 +84,27 @@ pub fn filed_by(names: &Names, ids: Span) -> impl Iterator<Item = &Identity> {
     let is_among = move |id: Id| id.stream == ids.start.stream && ids.counters().contains(&id.counter);
     let places = names.table.places.iter();
     places.filter(move |(_, place)| place.entries.iter().any(|&(id, _)| is_among(id))).map(|(identity, _)| identity)
+}
+
+/// Until a chosen folder has been joined, this peer knows neither what is in it nor which names are free there.
+fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Result<(), Rejection> {
+    let held = documents.holding.selection();
+    let awaits_folder = |name: &str| names.chosen().has_name(name) && !held.has_name(name);
+    let awaits = |doc: &str| match names.resolve(&documents.catalog, doc) {
+        // One that was moved in is joined by itself.
+        Ok(it) => awaits_folder(names.name_of(&it)) || names.chosen().has_name(names.name_of(&it)) && !held.covers(&it),
+        Err(_) => awaits_folder(doc),
+    };
+    let must_wait = match filing {
+        Filing::Rename { doc, to } => awaits(doc) || awaits_folder(to),
+        // What is moved to the top can make any folder.
+        Filing::MoveFolder { to, .. } if prefix_of(to).is_empty() => !held.includes(names.chosen()),
+        Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
+        Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
+        Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc) } => awaits(doc),
+        Filing::Empty { doc: None } => !held.includes(names.chosen()),
+    };
+    if must_wait { Err(Rejection::Joining) } else { Ok(()) }
 }
 
 fn existing(documents: &Documents, names: &Names, doc: &str) -> Result<(DocId, Arc<str>), Rejection> {

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::hidden;
 use crate::ledger::{Closings, Ledger};
 use crate::naming::{
-    Identity, NAMES, NAMES_LABEL, has_the_names, identity_of, is_hidden, parts_of, pinned, sealed_by, unpinned,
+    Identity, NAMES, has_the_names, identity_of, is_hidden, label_of, parts_of, pinned, sealed_by, unpinned,
 };
 use crate::selection::Selection;
 use driftline_text::Id;
@@ -102,6 +102,11 @@ impl Names {
         (self.chosen, self.by_look, self.edition) = (folders.clone(), None, self.edition + 1);
     }
 
+    /// The folders that lists show.
+    pub(super) fn chosen(&self) -> &Selection {
+        &self.chosen
+    }
+
     /// Fails unless this name lies in a chosen folder.
     pub fn require_chosen(&self, name: &str) -> Result<(), Rejection> {
         self.chosen.has_name(name).then_some(()).ok_or(Rejection::NotHeld)
@@ -121,11 +126,6 @@ impl Names {
     /// That of the hidden document which has the lines.
     pub fn identity(&self) -> Identity {
         Identity::new(NAMES, self.generation)
-    }
-
-    /// That of its successor, if it is given up.
-    pub fn next_identity(&self) -> Identity {
-        Identity::new(NAMES, self.generation + 1)
     }
 
     /// While the lines cannot be read, any name may be another document's.
@@ -186,11 +186,8 @@ impl Names {
     /// What to call any document before a person. One in the trash has its last name, and a closed one its successor's.
     pub fn name_of<'a>(&'a self, identity: &'a str) -> &'a str {
         let identity = self.closings.current(sealed_by(identity).unwrap_or(identity));
-        if has_the_names(identity) {
-            NAMES_LABEL
-        } else {
-            self.place(identity).map_or(parts_of(identity).0, |place| &place.name)
-        }
+        let label = is_hidden(identity).then(|| label_of(identity)).flatten();
+        label.unwrap_or_else(|| self.place(identity).map_or(parts_of(identity).0, |place| &place.name))
     }
 
     /// For a client to hold on to.

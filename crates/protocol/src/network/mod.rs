@@ -27,6 +27,7 @@ mod overlay;
 mod queued;
 mod routing;
 mod session;
+mod shipmates;
 mod traffic;
 mod twins;
 mod unanswered;
@@ -42,13 +43,14 @@ pub use upkeep::CatchUp;
 pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
 use crate::config::Config;
-use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
+use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Bookmark, Credentials, Roster, Tickets, Trail};
 use crate::time::Time;
 use aside::Aside;
 use lag::Lag;
 use neighbours::Neighbours;
 use session::{Lane, ReadAccess, Reader, TurnLength};
+use shipmates::Shipmates;
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
@@ -329,6 +331,11 @@ impl Network {
         })
     }
 
+    /// Whether either end's site is metered.
+    pub fn is_metered_link(&self, link: LinkId) -> bool {
+        self.neighbours.links.get(link).is_some_and(|link| link.session.is_metered())
+    }
+
     /// Whether the roster has this peer's site as metered.
     pub fn is_metered(&self) -> bool {
         self.neighbours.topology.is_metered()
@@ -437,11 +444,6 @@ impl Network {
         self.upkeep.partial.contains(key) || self.neighbours.topology.member(key).is_some_and(|it| it.is_partial)
     }
 
-    /// Whether the roster has that member at this peer's site.
-    pub fn is_mate(&self, key: &Key) -> bool {
-        self.neighbours.topology.member(key).is_some_and(|it| self.neighbours.topology.is_mate(it))
-    }
-
     /// Whether it sends nothing to other sites.
     pub fn is_silent(&self) -> bool {
         self.neighbours.is_silent
@@ -530,4 +532,14 @@ impl Network {
         self.neighbours.check_invariants();
         self.watch.check_invariants(&self.neighbours);
     }
+}
+
+/// This peer has no roster yet, and its host says that these members are at its site.
+pub(crate) fn seek_shipmates(network: &mut Network, now: Time, mates: Vec<Profile>) {
+    network.upkeep.shipmates = Shipmates::named(now, &mut network.neighbours, mates);
+}
+
+/// The members at this peer's site that its host has named, before it had a roster. The driver must be able to dial them.
+pub fn named_shipmates(network: &Network) -> &[Profile] {
+    &network.upkeep.shipmates.profiles
 }

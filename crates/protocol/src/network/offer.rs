@@ -9,6 +9,12 @@ pub const MAX_DEPTH: usize = 128;
 /// A peer that lags by no more than this keeps time.
 pub const ON_TIME: Duration = Duration::from_secs(1);
 
+pub type SiteHash = [u8; 8];
+
+pub fn site_hash(name: &str) -> SiteHash {
+    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
+}
+
 /// Lower is better: peers of the best-connected sites come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u64);
@@ -56,8 +62,8 @@ pub struct Offer {
     pub is_behind: bool,
     /// Its disk is full, so edits would wait at it for a checkpoint.
     pub stands_aside: bool,
-    /// It lacks some folders, so it is no parent for a member at another site.
-    pub is_partial: bool,
+    /// It lacks some folders, so it is no parent for a member at another site than this, which a roster may not have yet.
+    pub partial_at: Option<SiteHash>,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.
@@ -71,8 +77,12 @@ pub struct Offer {
 }
 
 impl Offer {
+    pub fn is_partial(&self) -> bool {
+        self.partial_at.is_some()
+    }
+
     /// Whether edits would pass its maker without waiting.
     pub fn keeps_up(&self) -> bool {
-        self.is_settled && !self.is_behind && !self.is_partial && self.lag <= ON_TIME
+        self.is_settled && !self.is_behind && !self.is_partial() && self.lag <= ON_TIME
     }
 }

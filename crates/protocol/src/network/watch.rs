@@ -68,6 +68,6 @@ impl LoadMeter {
         // A full uplink shows only that the load is greater.
         let waiting = links.iter().filter(|link| link.is_remote_branch() && link.session.is_backlogged()).count();
         let typical = if 2 * waiting > sent.len() { typical * 3 / 2 } else { typical };
-        typical.max(std::mem::take(&mut self.received_bytes) * 4 / 3)
+        typical.max(std::mem::take(&mut self.received_bytes) * 3 / 2)
     }
 }

@@ -35,12 +35,13 @@ pub(super) fn advance(peer: &mut Peer, before: Before) {
         Some(freshness) if freshness.is_fresh(doc) && !links.holds_back(doc) => Contact::Fresh,
         _ => Contact::Behind,
     };
+    let is_crew = |peer| site_of(peer) == site_of(me);
     let mut editor = Editor { env, documents, recovery };
-    seals.author.advance(&mut editor, &mut seals.reviews, contact, |peer| site_of(peer) == site_of(me));
+    seals.author.advance(&mut editor, &mut seals.reviews, contact, is_crew, before == Before::Edit);
     if before == Before::Commit {
         let is_gateway = !links.iter().any(|link| link.upward && link.local && link.freshness(network).is_some());
-        seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && site_of(peer) == site_of(me));
-        seals.reviews.advance(&mut editor, &mut seals.author.kept, |doc| {
+        seals.stand_in.advance(&mut editor, is_away && is_gateway, |peer| peer != me && is_crew(peer));
+        seals.reviews.advance(&mut editor, &mut seals.author.kept, is_crew, |doc| {
             matches!(contact(doc), Contact::Fresh | Contact::Certain)
         });
     }

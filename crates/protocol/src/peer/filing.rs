@@ -7,10 +7,12 @@ use crate::api::{Filing, Rejection, Reply};
 use crate::change::{DocId, Index, MAX_NAME_BYTES};
 use crate::clients::edit::{self, Draft};
 use crate::clients::retry::{self, Attempt};
+use crate::documents::Documents;
 use crate::first::First;
 use crate::ledger::Motion;
+use crate::names::Names;
 use crate::names::filing::{self, Plan};
-use crate::naming::{Identity, NAMES_LABEL, parts_of, successor_at, unpinned};
+use crate::naming::{Identity, NAMES_LABEL, parts_of, sealed_by, successor_at, unpinned};
 use crate::seals::{self, Editor};
 use crate::{repair, store};
 use rand::Rng;
@@ -77,10 +79,7 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     }
     require_standing(peer, matches!(filing, Filing::Empty { .. }))?;
     // Until it has every document it cannot know which names are free, or what a folder holds.
-    let documents = &peer.replica.documents;
-    if peer.is_joining() && !documents.progress.has_caught_up()
-        || !documents.holding.selection().includes(&peer.config.folders)
-    {
+    if peer.is_joining() && !peer.replica.documents.progress.has_caught_up() {
         return Err(Rejection::Joining);
     }
     if !peer.readiness.is_settled(&peer.situation()) {
@@ -96,6 +95,14 @@ pub(super) fn file(peer: &mut Peer, id: Option<String>, filing: &Filing) -> Resu
     Ok(filed(peer, &docs))
 }
 
+/// The document that status lists as damaged under this name, the one that bears it first. Another may be in the trash, or be
+/// gone but for its seals, and no name leads to those.
+pub(super) fn damaged_under(documents: &Documents, names: &Names, name: &str) -> Option<Identity> {
+    let bearer = names.resolve(&documents.catalog, name).ok();
+    let damaged = documents.damaged().map(|doc| documents.identity(doc)).filter(|it| names.name_of(it) == name);
+    damaged.map(|it| Identity::recorded(sealed_by(it).unwrap_or(it))).min_by_key(|it| Some(it) != bearer.as_ref())
+}
+
 /// The first half of giving a document up. The reply has the motion for the second.
 pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Reply, Rejection> {
     require_standing(peer, true)?;
@@ -105,12 +112,13 @@ pub(super) fn begin_anew(peer: &mut Peer, name: &str, keep: bool) -> Result<Repl
         access::require_held(peer, name, &identity)?;
     }
     let (env, Replica { documents, recovery, names, .. }) = (&mut peer.env, &mut peer.replica);
-    let identity = match names.resolve(&documents.catalog, name) {
-        // Damaged seals may be all that is left of it.
-        Ok(identity) if documents.catalog.has(&identity) || documents.catalog.has(&identity.of_seals()) => identity,
-        _ if name == NAMES_LABEL => names.identity(),
-        other => return other.and(Err(Rejection::NoSuchDocument)),
-    };
+    let identity =
+        match damaged_under(documents, names, name).map_or_else(|| names.resolve(&documents.catalog, name), Ok) {
+            // Damaged seals may be all that is left of it.
+            Ok(identity) if documents.catalog.has(&identity) || documents.catalog.has(&identity.of_seals()) => identity,
+            _ if name == NAMES_LABEL => names.identity(),
+            other => return other.and(Err(Rejection::NoSuchDocument)),
+        };
     let doc = documents.intern(env, &identity);
     let remains = if keep { repair::remains_of(env, documents, doc) } else { Default::default() };
     let successor = repair::make_successor(env, documents, recovery, names, doc, &remains.text())?;

@@ -178,15 +178,24 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     *since = is_spare.then(|| since.take().unwrap_or_else(|| (ledger.news(), documents.have().clone())));
     let Some((since, had)) = since else { return false };
     // It may have been one of the voters that made a cut, and their successors may not have that yet.
-    let holds = |&&voter: &&PeerId| ledger.row(voter) >= *since;
-    let keepers = ledger.voters().iter().filter(|&&it| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
+    let is_with_the_council = council_holds(ledger, *since);
     // The author of another site's change may have lost its disk. What has come since, a neighbour had after that time.
     let is_cut = documents.progress.held().cut.includes(&had.intersection(documents.have()));
-    let is_safe = 2 * keepers.clone().filter(holds).count() > keepers.count()
+    let is_safe = is_with_the_council
         && (doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty())
             || (is_cut || !Rule::LeaveWhenCut.holds())
                 && peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
     is_safe && peer.env.now >= peer.folders.wanted_since + LINGER
+}
+
+/// Whether most of the voters that have chosen every folder have acknowledged this checkpoint. Or else one of them has, and
+/// most of all voters: the others hold everything too, until they have lost their seats and met this same test.
+fn council_holds(ledger: &Ledger, checkpoint: Index) -> bool {
+    let holders = |voters: &[PeerId]| voters.iter().filter(|&&voter| ledger.row(voter) >= checkpoint).count();
+    let (voters, has_chosen_all) =
+        (ledger.voters(), |&it: &PeerId| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
+    let keepers = Vec::from_iter(voters.iter().copied().filter(has_chosen_all));
+    holders(&keepers) > 0 && [&keepers, voters].into_iter().any(|some| 2 * holders(some) > some.len())
 }
 
 /// Whether the document has changes beyond the held checkpoint that no other site can be counted on to hand in.

@@ -58,8 +58,8 @@ impl Recent {
 pub(super) fn erase(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
     filing::require_standing(peer, true)?;
     let doc = peer.readable(name)?;
-    let Replica { documents, recovery, .. } = &mut peer.replica;
-    erasures::order(&mut peer.env, documents, recovery, doc).map(|()| Reply::Done)
+    let Replica { documents, recovery, names, .. } = &mut peer.replica;
+    erasures::order(&mut peer.env, documents, recovery, names, doc).map(|()| Reply::Done)
 }
 
 /// In each poll.

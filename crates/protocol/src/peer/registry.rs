@@ -47,6 +47,7 @@ impl<'a> Registry<'a> {
         let found = self.0.replica.find(doc);
         let Replica { documents, names, .. } = &mut self.0.replica;
         let hidden = match found {
+            _ if super::filing::damaged_under(documents, names, doc).is_some() => return true,
             Some(found) if documents.catalog[found].exists() => documents.identity(found).of_seals(),
             _ if doc != NAMES_LABEL => return false,
             _ if names.require_readable().is_err() => return true,

@@ -15,7 +15,7 @@ use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
 use crate::names::trash::Sweeper;
-use crate::naming::Identity;
+use crate::naming::{Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
@@ -100,7 +100,7 @@ impl Replica {
         let has_withdrawn = recovery.read_ledger(env, documents, ledger, read_in_full);
         reports.listen(env, documents);
         read_renumberings(env, documents, ledger);
-        reports.audit_receipts(env, documents);
+        repair::audit(env, documents, reports);
         let unheld = ledger.newest().cut.spans_not_in(documents.have());
         unheld.for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
         me.into_iter().for_each(|me| write_off::report_if_expelled(env, documents, reports, ledger, me));
@@ -118,6 +118,10 @@ impl Replica {
         let Replica { documents, seals, reports, names, net_changes, cleanup, .. } = self;
         names.read_ledger(ledger);
         let read = documents.progress.read();
+        for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at <= read) {
+            let both = [&**closed, &seals_of(closed)].map(|identity| documents.catalog.find(identity));
+            both.into_iter().flatten().for_each(|doc| repair::mend_closed(env, documents, doc));
+        }
         for (closed, _) in names.closings().iter().filter(|(_, closing)| closing.at > read) {
             let closed = Identity::recorded(closed.clone());
             for identity in [&closed, &closed.of_seals()] {

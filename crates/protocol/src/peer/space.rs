@@ -19,6 +19,8 @@ impl<'a> Space<'a> {
     pub fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.env.store.room, room) != room && room == Room::Spent {
             self.replica.cleanup.compactor.review_soon(self.env, &self.replica.documents);
+            // A sender goes on with the very base that a part is of, though a newer one might fit.
+            self.replica.net_changes.parts.delete_if(&mut self.env.store, |label| !label.mends);
         }
     }
 

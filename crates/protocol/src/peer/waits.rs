@@ -1,7 +1,7 @@
 //! What this peer is waiting for. Each kind of work is judged by its outcome, and then must be given a reason.
 
-use super::Inspector;
 use super::replica::Replica;
+use super::{Inspector, Peer};
 use crate::api::State;
 use crate::change::Index;
 use crate::clients::read;
@@ -9,6 +9,8 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
 use crate::replication::{Freshness, Link};
 use crate::wait::{Cause, Reason, Remedy, Wait, Work};
+use std::collections::BTreeSet;
+use std::mem::discriminant;
 
 impl Inspector<'_> {
     /// As of this moment. A [`Watch`](crate::wait::Watch) tells those that last from those that pass.
@@ -39,6 +41,7 @@ impl Inspector<'_> {
                     let obstacle = self.0.council.obstacle_to_removals().filter(|_| work == Work::Motion);
                     add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
                 }
+                add(Work::Join, Vec::from_iter(absent_inviters(self.0, ledger)));
                 add(Work::Profile, Vec::from_iter(self.0.own_profile.obstacle(&self.0.config, ledger.roster())));
                 add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
             }
@@ -53,11 +56,11 @@ impl Inspector<'_> {
         Some(Cause::Forgery.about(forgers.map(|it| it.profile.key))).filter(|reason| !reason.whom.is_empty())
     }
 
-    /// Whether a link to those that it names may not be enough, since one end lacks folders and so relays for no other site.
+    /// Whether a link to those that it names may not be enough, since one end lacks folders. It then relays for no other
+    /// site, nor for a shipmate that has chosen other folders or has moved.
     pub fn needs_full_peers(&self, reason: &Reason) -> bool {
         let (network, is_partial) = (&self.0.network, self.0.config.profile.partial);
-        wants_contact(reason.cause)
-            && reason.whom.iter().any(|key| !network.is_mate(key) && (is_partial || network.is_partial(key)))
+        wants_contact(reason.cause) && reason.whom.iter().any(|key| is_partial || network.is_partial(key))
     }
 
     fn why_not_admitted(&self) -> Reason {
@@ -74,8 +77,8 @@ impl Inspector<'_> {
             Some((Denial::BadTicket, read)) if read < peer.config.invited_at => Cause::TicketUnheard.about(hosts),
             Some((denial, _)) => Cause::Refused(denial).into(),
             None if known.is_empty() => Cause::NobodyToAsk.into(),
-            None if hosts.is_empty() && self.ledger().is_none() && peer.network.is_silent() => {
-                Cause::SilentWithoutRoster.about(known)
+            None if hosts.is_empty() && peer.me().is_none() && peer.network.is_silent() => {
+                Cause::SilentAndUnlisted.about(known)
             }
             None if hosts.is_empty() => Cause::NoMemberInReach.about(known),
             None => Cause::Sponsored.about(hosts),
@@ -148,6 +151,8 @@ impl Inspector<'_> {
         {
             reasons.extend(self.lost_cut().or_else(|| peer.council.obstacle()));
         }
+        let is_new = |new: &Reason| reasons.iter().all(|it| discriminant(&it.cause) != discriminant(&new.cause));
+        reasons.extend(why_a_folder_is_lacking(self, ledger).filter(is_new));
         reasons.extend(peer.replica.documents.damaged().next().map(|_| Cause::Damaged.into()));
         reasons
     }
@@ -157,10 +162,11 @@ impl Inspector<'_> {
         let (documents, roster) = (&self.0.replica.documents, ledger.roster());
         let purged = documents.progress.purged();
         if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
-            // An old copy keeps its markers, and so does a damaged base.
-            let is_damaged = documents.damaged().next().is_some();
+            // An old copy keeps its markers, and so does a document whose base is damaged, or is yet to come.
+            let damage = documents.damaged().next().map(|_| Cause::Damaged.into());
+            let lack = damage.or_else(|| why_a_folder_is_lacking(self, ledger));
             return match documents.stranded.count() {
-                0 => Vec::from_iter((is_damaged && read::markers(documents) > 0).then(|| Cause::Damaged.into())),
+                0 => Vec::from_iter(lack.filter(|_| read::markers(documents) > 0)),
                 _ => vec![self.why_stranded(ledger)],
             };
         }
@@ -268,10 +274,34 @@ fn wants_contact(cause: Cause) -> bool {
 fn lack_of_a_parent(inspector: &Inspector, ledger: &Ledger) -> Option<Reason> {
     let network = &inspector.0.network;
     let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), inspector.absent(ledger));
-    if reason.whom.iter().any(|key| network.is_partial(key) && !network.is_mate(key)) {
+    if reason.whom.iter().any(|key| network.is_partial(key)) {
         reason = Cause::NoFullPeerInReach.about(reason.whom.into_iter().filter(|key| !network.is_partial(key)));
     }
     Some(reason).filter(|reason| !reason.whom.is_empty())
+}
+
+/// Those that have vouched for a guest of this peer, and gone before the council could have the ticket.
+fn absent_inviters(peer: &Peer, ledger: &Ledger) -> Option<Reason> {
+    let guests = peer.links.iter().filter(|link| link.is_vouched && peer.network.is_alive(link.id()));
+    let inviters = guests.filter_map(|link| {
+        let applicant = peer.submissions.applicants.get(&link.id()).filter(|it| it.tried.is_none())?;
+        Some(applicant.question.as_ref()?.inviter).filter(|&inviter| !peer.network.contact().contains(inviter))
+    });
+    let reason = Cause::InviterAway.about_peers(ledger.roster(), BTreeSet::from_iter(inviters));
+    // One that has been removed needs the council first.
+    Some(reason).filter(|reason| !reason.whom.is_empty() && peer.council.obstacle().is_none())
+}
+
+/// Why a folder that is to be joined has not come, if there is one. The voters hold them all, and the parent passes them on.
+fn why_a_folder_is_lacking(inspector: &Inspector, ledger: &Ledger) -> Option<Reason> {
+    let (peer, holding) = (&*inspector.0, &inspector.0.replica.documents.holding);
+    (holding.is_filling() || holding.sought() != holding.selection()).then(|| {
+        let [_, arriving] = holding.away();
+        let mut reason = inspector.why_undecided(ledger, arriving as u64);
+        let parent = peer.links.parent().map(|link| link.key).filter(|key| !reason.whom.contains(key));
+        reason.whom.extend(parent.filter(|_| matches!(reason.cause, Cause::UnderWay { .. })));
+        reason
+    })
 }
 
 /// Contact with a peer that is out for good ends no wait. Only the fleet's newer ledger does.

@@ -16,6 +16,7 @@
 mod claim_timer;
 mod claims;
 mod driver;
+mod large_returns;
 mod merge;
 mod order;
 mod reanchor;

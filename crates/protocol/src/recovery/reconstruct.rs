@@ -24,19 +24,16 @@ pub fn strand_loose(
     cause: Cause,
 ) {
     let (doc, changes) = (documents.doc(), in_causal_order(changes));
-    let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
+    let (guide, ground) = (stranded::guide(&mut env.store, doc), readable_copy(env, documents, doc));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
     let mut provenance = documents.take_provenance();
     provenance.note_cause(cause);
     provenance.journalled.merge(journalled);
-    let (mut copy, guide) = match ground {
-        Some(ground) => {
-            documents.note_ground(&mut env.store, &mut provenance);
-            (Some(ground), earlier)
-        }
-        None => (earlier, None),
-    };
+    if ground.is_some() {
+        documents.note_ground(&mut env.store, &mut provenance);
+    }
+    let mut copy = ground.or_else(|| stranded::saved_old_copy(&mut env.store, doc));
     if let Some(copy) = &mut copy {
         let purged = &documents.purge_level(doc).cut;
         let mut rest = if keeps_keys { apply_those_that_fit(copy, &changes, purged) } else { Vec::from_iter(&changes) };
@@ -47,14 +44,14 @@ pub fn strand_loose(
         }
         rest.retain(|change| !provenance.left_out.touches(change.span()));
         provenance.has_guesses |= keeps_keys && !rest.is_empty();
-        copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
+        copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide);
     }
     env.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
     env.effects.observe(|| Observation::Loosened { doc: documents.identity(doc).text() });
     provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
     // The fleet's copy cannot be shown, and this is better than nothing.
     provenance.must_show |= documents.catalog[doc].condition() == Condition::Incomplete;
-    documents.keep_old_copy(env, &copy.unwrap_or_default(), &changes, provenance);
+    documents.keep_old_copy(env, &copy.unwrap_or(guide), &changes, provenance);
 }
 
 /// Gives stranded changes an old copy again, if they have none and there is now something to make one of.

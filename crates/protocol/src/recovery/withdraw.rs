@@ -81,7 +81,12 @@ pub(super) fn withdraw(env: &mut Env, documents: &mut Documents, ledger: &Ledger
                 place_hidden(documents, doc, &mut copy, &mut changes);
                 let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
                 let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-                let provenance = Provenance { seen, cause, must_show, will_be_back, ..Provenance::default() };
+                let later = journal.iter().skip_while(|change| !ids.touches(change.span()));
+                let beside = later
+                    .filter(|it| it.inserts() && !ids.touches(it.span()) && documents.is_ours(it.span()))
+                    .cloned()
+                    .collect();
+                let provenance = Provenance { seen, cause, must_show, will_be_back, beside, ..Provenance::default() };
                 strand(env, documents, copy, Dead { changes, provenance, ..Dead::default() });
             } else {
                 changes.extend(stranded::changes(&mut env.store, doc));

@@ -13,7 +13,7 @@ use crate::env::{DocEvent, Env};
 use crate::hidden;
 use crate::ledger::Ledger;
 use crate::names::Names;
-use crate::naming::{Identity, has_the_names, is_hidden, is_successor, parts_of};
+use crate::naming::{Identity, is_hidden, is_successor, parts_of};
 use crate::recovery::Recovery;
 use crate::reports::{Losses, Reports};
 use driftline_text::{Document, Splice, Version};
@@ -37,9 +37,11 @@ pub fn make_successor(
     text: &str,
 ) -> Result<DocId, Rejection> {
     let old = documents.identity(doc).clone();
-    if has_the_names(&old) {
+    if is_hidden(&old) {
+        let (first_name, generation) = parts_of(&old);
         // Every peer must be able to find it. Lines that two operators both put there agree, and so count once.
-        let (next, lines) = (documents.intern(env, &names.next_identity()), text.lines().map(String::from));
+        let (next, lines) =
+            (documents.intern(env, &Identity::new(first_name, generation + 1)), text.lines().map(String::from));
         recovery.issue(env, documents, next, Patches::default(), None)?;
         return hidden::rewrite(env, documents, recovery, next, |_| true, &Vec::from_iter(lines)).map(|_| next);
     }
@@ -96,6 +98,14 @@ pub fn close(env: &mut Env, documents: &mut Documents, reports: &mut Reports, le
     drop_closed(env, documents, doc, &ids);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.identity(doc).text(), ids });
     env.effects.raise(DocEvent::Retracted);
+}
+
+/// For a document that was closed earlier. A start that doubts every document has doubted this one too, and no neighbour need
+/// hold its folder.
+pub fn mend_closed(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    if documents.catalog[doc].is_damaged() {
+        drop_closed(env, documents, doc, &Version::default());
+    }
 }
 
 /// Reports the text that its user saw, and each other that has something more: this peer may be the last that carries an edit.

@@ -1,16 +1,18 @@
-//! Going on after data is lost: from this peer's disk (`startup`, `salvage`), or from every disk in the fleet (`give_up`,
+//! Going on after data is lost: from this peer's disk (`startup`, `salvage`, `audit`), or from every disk in the fleet (`give_up`,
 //! `write_off`, `piece_together`).
 //!
 //! It guarantees that every change which can still be read is journalled, stranded or handed to the user as text, that no
 //! neighbour takes what is left for the whole, and that each loss is [reported](crate::reports::Losses). It keeps no state.
 
+mod audit;
 mod give_up;
 mod piece_together;
 mod salvage;
 mod startup;
 pub mod write_off;
 
-pub use give_up::{close, make_successor, remains_of};
+pub use audit::audit;
+pub use give_up::{close, make_successor, mend_closed, remains_of};
 pub use piece_together::{complete, piece_together};
 pub use salvage::{read_journal, readable_changes, readable_reports, readable_text};
 pub use startup::load;

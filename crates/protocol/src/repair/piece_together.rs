@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::ledger::{Checkpoint, Ledger};
 use crate::recovery::{in_causal_order, put_back};
 use crate::reports::Reports;
-use driftline_text::{Span, Version, last_ids};
+use driftline_text::{Document, Span, Version, last_ids};
 use std::cmp::max_by_key;
 
 /// Mends a damaged document, if the remnant and the changes that can be read here make up its checkpoint beyond doubt.
@@ -71,14 +71,22 @@ pub fn piece_together(
     let (info, purged) = (documents.catalog[doc].base, documents.purge_level(doc).clone());
     let own_at = info.left_at.unwrap_or(info.at);
     let own = (own_at > at.index).then(|| documents.load_base_as_it_is(env, doc)).flatten();
+    // If its list of segments has vanished, only the sizes show that a root is not all of the base.
+    let is_bare = own.as_ref().is_some_and(|own| {
+        !documents.catalog[doc].has_segments
+            && (own.live_bytes() as u64, own.markers()) != (info.live_bytes, info.markers)
+    });
+    let own = own.filter(|own| !is_bare || is_newer(own, &base, &at));
+    let keeps_bare_root = is_bare && own.is_some();
     let (level, mut copy) = own.map_or((at.index, base), |own| (own_at, own));
-    if level < info.at {
+    // One that never had a base has lost none, unless it dropped the folder. A start reports any hole in its journal.
+    if keeps_bare_root || level < info.at && (own_at > Index(0) || documents.is_first_base_awaited(doc)) {
         reports.losses.report(env, Some(documents.identity(doc)), Lost::Unknown);
     }
     // A base forgets a stream once all of that is purged, so nothing shows whether it had those edits.
     let may_be_purged = |span: Span| level > at.index && info.purged > at.index && purged.cut.covers(span);
     theirs.retain(|change| !may_be_purged(change.span()));
-    let taken = Version::from_iter(last_ids(&copy).map(|last| Span::new(last.stream, 0..last.counter + 1)));
+    let taken = taken_by(&copy);
     let is_in = |span: Span| at.cut.covers(span) || taken.touches(span);
 
     // A stranded change comes last, since it may be an earlier version than the cut has.
@@ -92,7 +100,7 @@ pub fn piece_together(
     reports.report_lost_edits(env, documents, doc, &checkpoint.cut.without(&ids), is_lost);
 
     env.effects.observe(|| Observation::Loosened { doc: documents.identity(doc).text() });
-    let guide = stranded::saved_old_copy(&mut env.store, doc).unwrap_or_default();
+    let guide = stranded::guide(&mut env.store, doc);
     let (moved, left_out) = put_back(&mut copy, &changes, &guide, checkpoint.index, &purged.cut);
     for change in &moved {
         let (doc, claim) = (documents.identity(doc), checkpoint.index);
@@ -106,5 +114,23 @@ pub fn piece_together(
 
     copy.purge(&purged.cut);
     let installed = install_base(env, documents, doc, copy, checkpoint, &purged);
-    (installed, Retained { checkpoint: level, ids, was_preview: false })
+    let was_purged_further = level > at.index && info.purged > purged.index;
+    let mut kept = Retained { checkpoint: level, ids, was_preview: false, was_purged_further };
+    if keeps_bare_root {
+        kept.checkpoint = at.index.max(info.purged);
+        kept.ids.merge(&taken);
+    }
+    (installed, kept)
+}
+
+/// Whether `root`, whose checkpoint is unknown, shows an edit that `other`, a copy as of `at`, lacks.
+fn is_newer(root: &Document, other: &Document, at: &Checkpoint) -> bool {
+    let taken = taken_by(root);
+    // A delete that is purged may have left no id, and then shows only by the text that is gone.
+    last_ids(root).any(|last| !at.cut.contains(last)) || !other.missing_from(root, |id| taken.contains(id)).is_empty()
+}
+
+/// Each stream that `copy` knows, as far as its last edit there.
+fn taken_by(copy: &Document) -> Version {
+    last_ids(copy).map(|last| Span::new(last.stream, 0..last.counter + 1)).collect()
 }

@@ -86,6 +86,7 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
     if !nameless.is_empty() {
         // Receipts name a document by its number, and it comes back under another.
         reports.note_lost_receipts(env);
+        reports.note_lost_cases(&mut env.store, documents);
     }
     loading.finish(&mut env.store)
 }
@@ -124,9 +125,10 @@ fn load_changes(
 
     let stranded = env.store.load_each::<Change>(Kind::Stranded.slot(doc.0));
     let is_intact = documents.load_stranded(env, doc, &stranded).is_ok();
-    if stranded.iter().any(Result::is_err) {
+    // A list that has vanished has no hole. Only its old copy, which counts them, shows that changes are missing.
+    let text = (!is_intact).then(|| stranded::saved_old_copy(&mut env.store, doc)).flatten().map(|copy| copy.text());
+    if text.is_some() || stranded.iter().any(Result::is_err) {
         env.counts.bump("damage: hole among stranded changes");
-        let text = stranded::saved_old_copy(&mut env.store, doc).map(|copy| copy.text());
         losses.report(env, Some(documents.identity(doc)), text.map_or(Lost::Unknown, Lost::Text));
     }
     // An old copy is a second record of the edits that were made on it.
@@ -163,6 +165,7 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
     }
     if has_holes || env.store.loss().is_some() {
         reports.note_lost_receipts(env);
+        reports.note_lost_cases(&mut env.store, documents);
         // Without its receipt or its last look, a report is `unchecked`.
         reports.tell_all_beyond(&mut env.store, &Version::default());
     }

@@ -29,7 +29,12 @@ pub fn keep_as_it_is(
     if let Some(remnant) = remnant.filter(|_| documents.catalog[doc].is_damaged() && !was_preview) {
         return piece_together(env, documents, reports, doc, remnant, checkpoint);
     }
-    let kept = Retained { checkpoint: documents.shown(doc).index, ids: documents.shown_ids(doc), was_preview };
+    let kept = Retained {
+        checkpoint: documents.shown(doc).index,
+        ids: documents.shown_ids(doc),
+        was_preview,
+        was_purged_further: false,
+    };
     // A stranded change may have been issued again, and cut, on disks that are gone.
     if let Some(copy) = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
         reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);

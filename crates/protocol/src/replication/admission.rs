@@ -8,6 +8,8 @@ use crate::change::Index;
 use crate::config::Config;
 use crate::ledger::{Denial, Ledger, Standing, TicketProof};
 
+pub(super) const MOST_SHIPMATES: usize = 4;
+
 /// Works out the link's [`Trust`] from the roster, and asks to be let in if this peer is not a member.
 pub fn admit(link: &mut Link, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
     let [ours, theirs] = review_trust(link, ledger, config, cx);
@@ -70,6 +72,19 @@ fn review_trust(
         cx.docs.demand.wanted().for_each(|doc| link.note_wish(doc, Wish::Wanted));
     }
     [ours, theirs]
+}
+
+/// Tells a neighbour that has no ledger who else could send one, with no satellite in between.
+pub(super) fn name_shipmates(link: &mut Link, ledger: &Ledger, cx: &mut LinkContext) {
+    let Some(guest) = ledger.roster().by_key(&link.key).filter(|it| !link.local && !it.standing.is_final()) else {
+        return;
+    };
+    let mates = ledger.roster().members().filter(|it| it.profile.site == guest.profile.site && it.id != guest.id);
+    let mut mates = Vec::from_iter(mates.filter(|it| cx.network.contact().contains(it.id)));
+    mates.sort_by_key(|mate| !mate.holds_all());
+    if !mates.is_empty() {
+        link.send(&Message::Shipmates(mates.iter().take(MOST_SHIPMATES).map(|it| it.profile.clone()).collect()), cx);
+    }
 }
 
 /// Tells a guest that it is refused, by a ledger that is `read` so far.

@@ -195,7 +195,8 @@ impl OldCopiesSent {
                 batcher.send_base(channel, &Message::OldCopy { doc: &name, copy }, Some(doc), cx);
             }
         }
-        let least = PAUSE * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
+        // To merge them may be what overloads a voter, and so keeps the council silent.
+        let least = PAUSE.max(2 * cx.network.lag()) * ((of_watched + of_others) / SHARE_BYTES).max(1) as u32;
         self.pause = Pause { since: cx.now, least, sent_bytes, rate_kbit: 0 };
         self.pause.end(cx.network.rate_kbit(batcher.link))
     }

@@ -11,6 +11,8 @@ pub enum Witness {
     Confirmed,
     /// It has only what these peers have.
     Gathered(Gathered),
+    /// It is confirmed, and these are beneath it. A parent that lacks folders can pass on only the latter.
+    ConfirmedAbove(Gathered),
 }
 
 /// Peers that are linked to each other, and have caught up with each other, while none is confirmed.

@@ -2,6 +2,7 @@
 
 use super::receipts::Receipt;
 use super::state::Reports;
+use crate::api::Cause;
 use crate::documents::Documents;
 use crate::env::{EditEvent, Env};
 use crate::first::First;
@@ -18,6 +19,9 @@ impl Reports {
                 EditEvent::StrandedBeside { ids, earlier } => self.keep_quiet_if_bystander(env, ids, &earlier),
                 EditEvent::Restored { doc, changes, cause } => {
                     self.note_restored(&mut env.store, documents, doc, changes, cause);
+                }
+                EditEvent::ChangedSides { doc, changes } => {
+                    self.open_stranded(&mut env.store, documents, doc, changes, Cause::Waited);
                 }
                 EditEvent::Dropped { doc, changes, old_copy } => {
                     self.report_dropped(env, documents, doc, changes, &old_copy);

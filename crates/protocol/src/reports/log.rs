@@ -184,7 +184,6 @@ impl ReportLog {
         if judged.is_empty() {
             return;
         }
-        self.count = None;
         let astray =
             judged.iter().filter(|(_, (outcome, _))| !matches!(outcome, Outcome::Exact | Outcome::AlreadyGone));
         self.tell(store, &astray.map(|(case, _)| case.ids.0).collect());
@@ -211,8 +210,13 @@ impl ReportLog {
             let neighbours = position.map(|start| landmarks.around(start..end(start)));
             let (ids, doc) = (ids.0, documents.identity(doc).to_string());
             let report = Report { id, ids, doc, outcome, text, targets, cause, moved_by, neighbours, remains };
-            store.push(SLOT, &Entry::Report(report));
+            self.push(store, report);
         }
+    }
+
+    pub(super) fn push(&mut self, store: &mut Store, report: Report) {
+        self.count = None;
+        store.push(SLOT, &Entry::Report(report));
     }
 }
 

@@ -8,7 +8,7 @@
 use super::cases::{Case, Due};
 use super::judge::{Evidence, Verdict};
 use super::state::Reports;
-use crate::api::{Cause, Observation, Outcome};
+use crate::api::{Cause, Observation, Outcome, Report};
 use crate::change::{Change, DocId};
 use crate::documents::{Documents, Metadata, journal, stranded};
 use crate::env::Env;
@@ -28,6 +28,10 @@ impl Reports {
         let may_be_old = env.disk_age.may_be_old() || documents.progress.held().index < ledger.row(me.id);
         if !me.is_member() || me.admitted > admitted || may_be_old {
             self.tell_all_beyond(&mut env.store, &documents.progress.held().cut);
+        }
+        // An edit that a write-off covers may turn `absent` or `unchecked` with no further look.
+        for write_off in ledger.write_offs_after(documents.progress.read()) {
+            self.log.tell(&mut env.store, &documents.renumberings.all_first(Version::clone(&write_off.ids)).0);
         }
         if !me.is_member() {
             // Others may still bring some of its changes into a cut, and the next base may lack the markers.
@@ -72,7 +76,14 @@ impl Reports {
         self.open_stranded(store, documents, doc, changes, cause);
     }
 
-    fn open_stranded(&mut self, store: &mut Store, documents: &Documents, doc: DocId, ours: Vec<Change>, cause: Cause) {
+    pub(super) fn open_stranded(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        doc: DocId,
+        ours: Vec<Change>,
+        cause: Cause,
+    ) {
         let case = |change| {
             let cause = match cause {
                 Cause::Waited | Cause::Unknown if self.absence.fleet_lacked(&change) => Cause::Removal,
@@ -98,6 +109,18 @@ impl Reports {
                 let mut changes = stranded::changes(store, doc);
                 changes.retain(|change| documents.is_ours(change.span()) && back.covers(change.span()));
                 self.open_stranded(store, documents, doc, changes, documents.stranded[doc].provenance.cause);
+            }
+        }
+    }
+
+    /// At a start, after damage. A provisional `exact` whose case is gone is `unchecked` until another look, even if a later
+    /// return opens its case again.
+    pub fn note_lost_cases(&mut self, store: &mut Store, documents: &Documents) {
+        for report in self.log.read(store, documents) {
+            let is_open =
+                documents.catalog.find(&report.doc).is_some_and(|doc| self.cases.is_open(doc, First(report.ids)));
+            if report.outcome == Outcome::Exact && !is_open && !self.log.is_settled(documents, report.ids) {
+                self.log.push(store, Report { outcome: Outcome::Unchecked, ..report });
             }
         }
     }

@@ -77,6 +77,18 @@ impl Losses {
         }
     }
 
+    /// The same, unless just that is on the list already.
+    pub fn report_once(&mut self, env: &mut Env, doc: &str, what: Lost) {
+        if !self.list.iter().any(|loss| loss.doc.as_deref() == Some(doc) && loss.what == what) {
+            self.report(env, Some(doc), what);
+        }
+    }
+
+    /// Whether there is a loss that the receipts have yet to be held against.
+    pub fn is_unaudited(&self) -> bool {
+        self.is_unaudited
+    }
+
     /// Keeps the text that this peer shows, since a neighbour has another for the same edits.
     pub fn report_difference(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) {
         if crate::naming::is_hidden(documents.identity(doc)) {
@@ -138,6 +150,8 @@ impl Losses {
         match back {
             Some(text) if text.is_empty() => {}
             Some(text) => self.report(env, Some(documents.identity(doc)), Lost::Undeleted(text)),
+            // It joined the fleet without this document, and has never had a base of it.
+            None if documents.catalog[doc].base.left_at == Some(Index(0)) && !documents.is_first_base_awaited(doc) => {}
             // Its own edits may have been in the part that it cannot read.
             None => self.report(env, Some(documents.identity(doc)), Lost::Unknown),
         }
@@ -187,9 +201,6 @@ impl Losses {
 
     /// A receipt with no edit proves a loss, and says which. It needs the ledger, since edits may have been renumbered.
     pub(super) fn audit(&mut self, env: &mut Env, documents: &Documents, receipts: &Receipts) {
-        if !self.is_unaudited {
-            return;
-        }
         let unheld = First(receipts.ids().0.without(documents.have())).without(&self.edits).without(&self.given_up);
         let mut is_complete = true;
         for receipt in receipts.of(&mut env.store, &unheld) {

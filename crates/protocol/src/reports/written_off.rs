@@ -60,7 +60,11 @@ impl Reports {
         // One that has left no text may as well be lost, and has nothing that could have moved.
         let kept =
             saved.map(|it| documents.renumberings.current(it.ids)).filter(|&ids| !base.stretches_of(ids).is_empty());
-        let changes = Vec::from_iter(kept.map(|ids| readable.remove(&ids).unwrap_or_else(|| as_it_reads(base, ids))));
+        let stand_in = |ids| {
+            let left = |copy: &&Document| copy.stretches_of(ids).iter().map(|it| it.len()).sum::<usize>();
+            as_it_reads(std::cmp::max_by_key(sound.as_ref().unwrap_or(base), base, left), ids)
+        };
+        let changes = Vec::from_iter(kept.map(|ids| readable.remove(&ids).unwrap_or_else(|| stand_in(ids))));
         env.counts.add("kept by another's write-off", changes.len() as u64);
         self.note_put_back(store, documents, doc, changes);
     }
@@ -72,9 +76,9 @@ impl Reports {
     }
 }
 
-/// Stands in for a change that was compacted. Its text is what the new base has left of it.
-fn as_it_reads(base: &Document, ids: Span) -> Change {
-    let text = String::from_iter(base.stretches_of(ids).into_iter().filter_map(|it| base.slice(it).ok()));
+/// Stands in for a change that was compacted. Its text is what `copy` has left of it.
+fn as_it_reads(copy: &Document, ids: Span) -> Change {
+    let text = String::from_iter(copy.stretches_of(ids).into_iter().filter_map(|it| copy.slice(it).ok()));
     let insert = Edit::Insert { id: ids.start, anchor: None, clock: 1, text: text.into() };
     // A change reaches to the end of its last edit.
     let end = Edit::Delete { id: ids.start.plus(ids.len - 1), targets: Default::default() };

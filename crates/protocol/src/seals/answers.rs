@@ -2,13 +2,14 @@
 
 use super::conflicts::Clash;
 use super::kept::UNCUT;
-use super::line;
 use super::passage::{Origin, Run, stand_in_a_row};
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, touch};
-use super::wording;
+use super::text::{Text, covers, hull, touch};
+use super::{neighbours, pairs, wording};
 use crate::change::Index;
-use driftline_text::{Splice, Version};
+use crate::identity::PeerId;
+use driftline_text::{Span, Splice, Version};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -17,7 +18,8 @@ const MOST_ANSWERS: usize = 8;
 /// A conflict that has the wordings of this many peers gets no other's.
 const MOST_SIDES: usize = 3;
 /// While more peers than this have unbroken seals in a document, many have just come back, and answers would crowd their
-/// edits off the links. Those seals go within minutes, and that starts another review.
+/// edits off the links. Those seals go within minutes, and that starts another review. A wording that would mark a garbled
+/// word does not wait, since the seal that it has crossed may be among those that go.
 const MOST_LATE_AUTHORS: usize = 4;
 
 /// One of this peer's wordings that still has a place in the text.
@@ -29,36 +31,78 @@ struct Candidate<'a> {
     is_broken: bool,
 }
 
-/// Those of one author's `kept` wordings, each with a checkpoint that has its edit, that the readers of `seals` lack.
-pub fn due(text: Text, seals: &[&Seal], clashes: &[Clash], kept: &[(Index, String)]) -> Vec<Seal> {
+/// What one author does about a document's seals.
+#[derive(Default)]
+pub struct Response {
+    /// It publishes these.
+    pub new: Vec<Seal>,
+    /// The places of the seals that go for them.
+    pub replaced: Vec<usize>,
+    /// The wordings that it need keep no longer.
+    pub spent: Vec<Seal>,
+}
+
+/// Each of the author's `kept` wordings comes with a checkpoint that has its edit. Answers wait until no seal can be mended.
+pub fn respond(
+    text: Text,
+    seals: &[&Seal],
+    clashes: &[Clash],
+    kept: &[(Index, Seal)],
+    is_crew: impl Fn(PeerId) -> bool,
+) -> Response {
+    let mending = neighbours::mend(text, seals, clashes, kept);
+    if mending.seals.is_empty() {
+        return due(text, seals, clashes, kept, is_crew);
+    }
+    let (replaced, new) = mending.seals.into_iter().unzip();
+    Response { new, replaced, spent: mending.wordings }
+}
+
+/// Those of the `kept` wordings that the readers of `seals` lack.
+fn due(
+    text: Text,
+    seals: &[&Seal],
+    clashes: &[Clash],
+    kept: &[(Index, Seal)],
+    is_crew: impl Fn(PeerId) -> bool,
+) -> Response {
     let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals));
     let unbroken = seals.iter().enumerate().filter(|(at, _)| !in_conflict.contains(at));
-    if BTreeSet::from_iter(unbroken.map(|(_, seal)| seal.author())).len() > MOST_LATE_AUTHORS {
-        return Vec::new();
-    }
+    let is_crowded = BTreeSet::from_iter(unbroken.map(|(_, seal)| seal.author())).len() > MOST_LATE_AUTHORS;
+    // Shipmates see each other's edits though no checkpoint says so.
+    let strangers = seals.iter().filter(|seal| !seal.is_answer && !is_crew(seal.author()));
+    let by_neighbour =
+        FxHashMap::from_iter(strangers.flat_map(|&seal| seal.passage.neighbours().map(move |id| (id, seal))));
     let (mut due, mut given) = (Vec::new(), vec![0; clashes.len()]);
-    for (cut, line) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
-        let Some(ours) = &line::read(line) else { continue };
+    for (cut, ours) in kept.iter().rev().filter(|(cut, _)| may_object(*cut) || !clashes.is_empty()) {
         let candidate = match ours.judge(text) {
             Verdict::Intact(extent) => Candidate { ours, cut: *cut, extent, is_broken: false },
             Verdict::Broken(extent) => Candidate { ours, cut: *cut, extent, is_broken: true },
             Verdict::Spent => continue,
         };
         let at = clashes.partition_point(|clash| clash.extent.end < candidate.extent.start);
-        match clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent)) {
-            Some(clash) if given[at] < MOST_ANSWERS && candidate.answers(text, clash, seals) => {
-                given[at] += 1;
-                due.push(Seal { is_answer: true, ..candidate.shortened_to(text, &clash.extent) });
-            }
-            // Its author has seen every prompt edit, so no third peer takes it for a rival.
-            None if may_object(*cut) && candidate.objects(text, seals) => {
-                due.push(Seal { is_answer: false, seen: UNCUT, ..candidate.shortened_to(text, &candidate.extent) })
-            }
-            _ => {}
+        let clash = clashes.get(at).filter(|clash| touch(&clash.extent, &candidate.extent));
+        let sticks_out = || candidate.has_a_garbled_word_outside(text, &clashes[at..]);
+        let is_needed = |clash: &&Clash| {
+            candidate.has_an_unbounded_rival(text, clash, seals) && sticks_out()
+                || !is_crowded && given[at] < MOST_ANSWERS && candidate.answers(text, clash, seals)
+        };
+        // Its author has seen every prompt edit, so no third peer takes it for a rival.
+        let objection = |seal| (ours.clone(), Seal { is_answer: false, seen: UNCUT, ..seal });
+        if let Some(clash) = clash.filter(is_needed) {
+            given[at] += 1;
+            due.push((ours.clone(), Seal { is_answer: true, ..shortened(ours, text, &clash.extent) }));
+        } else if may_object(*cut) && (clash.is_none() || sticks_out()) && candidate.objects(text, seals, clash) {
+            due.push(objection(shortened(ours, text, &candidate.extent)));
+        } else if clash.is_none() && !candidate.is_broken && may_object(*cut) {
+            let beside = ours.passage.neighbours().filter_map(|id| by_neighbour.get(&id));
+            let mut rivals = beside.filter(|theirs| candidate.may_have_crossed(theirs));
+            let pair = rivals.find_map(|theirs| pairs::broken_with(text, ours, &candidate.extent, theirs));
+            due.extend(pair.map(|seal| objection(Seal { context: Default::default(), follows: Vec::new(), ..seal })));
         }
     }
-    due.reverse();
-    due
+    let (spent, new) = due.into_iter().rev().unzip();
+    Response { new, spent, ..Response::default() }
 }
 
 /// Whether a wording whose edit lies in this `cut` may need a seal of its own. One that no checkpoint has was published, and
@@ -67,64 +111,138 @@ fn may_object(cut: Index) -> bool {
     cut != UNCUT
 }
 
-impl Candidate<'_> {
-    /// With only as much of its context as it takes to get past `extent`, and no copy of text that stands in the document.
-    fn shortened_to(&self, text: Text, extent: &Range<usize>) -> Seal {
-        let mut seal = self.ours.clone();
-        let is_past =
-            |run: &Run| text.stretches(run.ids).iter().any(|it| it.start < extent.start || extent.end < it.end);
-        seal.context = seal.context.map(|side| side.iter().flat_map(|run| run.split_at_deletions(text)).collect());
-        let [before, after] = &mut seal.context;
-        let needed = |runs: &mut dyn Iterator<Item = &Run>| runs.take_while(|run| !is_past(run)).count();
-        let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));
-        before.drain(..before.len().saturating_sub(left));
-        after.truncate(needed(&mut seal.passage.right.iter().chain(&*after)));
-        for run in before.iter_mut().chain(after).chain(&mut seal.passage.runs) {
-            if stand_in_a_row(text, [&*run], None) {
-                run.text = None;
-            }
-        }
-        seal
-    }
+fn is_an_objection(seal: &Seal) -> bool {
+    seal.seen == UNCUT && !matches!(seal.demand, Demand::Disputed(_))
+}
 
+/// A wording with only as much of its context as it takes to get past `extent`, and no copy of text that stands in the document.
+fn shortened(ours: &Seal, text: Text, extent: &Range<usize>) -> Seal {
+    let mut seal = Seal { follows: Vec::new(), ..ours.clone() };
+    let is_past = |run: &Run| text.stretches(run.ids).iter().any(|it| it.start < extent.start || extent.end < it.end);
+    seal.context = seal.context.map(|side| side.iter().flat_map(|run| run.split_at_deletions(text)).collect());
+    let [before, after] = &mut seal.context;
+    let needed = |runs: &mut dyn Iterator<Item = &Run>| runs.take_while(|run| !is_past(run)).count();
+    let left = needed(&mut seal.passage.left.iter().chain(before.iter().rev()));
+    before.drain(..before.len().saturating_sub(left));
+    after.truncate(needed(&mut seal.passage.right.iter().chain(&*after)));
+    for run in before.iter_mut().chain(after).chain(&mut seal.passage.runs) {
+        if stand_in_a_row(text, [&*run], None) {
+            run.text = None;
+        }
+    }
+    seal
+}
+
+impl Candidate<'_> {
     /// Whether it is a side of `clash`, of which the published seals say less.
     fn answers(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
         let is_late = seals.iter().any(|seal| self.is_published_as(seal));
-        let mut seals = clash.seals.iter().map(|&at| seals[at]);
+        let is_implied = || {
+            let is_in_it = |added: &Version, ids| text.has_all(ids) && !added.touches(ids);
+            self.ours.newest().is_some()
+                && clash
+                    .only_additions(text, seals)
+                    .is_some_and(|it| self.ours.passage.all_runs().all(|run| is_in_it(&it.sealed, run.ids)))
+        };
+        let (all, mut seals) = (seals, clash.seals.iter().map(|&at| seals[at]));
         let others = seals.clone().map(Seal::author).filter(|&author| author != self.ours.author());
         if BTreeSet::from_iter(others).len() >= MOST_SIDES {
             return false;
         }
-        let says_all = |seal: &Seal| {
-            let wording = wording::of_seal(text, seal, &clash.extent);
-            seal.is_answer || wording.is_some_and(|it| it.replaces == clash.extent && !it.is_partial)
-        };
+        let says = |seal: &Seal| wording::of_seal(text, seal, &clash.extent);
+        let says_all =
+            |seal: &Seal| seal.is_answer || says(seal).is_some_and(|it| it.replaces == clash.extent && !it.is_partial);
         let mut published = seals.clone().filter(|seal| self.is_published_as(seal)).peekable();
         match published.peek() {
-            Some(_) => !published.any(says_all),
+            Some(_) => !published.any(|seal| says_all(seal) || says(seal) == says(self.ours)),
+            None if is_implied() => false,
             None if seals.clone().any(|seal| self.is_outdated_by(seal) && says_all(seal)) => false,
             None => {
                 still_stands(text, self.ours)
-                    && seals.any(|seal| self.may_have_crossed(seal) || is_late && seal.seen == UNCUT)
+                    && (self.is_broken
+                        || self.extent.is_empty()
+                        || self.extent.start < clash.extent.end && clash.extent.start < self.extent.end)
+                    && !self.is_superseded(text, clash, all)
+                    && seals.any(|seal| self.may_have_crossed(seal) || is_late && is_an_objection(seal))
             }
         }
     }
 
+    /// A seal that has lost a neighbour cannot say how far its passage reached, so only this wording would mark that word.
+    fn has_a_garbled_word_outside(&self, text: Text, clashes: &[Clash]) -> bool {
+        let is_marked = |place: &Range<usize>| {
+            clashes.iter().take_while(|it| it.extent.start <= place.start).any(|it| covers(&it.extent, place))
+        };
+        self.is_broken
+            && !is_marked(&self.extent)
+            && self.has_lost_a_character(text)
+            && self.ours.passage.place(text).is_some_and(|place| {
+                wording::strange_words(text, place, &[self.ours]).iter().any(|it| !is_marked(&it.0))
+            })
+    }
+
+    fn has_lost_a_character(&self, text: Text) -> bool {
+        !self.ours.passage.all_runs().all(|run| text.has_all(run.ids))
+    }
+
+    /// One who has deleted text, and has no neighbour left on a side where this wording goes beyond the `clash`.
+    fn has_an_unbounded_rival(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
+        clash.seals.iter().map(|&at| seals[at]).any(|seal| {
+            let is_unbounded = || {
+                self.extent.start < clash.extent.start && seal.passage.start(text).is_none()
+                    || clash.extent.end < self.extent.end && seal.passage.end(text).is_none()
+            };
+            let is_rival = || {
+                is_an_objection(seal) && !self.ours.follows.contains(&seal.edit)
+                    || !seal.demand.only_adds() && self.may_have_crossed(seal)
+            };
+            !seal.is_answer && is_unbounded() && is_rival()
+        })
+    }
+
+    /// Whether another prompt author has typed in it since. That one's wording has this one in it.
+    fn is_superseded(&self, text: Text, clash: &Clash, seals: &[&Seal]) -> bool {
+        let late = clash.seals.iter().map(|&at| seals[at]).filter(|seal| !seal.is_answer).chain([self.ours]);
+        let known = late.flat_map(|Seal { passage, .. }| passage.found().chain(passage.added_with_corrections(text)));
+        let known = Version::from_iter(known);
+        self.ours.passage.remains(text).is_some_and(|place| !text.ids(place).into_iter().all(|ids| known.covers(ids)))
+    }
+
     /// Whether a late edit has broken it, in a way that the edit's own seal cannot show. Typing a line anew, for one, brings
-    /// back a word that was deleted from it meanwhile, and only who deleted it can tell.
-    fn objects(&self, text: Text, seals: &[&Seal]) -> bool {
-        if !self.is_broken || !still_stands(text, self.ours) || seals.iter().any(|seal| self.is_published_as(seal)) {
+    /// back a word that was deleted from it meanwhile, and only who deleted it can tell. The seals of a conflict
+    /// `beside` it get an answer, or nothing.
+    fn objects(&self, text: Text, seals: &[&Seal], beside: Option<&Clash>) -> bool {
+        if !self.is_broken || seals.iter().any(|seal| self.is_published_as(seal)) {
+            return false;
+        }
+        // Whoever has deleted the end of a text takes all that rivals had put there for appended lines.
+        let has_cut_it_off = |theirs: &&Seal| {
+            let is_before = |place: Range<usize>| place.start <= self.extent.end;
+            matches!(theirs.demand, Demand::Words | Demand::Appended)
+                && theirs.passage.right.is_none()
+                && self.ours.passage.end(text).is_none()
+                && theirs.passage.place(text).is_none_or(is_before)
+                && self.may_have_crossed(theirs)
+        };
+        if seals.iter().any(has_cut_it_off) && self.has_a_garbled_word_outside(text, &[]) {
+            return true;
+        } else if !still_stands(text, self.ours) {
             return false;
         }
         let named = Version::from_iter(self.ours.passage.all_runs().map(|run| run.ids));
-        let added = Version::from_iter(self.ours.passage.added());
+        let added =
+            Version::from_iter(self.ours.passage.added().filter(|ids| ids.start.stream == self.ours.edit.stream));
         let has_seen_some = |theirs: &Seal| theirs.all_runs().any(|run| added.touches(run.ids));
-        let merged = Version::from_iter(text.ids(self.extent.clone()));
+        // At the end of a text, its extent has all that has since been put on its line.
+        let end = self.ours.passage.place(text).map_or(usize::MAX, |place| text.words_around(place).end);
+        let merged = Version::from_iter(text.ids(self.extent.start..self.extent.end.min(end)));
         let line = Version::from_iter(self.ours.all_runs().map(|run| run.ids));
         let meets = |theirs: &Seal| {
             let names = |ids: &Version| theirs.all_runs().any(|run| ids.touches(run.ids));
             theirs.passage.added().any(|ids| merged.touches(ids))
-                || names(&line)
+                || !theirs.demand.only_adds()
+                    && (names(&line) || [theirs, self.ours].iter().all(|seal| seal.passage.left.is_none()))
+                    && self.has_lost_a_character(text)
                     && match theirs.judge(text) {
                         // At the end of a text, it takes what is left of ours for an appended line.
                         Verdict::Intact(place) => theirs.passage.right.is_none() && place.end <= self.extent.end,
@@ -132,9 +250,17 @@ impl Candidate<'_> {
                         Verdict::Spent => true,
                     }
         };
-        let mut rivals = seals
-            .iter()
-            .filter(|theirs| theirs.demand != Demand::Settled && !theirs.demand.is_of_lines() && meets(theirs));
+        // A step that was added before a line can land behind that, if it has been typed anew.
+        let is_overtaken = |Seal { demand, passage, .. }: &Seal| {
+            let before = passage.start(text).zip(passage.remains(text)).map(|(start, lines)| start..lines.start);
+            let is_ours = |before| text.ids(before).into_iter().any(|ids| added.touches(ids));
+            *demand == Demand::Lines && passage.end(text).is_none() && before.is_some_and(is_ours)
+        };
+        let others = (0..seals.len()).filter(|at| beside.is_none_or(|it| !it.seals.contains(at))).map(|at| &seals[at]);
+        let mut rivals = others.filter(|theirs| match theirs.demand.is_of_lines() {
+            true => theirs.passage.added().any(|ids| merged.touches(ids)) && is_overtaken(theirs),
+            false => theirs.demand != Demand::Settled && meets(theirs),
+        });
         rivals.any(|theirs| !has_seen_some(theirs) && self.may_have_crossed(theirs))
     }
 
@@ -149,14 +275,16 @@ impl Candidate<'_> {
 
     /// Whether it was made without seeing the edit of `seal`, whose author may not have seen this one.
     fn may_have_crossed(&self, seal: &Seal) -> bool {
-        let last_typed = self.ours.passage.runs.iter().filter(|run| run.origin == Origin::Pasted).map(|run| run.ids);
-        let last_typed = Version::from_iter(last_typed);
-        let named = Version::from_iter(self.ours.passage.all_runs().map(|run| run.ids));
+        let is_pasted =
+            |ids: &Span| self.ours.passage.runs.iter().any(|run| run.ids == *ids && run.origin == Origin::Pasted);
+        let names =
+            |seal: &Seal, ids: Span| seal.all_runs().any(|run| run.ids.start < ids.end() && ids.start < run.ids.end());
         !seal.is_answer
-            && !seal.passage.added().any(|ids| named.touches(ids))
-            && seal.author() != self.ours.author()
             && seal.seen < self.cut
-            && !seal.all_runs().any(|run| last_typed.touches(run.ids))
+            && !self.ours.follows.contains(&seal.edit)
+            && !seal.newest().is_some_and(|ids| names(self.ours, ids))
+            && seal.author() != self.ours.author()
+            && !self.ours.newest().filter(is_pasted).is_some_and(|ids| names(seal, ids))
     }
 }
 
@@ -168,7 +296,8 @@ fn still_stands(text: Text, answer: &Seal) -> bool {
 /// Deletes the second copy of a wording with which two readers have settled one conflict. Every peer picks the same.
 pub fn repeated_settlement(text: Text, seal: &Seal) -> Option<Splice> {
     let Verdict::Broken(extent) = (seal.demand == Demand::Settled).then(|| seal.judge(text))? else { return None };
-    let [ours] = &Vec::from_iter(seal.passage.added().flat_map(|ids| text.stretches(ids)))[..] else { return None };
+    let stretches = Vec::from_iter(seal.passage.added().flat_map(|ids| text.stretches(ids)));
+    let ours = hull(stretches.clone()).filter(|ours| ours.len() == stretches.iter().map(Range::len).sum::<usize>())?;
     let known = Version::from_iter(seal.all_runs().map(|run| run.ids));
     let is_a_copy = |start: usize| {
         let theirs = start..start + ours.len();

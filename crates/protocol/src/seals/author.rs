@@ -8,7 +8,8 @@ use super::pending::{Contact, Own, Pending, TYPING_PAUSE};
 use super::published::{self, Editor, Published, companion, look_at};
 use super::review::Reviews;
 use super::seal::{Demand, Seal};
-use super::sealing::{Sealed, Sealing};
+use super::sealing::{Sealed, Sealing, sketch_of_edit};
+use super::sketch::Sketch;
 use super::text::Text;
 use crate::api::{Passage, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
@@ -25,11 +26,16 @@ use std::time::Duration;
 
 /// If a document has more, the older ones are published.
 const MOST_PENDING: usize = 200;
+/// To hold a key against so many published seals takes no longer than to pick those near it.
+const FEW_PUBLISHED: usize = 16;
 /// The characters within so many of an edit are listed for it, at most. Any others take longer to find.
 const WIDEST_MARGIN: usize = 160;
 /// With pending seals in more documents than this, as in an import, a pass through them all is followed by a rest.
 const MANY_DOCUMENTS: usize = 256;
 const REST_FOR_EACH_DOCUMENT: Duration = Duration::from_micros(20);
+/// With more than these, the edits of a turn share one pass. Or else each would cost the more, the further a peer is behind.
+const FEW_DOCUMENTS: usize = 16;
+const SAME_TURN: Duration = Duration::from_millis(100);
 
 /// What a client says of its edit.
 #[derive(Clone, Copy)]
@@ -94,6 +100,7 @@ pub struct Author {
 struct Pass {
     /// How far the ledger was read, and the contact with the council. A change to either ends the rest.
     situation: Option<(Index, Contact)>,
+    at: Time,
     rests_until: Time,
     next_due: Time,
 }
@@ -150,8 +157,12 @@ impl Author {
         }
         let read = self.published.entry(doc).or_default();
         read.refresh(env, documents, doc);
-        let (lines, published) = read.counting(documents, doc);
         let changed = Changed::by(&patches.splices);
+        let sketch = match read.seals.len() > FEW_PUBLISHED {
+            true => look_at(env, documents, doc, |text| sketch_of_edit(text, &changed))?,
+            false => Sketch::ALL,
+        };
+        let (lines, published) = read.counting_near(documents, doc, &sketch);
         let is_near = |(_, own): &(usize, &Own)| changed.0.iter().any(|it| own.may_touch(&it.old));
         let (near, own): (Vec<_>, Vec<_>) =
             pending.seals.iter().enumerate().filter(is_near).map(|(at, own)| (at, &own.seal)).unzip();
@@ -228,6 +239,7 @@ impl Author {
         reviews: &mut Reviews,
         contact: impl Fn(DocId) -> Contact,
         is_crew: impl Fn(PeerId) -> bool,
+        is_before_an_edit: bool,
     ) {
         let mut advance = |doc: DocId, pending: &mut Pending, editor: &mut Editor| {
             let Editor { env, documents, .. } = editor;
@@ -238,6 +250,12 @@ impl Author {
             }
             let contact = if documents.shows_old_copy(doc) { Contact::Away } else { contact(doc) };
             pending.seals.iter_mut().for_each(|own| own.note_contact(now, contact));
+            if pending.checkpoints[0] != documents.progress.newest().index {
+                pending
+                    .seals
+                    .iter_mut()
+                    .for_each(|own| own.note_checkpoint(is_in_a_cut(documents, own.seal.edit.into())));
+            }
             let revision = documents.catalog[doc].revision;
             let may_look = documents.views.get(doc).is_some() || pending.rests_until <= now;
             if may_look && pending.revision != Some(revision) {
@@ -248,8 +266,7 @@ impl Author {
                     look_at(env, documents, doc, |text| pending.follow(text, now, is_by_crew));
             }
 
-            let newest = documents.progress.newest();
-            let is_cut = |ids: Span| newest.cut.covers(documents.renumberings.current(First(ids)));
+            let (newest, is_cut) = (documents.progress.newest(), |ids| is_in_a_cut(documents, ids));
             let shown = documents.shown(doc);
             let checkpoints = [newest.index, shown.index];
             let is_news = std::mem::replace(&mut pending.checkpoints, checkpoints) != checkpoints;
@@ -262,7 +279,7 @@ impl Author {
                 let is_own_entry = |ids: Span| ids.start.stream == own.seal.edit.stream && !is_cut(ids);
                 let goes_on =
                     *demand == Demand::Appended && passage.left.as_ref().is_some_and(|it| is_own_entry(it.ids));
-                if own.is_late && !(goes_on && passage.ends_its_line()) {
+                if own.is_late && *demand != Demand::Swap && !(goes_on && passage.ends_its_line()) {
                     env.counts.bump("seal published");
                     late.push(own.seal.brief());
                 }
@@ -282,7 +299,8 @@ impl Author {
         let first = self.pending.keys().next().filter(|_| self.pending.len() > MANY_DOCUMENTS);
         let situation = first.map(|doc| (editor.documents.progress.read(), with_council(doc)));
         let (now, touched) = (editor.env.now, std::mem::take(&mut self.touched));
-        if situation.is_some() && situation == self.pass.situation && now < self.pass.rests_until {
+        let is_same_turn = is_before_an_edit && self.pending.len() > FEW_DOCUMENTS && now < self.pass.at + SAME_TURN;
+        if is_same_turn || situation.is_some() && situation == self.pass.situation && now < self.pass.rests_until {
             for doc in touched {
                 if self.pending.get_mut(&doc).is_some_and(|pending| !advance(doc, pending, editor)) {
                     self.pending.remove(&doc);
@@ -295,7 +313,7 @@ impl Author {
             self.published.retain(|doc, _| self.pending.contains_key(doc));
             let rests_until = now + REST_FOR_EACH_DOCUMENT * self.pending.len() as u32;
             let next_due = if situation.is_some() { self.first_due().max(rests_until) } else { now };
-            self.pass = Pass { situation, rests_until, next_due };
+            self.pass = Pass { situation, at: now, rests_until, next_due };
         }
         self.kept.tidy(editor.env, editor.documents);
     }
@@ -308,6 +326,10 @@ impl Author {
             texts.into_iter().for_each(|text| pending.check_invariants(text));
         }
     }
+}
+
+fn is_in_a_cut(documents: &Documents, ids: Span) -> bool {
+    documents.progress.newest().cut.covers(documents.renumberings.current(First(ids)))
 }
 
 /// The `new` seals of one edit take the place of those that it has `continued`. Returns those that are broken from the start.
@@ -324,6 +346,7 @@ fn add_pending(
     let mut disputed = Vec::new();
     for mut seal in new {
         match (&seal.demand, intent) {
+            (Demand::Swap, _) => {}
             (Demand::Disputed(_), Intent::Settling) => continue,
             (Demand::Disputed(_), _) => {
                 disputed.push(seal.brief());
@@ -338,7 +361,10 @@ fn add_pending(
         own.is_in_doubt = continued.iter().map(|it| it.is_in_doubt).max().flatten();
         pending.seals.push(own);
     }
-    pending.seals.iter_mut().rev().skip(MOST_PENDING).for_each(|own| own.is_late = true);
+    for swaps in [false, true] {
+        let alike = pending.seals.iter_mut().rev().filter(|own| (own.seal.demand == Demand::Swap) == swaps);
+        alike.skip(MOST_PENDING).for_each(|own| own.is_late = true);
+    }
     disputed
 }
 

@@ -37,6 +37,11 @@ impl Changed {
         Changed(all)
     }
 
+    /// Whether it deletes nothing, and adds no more than one character in any place.
+    pub fn types_a_key(&self) -> bool {
+        self.0.iter().all(|it| it.old.is_empty() && it.new.len() <= 1)
+    }
+
     /// From `margin` before the first to as much after the last, in the old text and in the new.
     pub fn surroundings(&self, margin: usize) -> Stretch {
         let Some((first, last)) = self.0.first().zip(self.0.last()) else { return Stretch { old: 0..0, new: 0..0 } };

@@ -1,7 +1,7 @@
 //! The conflicts of a text: a pure function of its live characters and its seals, and so the same on every peer.
 
 use super::seal::{Demand, Seal, Verdict};
-use super::text::{Text, touch};
+use super::text::{Text, covers, hull, touch};
 use super::wording::{self, Wording};
 use crate::api::Side;
 use crate::identity::PeerId;
@@ -13,6 +13,13 @@ pub struct Clash {
     pub extent: Range<usize>,
     /// Their places in the list that was judged, in order.
     pub seals: Vec<usize>,
+}
+
+/// What was put into a passage from which the late authors deleted nothing.
+pub struct Additions {
+    pub sealed: Version,
+    /// By their prompt rivals.
+    unsealed: Version,
 }
 
 /// From left to right.
@@ -44,6 +51,8 @@ pub fn find(text: Text, seals: &[&Seal]) -> Vec<Clash> {
 impl Clash {
     /// Each author's wording for all of its extent, in the order in which they were published.
     pub fn sides(&self, text: Text, seals: &[&Seal]) -> Vec<Side> {
+        let additions = self.only_additions(text, seals);
+        let unsealed = additions.as_ref().map(|it| it.unsealed.clone()).unwrap_or_default();
         let seals = Vec::from_iter(self.seals.iter().map(|&at| seals[at]));
         let (mut sides, mut authors) = (Vec::new(), Vec::new());
         for seal in &seals {
@@ -54,8 +63,12 @@ impl Clash {
                 }
             } else if !authors.contains(&seal.author()) {
                 authors.push(seal.author());
-                sides.push((Some(seal.author()), self.wording_of(text, &seals, seal.author())));
+                sides.push((Some(seal.author()), self.wording_of(text, &seals, seal.author(), &unsealed)));
             }
+        }
+        if let Some((Additions { sealed, .. }, longest)) = additions.zip(unsealed.spans().max_by_key(|ids| ids.len)) {
+            let wording = wording::join(text, Vec::new(), self.extent.clone(), &sealed);
+            sides.push((Some(PeerId::author_of(longest.start.stream)), wording));
         }
         let mut distinct = Vec::new();
         for (author, Wording { text, is_partial, .. }) in sides {
@@ -67,14 +80,29 @@ impl Clash {
         distinct
     }
 
-    fn wording_of(&self, text: Text, seals: &[&Seal], author: PeerId) -> Wording {
+    /// If its late authors have only added, the other side is the merged text without their additions, and needs no answer.
+    pub fn only_additions(&self, text: Text, seals: &[&Seal]) -> Option<Additions> {
+        let seals = self.seals.iter().map(|&at| seals[at]);
+        let bounds = |Seal { demand, passage, is_answer, .. }: &Seal| {
+            let end = if passage.right.is_none() { text.len() } else { passage.end(text)? };
+            Some(passage.start(text)?..end).filter(|_| *demand == Demand::Inserted && !is_answer)
+        };
+        hull(seals.clone().map(bounds).collect::<Option<Vec<_>>>()?).filter(|it| covers(it, &self.extent))?;
+        let sealed = Version::from_iter(seals.clone().flat_map(|seal| seal.passage.added_with_corrections(text)));
+        let mut known = Version::from_iter(seals.flat_map(|seal| seal.passage.found()));
+        known.merge(&sealed);
+        Some(Additions { unsealed: Version::from(text.ids(self.extent.clone())).without(&known), sealed })
+    }
+
+    fn wording_of(&self, text: Text, seals: &[&Seal], author: PeerId, unsealed: &Version) -> Wording {
         let undisputed = seals.iter().rev().filter(|seal| !matches!(seal.demand, Demand::Disputed(_)));
         let (mut own, others): (Vec<&Seal>, Vec<&Seal>) = undisputed.partition(|seal| seal.author() == author);
         // An answer says most, and the newest has the author's earlier edits in it.
         own.sort_by_key(|seal| !seal.is_answer);
         let known = Version::from_iter(own.iter().flat_map(|seal| seal.all_runs()).map(|run| run.ids));
         let unseen = others.iter().filter(|seal| !seal.passage.added().any(|ids| known.touches(ids)));
-        let unseen = unseen.flat_map(|seal| seal.passage.added()).collect();
+        let unseen =
+            unseen.flat_map(|seal| seal.passage.added_with_corrections(text)).chain(unsealed.spans()).collect();
         let wordings = own.iter().filter_map(|seal| wording::of_seal(text, seal, &self.extent));
         wording::join(text, wordings.collect(), self.extent.clone(), &unseen)
     }

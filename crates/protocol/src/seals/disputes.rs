@@ -1,25 +1,28 @@
 //! Seals that are broken from the start, and so carry every side's wording themselves.
 //!
 //! One comes of a late edit whose client found the passage changed. Another comes of typing a conflict's text anew, as an
-//! import does with a whole line: the old seals would lose their characters, and the wrong number would stay.
+//! import does with a whole line: the old seals would lose their characters, and the wrong number would stay. So it is
+//! with any edit that takes a conflict off a word that nobody wrote, and leaves that word.
 
 use super::changed::{Changed, Stretch};
-use super::conflicts;
+use super::conflicts::{self, Clash};
+use super::kept::UNCUT;
 use super::passage::Origins;
-use super::published::{self, Editor, Published, look_at};
 use super::seal::{Demand, Seal};
-use super::text::{Text, common_words};
-use crate::api::{self, Rejection, Side};
-use crate::change::{DocId, Index};
+use super::text::{Text, common_words, covers, ends_word, hull};
+use super::wording;
+use crate::api::{self, Side};
+use crate::change::Index;
 use crate::identity::PeerId;
-use driftline_text::{Document, Id, Span, last_ids};
+use driftline_text::{Id, Span, Version};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 const LONGEST_WORDING_BYTES: usize = 64 << 10;
 const MOST_SIDES_CARRIED: usize = 6;
+const LONGEST_SIDE_OF_A_REMNANT: usize = 64;
 
-fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
+pub fn dispute(text: Text, range: Range<usize>, mut sides: Vec<Side>, edit: Id, seen: Index) -> Seal {
     for side in sides.iter_mut().filter(|side| side.text.len() > LONGEST_WORDING_BYTES) {
         side.text.replace_range(side.text.floor_char_boundary(LONGEST_WORDING_BYTES).., "…");
         side.is_partial = true;
@@ -51,23 +54,21 @@ pub fn check(text: Text, passage: &api::Passage, ids: Span, seen: Index) -> Opti
     Some(Err(dispute(text, start..end, sides, ids.start.plus(ids.len - 1), seen)))
 }
 
-/// Gives the conflicts of `doc` to its `successor`, which has just been given the text of its `remains`.
-pub fn carry_over(editor: &mut Editor, doc: DocId, remains: &Document, successor: DocId) -> Result<(), Rejection> {
-    let Editor { env, documents, .. } = editor;
-    let published = Published::read(env, documents, doc);
-    let is_shown = |seal: &&Seal| last_ids(remains).any(|last| last.stream == seal.edit.stream && last >= seal.edit);
-    let seals = Vec::from_iter(published.seals.iter().map(|(_, seal)| seal).filter(is_shown));
-    let old = Text::new(remains, &documents.renumberings);
-    let all =
-        Vec::from_iter(conflicts::find(old, &seals).into_iter().map(|clash| (clash.sides(old, &seals), clash.extent)));
-    let seen = documents.shown(successor).index;
-    let disputes = look_at(env, documents, successor, |text| {
-        let edit = last_ids(text.document).next();
-        Vec::from_iter(
-            all.into_iter().filter_map(|(sides, extent)| Some(dispute(text, extent, sides, edit?, seen).brief())),
-        )
-    })?;
-    published::rewrite(editor, successor, Default::default(), &disputes)
+/// Of the conflict that these seals make in this `extent`.
+fn garbled_words(text: Text, extent: Range<usize>, seals: &[&Seal]) -> BTreeSet<String> {
+    let mut words = wording::strange_words(text, extent, seals);
+    let is_in_one_piece =
+        |at: &Range<usize>| at.start > 0 && at.end < text.len() && text.ids(at.start - 1..at.end + 1).len() == 1;
+    words.retain(|(place, _)| !is_in_one_piece(place));
+    // Once a rival has answered, a word of which no passage has any has been typed in since, and is its typist's.
+    if seals
+        .iter()
+        .any(|answer| answer.is_answer && seals.iter().all(|it| it.is_answer || it.author() != answer.author()))
+    {
+        let known = Version::from_iter(seals.iter().flat_map(|seal| seal.passage.all_runs()).map(|run| run.ids));
+        words.retain(|(place, _)| text.ids(place.clone()).into_iter().any(|ids| known.touches(ids)));
+    }
+    words.into_iter().map(|(_, word)| word).collect()
 }
 
 /// A conflict that an edit is about to touch.
@@ -76,6 +77,8 @@ pub struct Touched {
     sides: Vec<Side>,
     /// Its text, and what the edit replaces on each side of that.
     words: [String; 3],
+    /// The words of its text that none of its authors had.
+    garbled: BTreeSet<String>,
     /// Where all that will stand.
     new: Range<usize>,
     /// The edit puts more than a keystroke in the place of some of it.
@@ -95,12 +98,14 @@ impl Touched {
     ) -> Vec<Touched> {
         let seals = &Vec::from_iter(among.iter().map(|&at| seals[at]));
         let touched = conflicts::find(text, seals).into_iter().filter(|it| matter(&it.extent));
-        let describe = |clash: conflicts::Clash| {
+        let describe = |clash: Clash| {
             let (Range { start, end }, Stretch { old, new }) =
                 (clash.extent.clone(), changed.around(clash.extent.clone()));
             let replaces =
                 |it: &Stretch| it.new.len() > 1 && !it.old.is_empty() && it.old.start < end && start < it.old.end;
+            let parties = Vec::from_iter(clash.seals.iter().map(|&at| seals[at]));
             Touched {
+                garbled: garbled_words(text, start..end, &parties),
                 sides: clash.sides(text, seals),
                 words: [old.start..start, start..end, end..old.end].map(|range| text.slice(range)),
                 new,
@@ -116,21 +121,36 @@ impl Touched {
     }
 
     /// The seals that go, if any do, and the one that takes their place. None does if the edit has chosen a side.
-    pub fn after(self, text: Text, edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
-        let Touched { seals, mut sides, words: [before, merged, after], new, is_typed_anew, is_whole_line } = self;
+    pub fn after(self, text: Text, all: &[&Seal], edit: Id, seen: Index) -> Option<(Vec<usize>, Option<Seal>)> {
+        let Touched { seals, mut sides, words: [before, merged, after], garbled, new, is_typed_anew, is_whole_line } =
+            self;
         let now = text.slice(new.clone());
         let middle = now.strip_prefix(&before).and_then(|rest| rest.strip_suffix(&after));
-        if middle.is_some_and(|middle| middle != merged && sides.iter().any(|side| side.text == middle)) {
+        // Where a side's seals say nothing, it reads as the merged text does, garbled words and all.
+        let is_sound = |middle: &&str| *middle != merged && !middle.split(ends_word).any(|word| garbled.contains(word));
+        if middle.filter(is_sound).is_some_and(|middle| sides.iter().any(|side| side.text == middle)) {
             return Some((seals, None));
         }
+        sides.truncate(MOST_SIDES_CARRIED);
         // Text that has nothing of the old is its author's own.
         let old = [&*before, &merged, &after].concat();
         let shares_a_word =
             || !BTreeSet::from_iter(old.split_whitespace()).is_disjoint(&now.split_whitespace().collect());
         if !is_typed_anew || !(!merged.is_empty() && now.contains(&merged) || is_whole_line && shares_a_word()) {
-            return None;
+            let left = conflicts::find(text, &Vec::from_iter(seals.iter().map(|&at| all[at])));
+            let is_bare =
+                |(place, word): &(_, _)| garbled.contains(word) && !left.iter().any(|it| covers(&it.extent, place));
+            let extent = hull(text.words(new).into_iter().filter(is_bare).map(|(place, _)| place))?;
+            let seals = seals.into_iter().filter(|&at| !matches!(all[at].demand, Demand::Disputed(_))).collect();
+            let mut sides = Clash { extent: extent.clone(), seals }.sides(text, all);
+            sides.retain(|side| {
+                !side.is_partial
+                    && side.text.len() <= LONGEST_SIDE_OF_A_REMNANT
+                    && side.text != text.slice(extent.clone())
+            });
+            sides.truncate(MOST_SIDES_CARRIED);
+            return Some((Vec::new(), Some(dispute(text, extent, sides, edit, UNCUT))));
         }
-        sides.truncate(MOST_SIDES_CARRIED);
         let same = now.match_indices(&merged).map(|(at, _)| at).filter(|_| !merged.is_empty());
         let bytes = match same.min_by_key(|at| at.abs_diff(before.len())) {
             Some(at) => at..at + merged.len(),

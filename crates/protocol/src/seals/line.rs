@@ -125,6 +125,7 @@ pub fn write(seal: &Seal) -> String {
         Demand::FirstText => (4, None),
         Demand::Disputed(sides) => (5, Some(sides)),
         Demand::Inserted => (6, None),
+        Demand::Swap => (7, None),
     };
     out.number(u64::from(seal.was_unique) * 16 + demand * 2 + u64::from(seal.is_answer));
     if let Some(sides) = sides {
@@ -141,6 +142,7 @@ pub fn write(seal: &Seal) -> String {
     out.runs(&seal.passage.runs);
     out.runs(seal.passage.right.as_slice());
     seal.context.iter().for_each(|side| out.runs(side));
+    seal.follows.iter().for_each(|&edit| out.start_of(edit.into()));
     format!("{} {}", out.digits, out.words.replace('\\', "\\b").replace('\n', "\\n"))
 }
 
@@ -158,7 +160,7 @@ pub fn read(line: &str) -> Option<Seal> {
         4 => Demand::FirstText,
         5 => Demand::Disputed(reader.several(Reader::side)?),
         6 => Demand::Inserted,
-        _ => return None,
+        _ => Demand::Swap,
     };
     let (edit, seen) = (reader.span(1)?.start, Index(reader.number()?));
     let passage = Passage { left: reader.runs()?.pop(), runs: reader.runs()?, right: reader.runs()?.pop() };
@@ -170,6 +172,7 @@ pub fn read(line: &str) -> Option<Seal> {
         context: [reader.runs()?, reader.runs()?],
         is_answer: head % 2 == 1,
         was_unique: head >= 16,
+        follows: std::iter::from_fn(|| Some(reader.span(1)?.start)).collect(),
     })
 }
 
@@ -191,8 +194,16 @@ mod tests {
                 let runs = (0..8).map(|it| run(at + 10 + 5 * it, 3)).collect();
                 let passage = Passage { left: Some(run(at, 1)), runs, right: Some(run(at + 1, 1)) };
                 let (edit, seen, context) = (Id { stream, counter: at + 50 }, Index(1), Default::default());
-                let seal =
-                    Seal { demand: demand.clone(), edit, seen, passage, context, is_answer: false, was_unique: true };
+                let seal = Seal {
+                    demand: demand.clone(),
+                    edit,
+                    seen,
+                    passage,
+                    context,
+                    is_answer: false,
+                    was_unique: true,
+                    follows: Vec::new(),
+                };
                 let text = (write(&seal) + line_end).into();
                 let insert = Edit::Insert { id: edit.plus(1), anchor: None, clock: 1, text };
                 encoder.push(DocId(0), "seals", &Change { basis: seen, edits: [insert].into() });

@@ -16,6 +16,8 @@ mod conflicts;
 mod disputes;
 mod kept;
 mod line;
+mod neighbours;
+mod pairs;
 mod passage;
 mod pending;
 mod published;
@@ -23,16 +25,18 @@ mod reader;
 mod review;
 mod seal;
 mod sealing;
+mod sketch;
 mod stand_in;
 mod state;
+mod successor;
 #[cfg(test)]
 mod tests;
 mod text;
 mod wording;
 
 pub use author::{Intent, Issuer};
-pub use disputes::carry_over;
 pub use pending::Contact;
 pub use published::{Editor, rewrite};
 pub use reader::{Settlement, sealed_docs};
 pub use state::Seals;
+pub use successor::carry_over;

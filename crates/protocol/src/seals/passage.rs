@@ -2,7 +2,7 @@
 
 use super::text::{Text, hull};
 use compact_str::CompactString;
-use driftline_text::{Span, Version};
+use driftline_text::{Id, Span, Version};
 use std::ops::Range;
 
 /// The text of a longer run is not copied. It is read from the document, for as long as it stands there.
@@ -103,6 +103,12 @@ impl Run {
         edges.windows(2).filter(|edges| edges[0] < edges[1]).map(part).collect()
     }
 
+    /// If it is a paste, whether its first character has been deleted, and whether its last has.
+    pub fn lost_ends(&self, text: Text) -> [bool; 2] {
+        [0, self.ids.len - 1]
+            .map(|at| self.origin == Origin::Pasted && text.position(self.ids.start.plus(at)).is_none())
+    }
+
     pub fn is_added(&self) -> bool {
         self.origin != Origin::Found
     }
@@ -132,6 +138,22 @@ impl Passage {
 
     pub fn added(&self) -> impl Iterator<Item = Span> {
         self.runs.iter().filter(|run| run.is_added()).map(|run| run.ids)
+    }
+
+    /// Those, and all that has since been put inside one of its pastes.
+    pub fn added_with_corrections(&self, text: Text) -> Vec<Span> {
+        let pastes = self.runs.iter().filter(|run| run.origin == Origin::Pasted);
+        let pastes = pastes.filter_map(|run| hull(text.stretches(run.ids))).flat_map(|paste| text.ids(paste));
+        self.added().chain(pastes).collect()
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = Id> {
+        self.left.iter().chain(&self.right).map(|run| run.ids.start)
+    }
+
+    /// With its neighbours.
+    pub fn found(&self) -> impl Iterator<Item = Span> {
+        self.all_runs().filter(|run| !run.is_added()).map(|run| run.ids)
     }
 
     /// False if that cannot be told.

@@ -4,7 +4,8 @@
 //! and sealed itself, so nothing is published. Any other edit is *late*, and its seal is published when the typing pauses.
 //!
 //! A brief interruption only puts an edit in doubt. Its author checks the seal itself, until it shows a checkpoint that has the
-//! edit, and publishes it only if it breaks. Otherwise every hub that failed would have the whole fleet publish.
+//! edit, and publishes it only if it breaks. Otherwise every hub that failed would have the whole fleet publish. An edit from
+//! before the interruption is cleared if the first checkpoint to come has it, since it had left in time.
 //!
 //! A key costs the same however many are pending: each knows which stretch of the text can affect it, and their slot is a log.
 
@@ -69,6 +70,8 @@ pub struct Own {
     pub is_late: bool,
     /// Changes that come may have been made apart from it. If none breaks it, it is prompt after all. None at its birth.
     pub is_in_doubt: Option<bool>,
+    /// It was live until an interruption, and no checkpoint has come since.
+    may_have_left: bool,
 }
 
 impl Own {
@@ -85,6 +88,7 @@ impl Own {
             due,
             is_late,
             is_in_doubt: None,
+            may_have_left: false,
         }
     }
 
@@ -103,10 +107,19 @@ impl Own {
         self.is_late |= contact == Contact::Away || self.prompt_until <= now;
         self.is_in_doubt =
             Some(self.is_in_doubt.unwrap_or(contact == Contact::Behind) || contact == Contact::Interrupted);
+        self.may_have_left |= self.is_live();
         // Others may have seen it and gone on with it, which could not be told from a first text of their own.
         if self.is_live() && self.seal.demand == Demand::FirstText {
             self.change_to(Seal { demand: Demand::Appended, ..self.seal.clone() });
         }
+    }
+
+    /// A new checkpoint has come, which `has_it` or not.
+    pub fn note_checkpoint(&mut self, has_it: bool) {
+        if std::mem::take(&mut self.may_have_left) && has_it {
+            self.is_in_doubt = Some(false);
+        }
+        self.may_have_left = self.is_live();
     }
 
     /// Whether an edit to this stretch may go on with its passage.
@@ -134,7 +147,7 @@ impl Own {
             Demand::Appended | Demand::FirstText if text.is_whole_lines(extent.clone()) => (Demand::Appended, extent),
             // A passage that is run into at the end of a text is broken to the end of its line, but takes in only a word.
             Demand::Words | Demand::Inserted => {
-                (Demand::Words, text.to_word_ends(passage.place(text).unwrap_or(extent)))
+                (self.seal.demand.clone(), text.to_word_ends(passage.place(text).unwrap_or(extent)))
             }
             _ => (Demand::Words, text.to_word_ends(extent)),
         };

@@ -2,6 +2,7 @@
 
 use super::line;
 use super::seal::Seal;
+use super::sketch::Sketch;
 use super::text::Text;
 use crate::api::{Rejection, Revision};
 use crate::change::DocId;
@@ -31,6 +32,8 @@ pub struct Editor<'a> {
 #[derive(Default)]
 pub struct Published {
     pub seals: Vec<(Id, Seal)>,
+    /// One for each of those.
+    sketches: Vec<Sketch>,
     /// Of the companion, when it was read.
     revision: Option<Revision>,
 }
@@ -53,20 +56,56 @@ impl Published {
         if !documents.catalog[companion].journal.is_empty() {
             let _damaged = documents.view(env, companion);
         }
-        let lines = hidden::lines(env, documents, companion).ok();
-        self.revision = lines.as_ref().map(|_| documents.catalog[companion].revision);
-        let mut known = FxHashMap::from_iter(self.seals.drain(..));
-        let seal = |it: &hidden::Line| Some((it.id, known.remove(&it.id).or_else(|| line::read(&it.text))?));
-        self.seals = lines.iter().flatten().filter_map(seal).collect();
+        let exists = documents.catalog[companion].exists();
+        if exists && documents::look_at(env, documents, companion, |lines| self.follow(lines)).is_ok() {
+            self.revision = Some(documents.catalog[companion].revision);
+        } else {
+            *self = Published::default();
+        }
+    }
+
+    /// The lines that stay nearly always keep their order, and the new ones come after them. Then no seal is moved twice.
+    fn follow(&mut self, companion: &Document) {
+        let known = FxHashMap::<_, usize>::from_iter(self.seals.iter().zip(0..).map(|((line, _), at)| (*line, at)));
+        let (mut places, mut count) = (vec![None; self.seals.len()], 0..);
+        hidden::for_each_line(companion, |it, _| {
+            if let Some(&at) = known.get(&it.id) {
+                places[at] = count.next();
+            } else if let Some(seal) = line::read(&it.text) {
+                self.sketches.push(Sketch::of_seal(&seal));
+                self.seals.push((it.id, seal));
+                places.push(count.next());
+            }
+        });
+        rearrange(&mut self.seals, &places);
+        rearrange(&mut self.sketches, &places);
     }
 
     /// The lines and seals whose edits the document shows.
     pub fn counting(&self, documents: &Documents, doc: DocId) -> (Vec<Id>, Vec<&Seal>) {
-        self.seals
-            .iter()
-            .filter(|(_, seal)| shows(documents, doc, First(seal.edit.into())))
-            .map(|(line, seal)| (*line, seal))
+        self.counting_near(documents, doc, &Sketch::ALL)
+    }
+
+    /// The same, but for most of those that name none of these characters.
+    pub fn counting_near(&self, documents: &Documents, doc: DocId, near: &Sketch) -> (Vec<Id>, Vec<&Seal>) {
+        std::iter::zip(&self.sketches, &self.seals)
+            .filter(|(sketch, (_, seal))| sketch.may_meet(near) && shows(documents, doc, First(seal.edit.into())))
+            .map(|(_, (line, seal))| (*line, seal))
             .unzip()
+    }
+}
+
+/// Puts each item in its place, and drops those that have none.
+fn rearrange<T>(items: &mut Vec<T>, places: &[Option<usize>]) {
+    let mut stays = places.iter().map(Option::is_some);
+    items.retain(|_| stays.next() == Some(true));
+    let mut places = Vec::from_iter(places.iter().flatten().copied());
+    for at in 0..places.len() {
+        while places[at] != at {
+            let place = places[at];
+            items.swap(at, place);
+            places.swap(at, place);
+        }
     }
 }
 

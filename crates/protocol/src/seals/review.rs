@@ -8,16 +8,19 @@
 //! With no checkpoint for days, seals must still follow the text. So one whose characters have all been deleted goes without
 //! waiting for any.
 
-use super::kept::OwnWordings;
+use super::kept::{OwnWordings, UNCUT};
 use super::published::{self, Editor, Published, look_at};
 use super::seal::Seal;
 use super::text::Text;
-use super::{answers, conflicts};
-use crate::change::DocId;
-use crate::documents::shows;
+use super::{answers, conflicts, line};
+use crate::change::{DocId, Index};
+use crate::documents::{Documents, shows};
+use crate::env::Env;
 use crate::first::First;
+use crate::identity::PeerId;
 use crate::time::Time;
 use driftline_text::Id;
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -25,6 +28,12 @@ use std::time::Duration;
 const SOON: Duration = Duration::from_secs(1);
 const LATER: Duration = Duration::from_secs(30);
 const JUST_NOW: Duration = Duration::from_secs(5);
+/// Out of contact nothing has served, and only shipmates can be waiting for an answer. So a rest lasts so many times as long.
+const RESTS_APART: u32 = 10;
+/// No checkpoint shortens a journal then, and to load the document replays all of it.
+const JOURNAL_BYTES_FOR_A_SECOND_APART: u64 = 100;
+/// In a companion, roughly.
+const SEAL_BYTES: u64 = 100;
 const SERVED_AFTER: Duration = Duration::from_secs(300);
 
 struct Review {
@@ -35,6 +44,16 @@ struct Review {
     cut: BTreeMap<Id, Time>,
     /// Some of those could go.
     has_served: bool,
+    /// Unless the last review found the document fresh, or an edit yet to come.
+    apart: Option<Apart>,
+    /// How many of this peer's own it has just read.
+    wordings: usize,
+}
+
+/// A review that only waits for contact, or for more seals.
+struct Apart {
+    at: Time,
+    rests_until: Time,
 }
 
 #[derive(Default)]
@@ -50,6 +69,15 @@ pub struct Reviews {
 }
 
 impl Reviews {
+    /// A start falls at some point of each document's rest. Otherwise one that soon stops again would do little but review.
+    pub fn note_start(&mut self, env: &mut Env, documents: &Documents, doc: DocId, first: Time) {
+        let companion = published::companion(documents, doc).map(|it| &documents.catalog[it]);
+        let seals = companion.map_or(0, |it| it.base.live_bytes + it.journal.bytes) / SEAL_BYTES;
+        let rest = published::rest_after(documents, doc, seals as usize);
+        self.rests_until.insert(doc, first + env.rng.random_range(Duration::ZERO..=rest));
+        self.note(doc, first);
+    }
+
     /// The seals of `doc` have changed.
     pub fn note(&mut self, doc: DocId, now: Time) {
         let due = self.rests_until.get(&doc).map_or(now + SOON, |&until| until.max(now + SOON));
@@ -58,6 +86,8 @@ impl Reviews {
             changed: now,
             cut: BTreeMap::new(),
             has_served: false,
+            apart: None,
+            wordings: 0,
         });
         (review.due, review.changed) = (review.due.min(due), now);
         self.next = self.next.min(review.due);
@@ -81,18 +111,29 @@ impl Reviews {
     }
 
     /// Does one review if any is due, since each may load a document.
-    pub fn advance(&mut self, editor: &mut Editor, kept: &mut OwnWordings, is_fresh: impl Fn(DocId) -> bool) {
+    pub fn advance(
+        &mut self,
+        editor: &mut Editor,
+        kept: &mut OwnWordings,
+        is_crew: impl Fn(PeerId) -> bool,
+        is_fresh: impl Fn(DocId) -> bool,
+    ) {
         let now = editor.env.now;
         if self.next > now {
             return;
         }
-        if let Some((&doc, review)) = self.docs.iter_mut().find(|(_, review)| review.due <= now) {
+        let mut due = self.docs.iter_mut().filter(|(_, review)| review.due <= now);
+        if let Some((doc, review)) =
+            due.find_map(|(&doc, it)| (!it.put_off(now, || is_fresh(doc))).then_some((doc, it)))
+        {
             let published = Published::read(editor.env, editor.documents, doc);
-            let rests_until = now + published::rest_after(editor.documents, doc, published.seals.len());
+            let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
+            let due = review.run(editor, kept, doc, &published, [is_fresh(doc), is_busy], is_crew);
+            let judged = published.seals.len() + std::mem::take(&mut review.wordings);
+            let rests_until = now + published::rest_after(editor.documents, doc, judged);
             self.rests_until.retain(|_, until| *until > now);
             self.rests_until.insert(doc, rests_until);
-            let is_busy = self.last_edit.is_some_and(|at| now < at + JUST_NOW);
-            review.due = review.run(editor, kept, doc, &published, is_fresh(doc), is_busy).max(rests_until);
+            review.due = due.max(rests_until);
             self.awaits_an_edit |= review.has_served;
             if review.due == Time::NEVER && !review.has_served {
                 self.docs.remove(&doc);
@@ -103,6 +144,20 @@ impl Reviews {
 }
 
 impl Review {
+    /// Looks again later, if there is nothing to do until the document is fresh. Reading the seals would be most of the cost.
+    fn put_off(&mut self, now: Time, is_fresh: impl Fn() -> bool) -> bool {
+        let can_wait =
+            self.apart.as_ref().is_some_and(|it| self.changed < it.at || now < it.rests_until) && !is_fresh();
+        if can_wait {
+            self.due = self.again_at(now);
+        }
+        can_wait
+    }
+
+    fn again_at(&self, now: Time) -> Time {
+        now + (now - self.changed).clamp(SOON, LATER)
+    }
+
     /// Returns when the next is due.
     fn run(
         &mut self,
@@ -110,8 +165,8 @@ impl Review {
         kept: &mut OwnWordings,
         doc: DocId,
         published: &Published,
-        is_fresh: bool,
-        is_busy: bool,
+        [is_fresh, is_busy]: [bool; 2],
+        is_crew: impl Fn(PeerId) -> bool,
     ) -> Time {
         self.has_served = false;
         let Editor { env, documents, recovery } = editor;
@@ -127,29 +182,37 @@ impl Review {
             .filter(|(_, seal)| is_fresh && cut.covers(documents.renumberings.current(First(seal.edit.into()))));
         self.cut = in_cut.map(|&&(line, _)| (line, self.cut.get(&line).copied().unwrap_or(now))).collect();
         let is_awaited = |(_, seal): &(Id, Seal)| concerns_us(seal) && !shows(documents, doc, First(seal.edit.into()));
-        let mut next = match self.cut.len() < own.len() || published.seals.iter().any(is_awaited) {
-            true => now + (now - self.changed).clamp(SOON, LATER),
-            false => Time::NEVER,
+        let awaits_an_edit = published.seals.iter().any(is_awaited);
+        let mut next = if self.cut.len() < own.len() || awaits_an_edit || !(is_fresh || seals.is_empty()) {
+            self.again_at(now)
+        } else {
+            Time::NEVER
         };
+        let has_news = now < self.changed + LATER || self.apart.is_some();
+        let rests_until = now + rest_apart(documents, doc, seals.len());
+        self.apart = (!is_fresh && !awaits_an_edit).then_some(Apart { at: now, rests_until });
         // Out of contact, only a shipmate's seal can call for anything.
-        let calls =
-            seals.iter().filter(|seal| concerns_us(seal) && (is_fresh || !is_own(seal) && now < self.changed + LATER));
+        let calls = seals.iter().filter(|seal| concerns_us(seal) && (is_fresh || !is_own(seal) && has_news));
         let Some(seen) = calls.map(|seal| seal.seen).min() else { return next };
 
         let wordings = kept.after(&mut env.store, doc, seen);
+        self.wordings = wordings.len();
         let judge = |text: Text| {
             let clashes = conflicts::find(text, &seals);
             let in_conflict = BTreeSet::from_iter(clashes.iter().flat_map(|clash| &clash.seals).map(|&at| lines[at]));
-            let answers = answers::due(text, &seals, &clashes, &wordings);
+            let matters = |(cut, _): &&(Index, _)| *cut != UNCUT || !clashes.is_empty();
+            let wordings =
+                Vec::from_iter(wordings.iter().filter(matters).filter_map(|(cut, it)| Some((*cut, line::read(it)?))));
+            let response = answers::respond(text, &seals, &clashes, &wordings, is_crew);
             let is_gone = |seal: &Seal| !is_fresh && is_own(seal) && seal.is_gone_from(text);
             let gone =
                 BTreeSet::from_iter(lines.iter().zip(&seals).filter(|(_, it)| is_gone(it)).map(|(&line, _)| line));
             let repeated =
                 seals.iter().filter(|seal| is_own(seal)).find_map(|it| answers::repeated_settlement(text, it));
-            (in_conflict, answers, repeated, gone)
+            (in_conflict, response, repeated, gone)
         };
         let found = look_at(env, documents, doc, |text| text.for_judging(seals.len() + wordings.len(), judge));
-        let Ok((in_conflict, answers, repeated, mut served)) = found else { return now + LATER };
+        let Ok((in_conflict, response, repeated, mut served)) = found else { return now + LATER };
         if let Some(splice) = repeated {
             env.counts.bump("settled alike");
             let is_done = recovery.issue(env, documents, doc, vec![splice].into(), None).is_ok();
@@ -162,8 +225,18 @@ impl Review {
                 false => next = next.min(since + SERVED_AFTER),
             }
         }
-        kept.forget(&mut env.store, doc, &answers);
-        answers.iter().for_each(|_| env.counts.bump("conflict answered"));
-        if published::rewrite(editor, doc, served, &answers).is_ok() { next } else { now + LATER }
+        kept.forget(&mut env.store, doc, &response.spent);
+        let count = if response.replaced.is_empty() { "conflict answered" } else { "seal mended" };
+        response.new.iter().for_each(|_| env.counts.bump(count));
+        served.extend(response.replaced.iter().map(|&at| lines[at]));
+        if published::rewrite(editor, doc, served, &response.new).is_ok() { next } else { now + LATER }
     }
+}
+
+fn rest_apart(documents: &Documents, doc: DocId, seals: usize) -> Duration {
+    let unviewed =
+        [doc].into_iter().chain(published::companion(documents, doc)).filter(|_| documents.views.get(doc).is_none());
+    let replayed_bytes: u64 = unviewed.map(|it| documents.catalog[it].journal.bytes).sum();
+    RESTS_APART * published::rest_after(documents, doc, seals)
+        + Duration::from_secs(replayed_bytes / JOURNAL_BYTES_FOR_A_SECOND_APART)
 }

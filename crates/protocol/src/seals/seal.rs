@@ -36,6 +36,9 @@ pub enum Demand {
     FirstText,
     /// Nothing does: these wordings were at odds from the start.
     Disputed(Vec<Side>),
+    /// Nothing need hold. It is its author's own note of whole lines that were replaced, and is never published. Its passage
+    /// has the old lines, and then the new.
+    Swap,
 }
 
 impl Demand {
@@ -73,6 +76,8 @@ pub struct Seal {
     pub is_answer: bool,
     /// What was added did not repeat the text beside it, so a second copy there is a rival's.
     pub was_unique: bool,
+    /// The edits of the broken seals nearby, which its author had seen and is no rival of. They are never published.
+    pub follows: Vec<Id>,
 }
 
 impl Seal {
@@ -86,7 +91,8 @@ impl Seal {
         let context = [outer.start - before..outer.start, outer.end..outer.end + after];
         let context = context.map(|side| Run::all_in(text, side, &Origins::default()));
         let passage = Passage::of(text, range, origins);
-        let mut seal = Seal { demand, edit, seen, passage, context, is_answer: false, was_unique: false };
+        let mut seal =
+            Seal { demand, edit, seen, passage, context, is_answer: false, was_unique: false, follows: Vec::new() };
         seal.was_unique = seal.repetition(text).is_none();
         seal
     }
@@ -98,6 +104,12 @@ impl Seal {
     /// The same in every form of one seal.
     pub fn key(&self) -> (Id, Option<Id>) {
         (self.edit, self.passage.all_runs().next().map(|run| run.ids.start))
+    }
+
+    /// What its edit added, or one of the few keys before that. Other additions may be those of seals that it has taken over.
+    pub fn newest(&self) -> Option<Span> {
+        const FEW_KEYS: u64 = 8;
+        self.passage.added().filter(|ids| (ids.start..ids.end().plus(FEW_KEYS)).contains(&self.edit)).max()
     }
 
     /// As it is published, without what a reader needs only once it is broken.
@@ -113,7 +125,7 @@ impl Seal {
         let [before, after] = &self.context;
         let bearings = [&before[before.len().saturating_sub(most)..], &after[..after.len().min(most)]];
         let context = bearings.map(|side| side.iter().map(|run| Run { text: None, ..*run }).collect());
-        Seal { demand: self.demand.clone(), passage, context, ..*self }
+        Seal { demand: self.demand.clone(), passage, context, follows: Vec::new(), ..*self }
     }
 
     /// From left to right, with its neighbours and its context.
@@ -121,16 +133,23 @@ impl Seal {
         self.context[0].iter().chain(self.passage.all_runs()).chain(&self.context[1])
     }
 
+    /// Whether an edit anywhere may affect it, and not only one near the characters that it names.
+    pub fn is_about_all(&self) -> bool {
+        self.demand == Demand::FirstText || self.all_runs().next().is_none()
+    }
+
     pub fn judge(&self, text: Text) -> Verdict {
         let passage = &self.passage;
-        let is_undone = passage.runs.iter().any(|run| run.origin == Origin::Pasted)
-            && passage.added().all(|ids| text.stretches(ids).is_empty());
+        let is_undone =
+            passage.runs.iter().any(|run| run.origin == Origin::Pasted && run.ids.end() == self.edit.plus(1))
+                && passage.added().all(|ids| text.stretches(ids).is_empty());
         let verdict = match self.demand {
             _ if is_undone => None,
             Demand::Words | Demand::Inserted | Demand::Settled => {
                 judge_words(text, passage).or_else(|| self.judge_by_context(text))
             }
             Demand::Lines | Demand::Appended | Demand::FirstText => self.judge_lines(text),
+            Demand::Swap => None,
             Demand::Disputed(_) if passage.runs.is_empty() => passage.place(text).map(Verdict::Broken),
             Demand::Disputed(_) => passage.remains(text).map(Verdict::Broken),
         };
@@ -215,12 +234,18 @@ impl Seal {
         let has_rival =
             self.demand == Demand::FirstText && (has_others(0..lines.start) || has_others(lines.end..text.len()));
         let is_run_into = !text.is_whole_lines(lines.clone()) && !has_lost_a_pasted_end(text, passage);
-        if is_adrift || has_rival || is_run_into || !stand_in_a_row(text, &passage.runs, None) {
+        if is_adrift || has_rival || is_run_into || !stand_as_lines(text, &passage.runs) {
             let wide = text.line_around(lines.clone());
             let start = if text.is_line_end(lines.start) { lines.start } else { wide.start };
             let is_split = text.is_line_end(lines.start) && text.is_line_start(lines.end) && is_run_into;
             let end = if text.is_line_start(lines.end) { lines.end } else { wide.end };
-            return Some(Verdict::Broken(if is_split { wide } else { start..end }));
+            return Some(Verdict::Broken(if is_split {
+                wide
+            } else if is_adrift {
+                text.to_word_ends(start..start).start..end
+            } else {
+                start..end
+            }));
         }
         if self.demand == Demand::Lines {
             // Where a neighbour is gone, a second copy would be within its own length.
@@ -245,13 +270,22 @@ fn context_within(text: Text, outer: &Range<usize>, reach: usize) -> (usize, usi
     (before, len(&mut text.ids(outer.end..line.end + 2).iter()))
 }
 
+/// Whether `runs` stand in a row, but for whole lines that others have put between two of them.
+fn stand_as_lines(text: Text, runs: &[Run]) -> bool {
+    let are_joined = |first: &Run, second: &Run| {
+        let ends = text.position(first.ids.start.plus(first.ids.len - 1)).zip(text.position(second.ids.start));
+        !ends.is_some_and(|(last, next)| text.is_whole_lines(last + 1..next))
+    };
+    stand_in_a_row(text, runs, None) || runs.chunk_by(are_joined).all(|lines| stand_in_a_row(text, lines, None))
+}
+
 fn judge_words(text: Text, passage: &Passage) -> Option<Verdict> {
     let mut place = passage.place(text)?;
     // Lines may be appended after the last passage of a text, but nothing may go on in its line.
     let is_run_into = passage.right.is_none()
         && !text.is_line_start(place.end)
         && !text.is_line_end(place.end)
-        && !has_lost_a_pasted_end(text, passage);
+        && !passage.runs.last().is_some_and(|run| run.lost_ends(text)[1]);
     if is_run_into {
         place.end = text.line_around(place.clone()).end;
     } else if stand_in_a_row(text, passage.all_runs(), passage.left.is_none().then_some(0)) {
@@ -262,12 +296,11 @@ fn judge_words(text: Text, passage: &Passage) -> Option<Verdict> {
 
 /// Then someone who had seen the passage has edited that end of it, and answers for what stands there.
 fn has_lost_a_pasted_end(text: Text, passage: &Passage) -> bool {
-    let first = passage.runs.first().map(|run| (run.origin, run.ids.start));
-    let last = passage.runs.last().map(|run| (run.origin, run.ids.start.plus(run.ids.len - 1)));
-    [first, last].into_iter().flatten().any(|(origin, id)| origin == Origin::Pasted && text.position(id).is_none())
+    passage.runs.first().is_some_and(|run| run.lost_ends(text)[0])
+        || passage.runs.last().is_some_and(|run| run.lost_ends(text)[1])
 }
 
-fn share_a_line(text: Text, theirs: Range<usize>, ours: Range<usize>) -> bool {
+pub fn share_a_line(text: Text, theirs: Range<usize>, ours: Range<usize>) -> bool {
     if theirs.is_empty() {
         return false;
     }

@@ -3,11 +3,12 @@
 //! Whoever edits under an intact seal removes it, and covers all of its passage with a seal of their own. So only an edit
 //! that was made without seeing a seal can break it.
 
-use super::changed::Changed;
+use super::changed::{Changed, Stretch};
 use super::conflicts;
 use super::disputes::Touched;
-use super::passage::{Origin, Origins, Run};
+use super::passage::{Origin, Origins, Passage, Run};
 use super::seal::{Demand, Seal, Verdict};
+use super::sketch::Sketch;
 use super::text::{IdSet, Text, hull};
 use crate::change::Index;
 use driftline_text::{Id, Span, Version};
@@ -21,6 +22,7 @@ const MOST_RUNS_IN_A_LINE: usize = 256;
 const NEAR: usize = 80;
 /// A longer conflict is not settled by an edit that only deletes or only inserts.
 const LONGEST_CHOSEN: usize = 4000;
+const MOST_FOLLOWED: usize = 8;
 
 /// A stretch of the new text that needs a seal.
 pub struct Part {
@@ -43,8 +45,12 @@ pub struct Sealing {
     changed: Changed,
     /// For each changed stretch.
     only_adds: Vec<bool>,
+    /// Where whole lines will stand in the place of others, with the ids of those.
+    swaps: Vec<(Range<usize>, Vec<Span>)>,
     is_first_text: bool,
     origins: Origins,
+    /// What the continued seals had found, if another seal may call it pasted.
+    found: Version,
     continued: Vec<Continued>,
     /// The places of the published seals that the edit may affect, with their verdicts.
     near: Vec<(usize, Verdict)>,
@@ -64,14 +70,8 @@ impl Sealing {
     /// `pending` must have those of the pending seals that are near the edit.
     pub fn before(text: Text, changed: Changed, pending: &[&Seal], published: &[&Seal]) -> Sealing {
         // Most edits have no published seal to look for.
-        let places = changed.0.iter().filter(|_| !published.is_empty());
-        let around = places.flat_map(|it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR));
-        let around = IdSet::of(around);
-        let may_affect = |seal: &Seal| {
-            seal.demand == Demand::FirstText
-                || seal.all_runs().next().is_none()
-                || seal.all_runs().any(|run| around.touches(run.ids))
-        };
+        let around = IdSet::of((!published.is_empty()).then(|| ids_near(text, &changed)).into_iter().flatten());
+        let may_affect = |seal: &Seal| seal.is_about_all() || seal.all_runs().any(|run| around.touches(run.ids));
         let continued = Vec::from_iter(pending.iter().enumerate().filter_map(|(at, seal)| {
             let Verdict::Intact(range) = seal.judge(text) else {
                 return None;
@@ -88,6 +88,8 @@ impl Sealing {
         }));
         let mut origins = Origins::default();
         continued.iter().for_each(|it| origins.add(&pending[it.at].passage));
+        let others = continued.iter().filter(|_| continued.len() > 1 || !published.is_empty());
+        let found = others.flat_map(|it| pending[it.at].passage.found()).collect();
         let is_first_text = text.len() == 0 || continued.iter().any(|it| pending[it.at].demand == Demand::FirstText);
 
         let near = published.iter().enumerate().filter(|(_, seal)| may_affect(seal));
@@ -98,8 +100,16 @@ impl Sealing {
         let added = Version::from_iter(sealed.flat_map(|seal| seal.passage.added()));
         let only_adds =
             changed.0.iter().map(|it| text.ids(it.old.clone()).iter().all(|&ids| added.covers(ids))).collect();
-        // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them.
-        let is_key = changed.0.iter().all(|it| it.old.len() + it.new.len() <= 1);
+        // Finding the sides is dear, and one key is not likely to make a long conflict read as one of them. But it may delete
+        // a character by which that conflict holds its place.
+        let holds_a_conflict = |old: &Range<usize>| {
+            let deleted = Version::from(text.ids(old.clone()));
+            let parties = near.iter().filter(|(at, it)| published[*at].is_answer || matches!(it, Verdict::Broken(_)));
+            parties.flat_map(|&(at, _)| published[at].passage.all_runs()).any(|run| deleted.touches(run.ids))
+        };
+        let is_key = changed.0.iter().all(|it| {
+            it.old.len() + it.new.len() <= 1 && (it.old.is_empty() || near.is_empty() || !holds_a_conflict(&it.old))
+        });
         let replaces = changed.0.iter().any(|it| !it.old.is_empty() && it.new.len() > 1);
         let longest = if is_key {
             NEAR
@@ -116,25 +126,48 @@ impl Sealing {
             among = with_all_that_join(text, published, among, matters);
         }
         let conflicts = Touched::all(text, published, &among, &changed, matters);
-        Sealing { changed, only_adds, is_first_text, origins, continued, near, conflicts }
+        // Lines that are only added say as much in their own seal, unless that joins another's.
+        let is_lines = |it: &&Stretch| {
+            (!it.old.is_empty() || changed.0.len() > 1)
+                && text.is_line_start(it.old.start)
+                && text.is_line_start(it.old.end)
+        };
+        let stretches = changed.0.iter().filter(|_| !is_key).filter(is_lines);
+        let swaps = stretches.map(|it| (it.new.clone(), text.ids(it.old.clone()))).collect();
+        Sealing { changed, only_adds, swaps, is_first_text, origins, found, continued, near, conflicts }
     }
 
     /// The edit was saved under `ids`. Its author also vouches for the stretches in `also`.
     pub fn after(self, text: Text, ids: Span, seen: Index, published: &[&Seal], also: &[Range<usize>]) -> Sealed {
-        let Sealing { changed, only_adds, is_first_text, mut origins, continued, near, conflicts } = self;
+        let Sealing { changed, only_adds, swaps, is_first_text, mut origins, found, continued, near, conflicts } = self;
         let edit = ids.start.plus(ids.len - 1);
         let (mut new, mut removed, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         for conflict in conflicts {
-            if let Some((seals, dispute)) = conflict.after(text, edit, seen) {
+            if let Some((seals, dispute)) = conflict.after(text, published, edit, seen) {
                 removed.extend(seals);
                 new.extend(dispute);
             }
         }
+        let broken = near.iter().filter(|(at, it)| !published[*at].is_answer && matches!(it, Verdict::Broken(_)));
+        let follows = Vec::from_iter(broken.map(|&(at, _)| published[at].edit).take(MOST_FOLLOWED));
+        // The inside of a paste is not checked, but for the words that a later edit has gone on with.
+        let mut reworded = found;
         for (at, before) in near.into_iter().filter(|&(at, _)| !published[at].is_answer) {
+            // A paste that has lost an end stays intact whatever is put there.
+            let is_blind = |range: &Range<usize>| {
+                let mut runs = published[at].passage.runs.iter();
+                !changed.touching(range).is_empty() && runs.any(|run| run.lost_ends(text).contains(&true))
+            };
             match (before, published[at].judge(text)) {
-                (Verdict::Intact(_), Verdict::Intact(_)) | (Verdict::Broken(_), Verdict::Broken(_)) => continue,
+                (Verdict::Intact(range), Verdict::Intact(_))
+                    if published[at].demand.is_of_lines() || !is_blind(&range) =>
+                {
+                    continue;
+                }
+                (Verdict::Broken(_), Verdict::Broken(_)) => continue,
                 (Verdict::Intact(range), _) => {
                     origins.add(&published[at].passage);
+                    reworded.extend(published[at].passage.found());
                     parts.push(Part { range: changed.around(range).new, only_adds: published[at].demand.only_adds() });
                 }
                 _ => {}
@@ -142,7 +175,6 @@ impl Sealing {
             removed.push(at);
         }
 
-        let mut reworded = Version::default();
         for (stretch, only_adds) in changed.0.iter().zip(only_adds) {
             let mut range = stretch.new.clone();
             if !stretch.old.is_empty() || !text.is_whole_lines(range.clone()) {
@@ -159,9 +191,39 @@ impl Sealing {
             continued.iter().map(|it| Part { range: changed.around(it.range.clone()).new, only_adds: it.only_adds }),
         );
 
-        new.extend(seals_over(text, parts, &origins, is_first_text, edit, seen));
+        let seals = seals_over(text, parts, &origins, is_first_text, edit, seen);
+        new.extend(seals.into_iter().map(|seal| Seal { follows: follows.clone(), ..seal }));
+        let swaps = swaps.into_iter().filter(|(lines, _)| text.is_line_start(lines.end));
+        new.extend(swaps.map(|(lines, old)| swap(text, lines, old, edit, seen)));
         Sealed { new, continued: continued.into_iter().map(|it| it.at).collect(), removed }
     }
+}
+
+fn swap(text: Text, lines: Range<usize>, old: Vec<Span>, edit: Id, seen: Index) -> Seal {
+    let run = |origin| move |ids| Run { ids, origin, text: None };
+    let neighbour = |at: usize| text.ids(at..at + 1).pop().map(run(Origin::Found));
+    let (left, right) = (lines.start.checked_sub(1).and_then(neighbour), neighbour(lines.end));
+    let runs = old.into_iter().map(run(Origin::Found)).chain(text.ids(lines).into_iter().map(run(Origin::Pasted)));
+    let (passage, context) = (Passage { left, runs: runs.collect(), right }, Default::default());
+    Seal {
+        demand: Demand::Swap,
+        edit,
+        seen,
+        passage,
+        context,
+        is_answer: false,
+        was_unique: false,
+        follows: Vec::new(),
+    }
+}
+
+/// [`Sealing::before`] needs no published seal whose sketch does not meet this. Only a typed key is sure to have them all near it.
+pub fn sketch_of_edit(text: Text, changed: &Changed) -> Sketch {
+    if changed.types_a_key() { Sketch::of(ids_near(text, changed)) } else { Sketch::ALL }
+}
+
+fn ids_near(text: Text, changed: &Changed) -> impl Iterator<Item = Span> {
+    changed.0.iter().flat_map(move |it| text.ids(it.old.start.saturating_sub(NEAR)..it.old.end + NEAR))
 }
 
 /// Adds to the places `among` those of every other seal that may be part of one of their conflicts that `matter`.
@@ -199,7 +261,9 @@ pub fn seals_over(
     let mut parts = merged(parts);
     parts.reverse();
     while let Some(part) = parts.pop() {
-        let lines = part.only_adds.then(|| added_lines(text, part.range.clone(), origins)).flatten();
+        let mut pieces = if part.only_adds { added_lines(text, part.range.clone(), origins) } else { Vec::new() };
+        parts.extend(pieces.drain(pieces.len().min(1)..).rev().map(|range| Part { range, only_adds: true }));
+        let lines = pieces.pop();
         let demand = match &lines {
             None if part.only_adds => Demand::Inserted,
             None => Demand::Words,
@@ -237,13 +301,15 @@ fn merged(mut parts: Vec<Part>) -> Vec<Part> {
     parts
 }
 
-/// All that was added within `range`, if that is whole lines and in one piece.
-fn added_lines(text: Text, range: Range<usize>, origins: &Origins) -> Option<Range<usize>> {
-    let runs = Run::all_in(text, range.clone(), origins);
-    let len = |runs: &[Run]| runs.iter().map(|run| run.ids.len as usize).sum::<usize>();
-    let (first, last) = (runs.iter().position(Run::is_added)?, runs.iter().rposition(Run::is_added)?);
-    let lines = range.start + len(&runs[..first])..range.start + len(&runs[..=last]);
-    (runs[first..last].iter().all(Run::is_added) && text.is_whole_lines(lines.clone())).then_some(lines)
+/// The pieces that were added within `range`, if each is whole lines. Otherwise nothing.
+fn added_lines(text: Text, range: Range<usize>, origins: &Origins) -> Vec<Range<usize>> {
+    let (mut pieces, mut at) = (Vec::new(), range.start);
+    for runs in Run::all_in(text, range, origins).chunk_by(|a, b| a.is_added() == b.is_added()) {
+        let end = at + runs.iter().map(|run| run.ids.len as usize).sum::<usize>();
+        pieces.extend(runs[0].is_added().then_some(at..end));
+        at = end;
+    }
+    if pieces.iter().all(|piece| text.is_whole_lines(piece.clone())) { pieces } else { Vec::new() }
 }
 
 fn is_at_the_end(text: Text, lines: &Range<usize>) -> bool {

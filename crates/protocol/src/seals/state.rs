@@ -38,7 +38,7 @@ impl Seals {
         }
         let first = if may_be_old { env.now + COPY_KEEPS_QUIET } else { env.now };
         let mut reviews = Reviews::default();
-        sealed_docs(documents).into_iter().for_each(|doc| reviews.note(doc, first));
+        sealed_docs(documents).into_iter().for_each(|doc| reviews.note_start(env, documents, doc, first));
         Seals { author: Author::open(env), reviews, ..Seals::default() }
     }
 

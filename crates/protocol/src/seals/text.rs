@@ -75,6 +75,10 @@ impl<'a> Text<'a> {
         stretches
     }
 
+    pub fn has_all(self, ids: Span) -> bool {
+        self.stretches(ids).iter().map(|stretch| stretch.len() as u64).sum::<u64>() == ids.len
+    }
+
     /// None unless it is live.
     pub fn position(self, id: Id) -> Option<usize> {
         self.stretches(id.into()).first().map(|stretch| stretch.start)
@@ -87,6 +91,16 @@ impl<'a> Text<'a> {
     /// As much of `range` as there is.
     pub fn slice(self, range: Range<usize>) -> String {
         self.document.slice(range.start..range.end.min(self.len())).unwrap_or_default()
+    }
+
+    /// Each word that `range` has any of, and where it stands.
+    pub fn words(self, range: Range<usize>) -> Vec<(Range<usize>, String)> {
+        let range = self.to_word_ends(range);
+        let place = |at: &mut usize, word: &str| {
+            let start = std::mem::replace(at, *at + word.chars().count() + 1);
+            Some((start..*at - 1, word.to_owned()))
+        };
+        self.slice(range.clone()).split(ends_word).scan(range.start, place).filter(|it| !it.0.is_empty()).collect()
     }
 
     /// Who wrote `range`, in the order of their numbers.
@@ -195,6 +209,10 @@ pub fn hull(ranges: impl IntoIterator<Item = Range<usize>>) -> Option<Range<usiz
 /// Whether they overlap, or nothing lies between them.
 pub fn touch(a: &Range<usize>, b: &Range<usize>) -> bool {
     a.start <= b.end && b.start <= a.end
+}
+
+pub fn covers(outer: &Range<usize>, inner: &Range<usize>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
 }
 
 /// How many bytes of whole words two texts share at their start, and then how many at their end.

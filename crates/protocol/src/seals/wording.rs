@@ -1,12 +1,14 @@
 //! How one author would have a stretch of the merged text read.
 
 use super::passage::{Origin, Run};
-use super::seal::Seal;
+use super::seal::{Demand, Seal};
 use super::text::{Text, ends_word, hull};
 use driftline_text::Version;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// What an author has in place of a stretch of the merged text.
+#[derive(PartialEq, Eq)]
 pub struct Wording {
     pub replaces: Range<usize>,
     pub text: String,
@@ -70,6 +72,32 @@ pub fn of_seal(text: Text, seal: &Seal, extent: &Range<usize>) -> Option<Wording
         Piece::Unknown => "…".into(),
     });
     Some(Wording { replaces, text: spelt.collect(), is_partial: pieces.iter().any(|it| matches!(it, Piece::Unknown)) })
+}
+
+/// The words of `range` that none of these seals' authors had, as far as the seals tell.
+pub fn strange_words(text: Text, range: Range<usize>, seals: &[&Seal]) -> Vec<(Range<usize>, String)> {
+    let mut words = text.words(range);
+    let extent = hull(words.iter().map(|(place, _)| place.clone())).unwrap_or_default();
+    let added = Version::from_iter(seals.iter().flat_map(|seal| seal.passage.added()));
+    for seal in seals {
+        let had = match &seal.demand {
+            Demand::Disputed(sides) => Vec::from_iter(sides.iter().map(|side| side.text.clone())),
+            // Its context may have been copied from a conflict.
+            _ => {
+                let mut passage = Seal { context: Default::default(), ..Seal::clone(seal) };
+                // A paste that has lost an end would seem to have ended a word there.
+                let cut = passage.passage.runs.iter_mut().filter(|run| run.lost_ends(text).contains(&true));
+                cut.for_each(|run| run.origin = Origin::Typed);
+                Vec::from_iter(of_seal(text, &passage, &extent).map(|wording| wording.text))
+            }
+        };
+        let had = BTreeSet::from_iter(had.iter().flat_map(|text| text.split(ends_word)));
+        // A paste takes in all that has been put inside it, by its rivals too.
+        let unseen = added.without(&seal.passage.all_runs().map(|run| run.ids).collect());
+        let is_unseen = |place: &Range<usize>| text.ids(place.clone()).into_iter().any(|ids| unseen.touches(ids));
+        words.retain(|(place, word)| !had.contains(&**word) || is_unseen(place));
+    }
+    words
 }
 
 /// All of `extent`, from one author's `wordings`, of which the earlier prevail. Where they say nothing it is the merged

@@ -40,6 +40,7 @@ pub use older::{OLDEST_FORMAT, OldStore};
 pub(crate) use recovery::Orphan;
 pub use recovery::StoreLoss;
 pub use slot::{Kind, Slot};
+pub use spare::spare_of;
 pub use syncs::{Mark, Syncs, Urgency};
 
 use crate::config::Thresholds;

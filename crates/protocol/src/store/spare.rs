@@ -7,6 +7,7 @@ use super::slot::Slot;
 /// The top bit of a slot's kind.
 const SPARE: u64 = 0x80 << u32::BITS;
 
+/// The key of the second copy of a slot that is kept twice.
 pub fn spare_of(key: u64) -> u64 {
     key | SPARE
 }

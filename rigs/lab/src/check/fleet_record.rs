@@ -131,6 +131,12 @@ impl FleetRecord {
         self.agreed().write_offs.values().any(|it| it.cut.covers(ids))
     }
 
+    /// Whether a write-off has left `doc` without markers that no peer's purge level accounts for.
+    pub fn lacks_markers(&self, doc: &str) -> bool {
+        let agreed = self.agreed();
+        agreed.write_offs.values().filter_map(|it| it.docs.get(doc)).any(|it| it.was_preview || it.was_purged_further)
+    }
+
     /// None until some peer has told it.
     pub fn cut_of(&self, checkpoint: Index) -> Option<Arc<Version>> {
         self.agreed().cuts.get(&checkpoint).cloned()
@@ -162,7 +168,9 @@ impl FleetRecord {
     pub(super) fn write_off(&self, checkpoint: Index, mut write_off: WriteOff) {
         let agreed = &mut *self.agreed();
         for kept in write_off.docs.values_mut() {
-            agreed.cuts.get(&kept.checkpoint).into_iter().for_each(|cut| kept.ids.merge(cut));
+            // No peer need have acknowledged the founding.
+            let founded = (kept.checkpoint == self.first_checkpoint).then_some(&self.first_cut);
+            agreed.cuts.get(&kept.checkpoint).or(founded).into_iter().for_each(|cut| kept.ids.merge(cut));
         }
         if agreed.write_offs.insert(checkpoint, write_off).is_some() {
             agreed.disagreements.insert(format!("checkpoint {} was written off twice", checkpoint.0));

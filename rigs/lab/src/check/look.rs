@@ -79,6 +79,9 @@ pub struct LastLook {
     pub reports: Vec<Report>,
     /// Those of them that clients are told of.
     pub told: Version,
+    /// What its notices of a new order name, unless it has dropped the oldest. A client is told only of their documents, so its look
+    /// has all the peer's edits to those.
+    pub swapped: Option<Version>,
     /// What it says that its disk holds. The driver checks that this is all that it should.
     pub folders: Selection,
     /// False if this is a client's look.

@@ -143,8 +143,12 @@ impl Case<'_> {
         let has_no_earlier_report =
             self.history.claims_of(original).all(is_put_back) || record.damage.unreportable.covers(original.ids);
         let is_kept = agreed.write_offs.keys().any(is_put_back) && has_no_earlier_report;
-        (is_kept && record.damage.is_any && !record.has_written_off).then(|| {
-            let deleted = deleted_by(&self.history.originals.iter().map(|it| it.ids).collect(), self.history);
+        let last_cut = &agreed.write_offs.values().next_back()?.cut;
+        (is_kept && !record.has_written_off).then(|| {
+            // A sound author still has its own copy, where nothing is deleted that came after the write-off.
+            let deletes = self.history.originals.iter().map(|it| it.ids);
+            let deletes = deletes.filter(|&ids| record.damage.is_any || last_cut.covers(ids));
+            let deleted = deleted_by(&deletes.collect(), self.history);
             inserted(original).chars().filter(|it| !deleted.contains(it)).collect()
         })
     }
@@ -156,6 +160,18 @@ impl Case<'_> {
             is_part && report.cause == Cause::WriteOff && left.chars().all(|it| report.text.contains(it))
         };
         report.text == text || self.left_by_a_write_off(original, peer).is_some_and(has_all_of)
+    }
+
+    /// It or its anchor was issued again. Or something else was, and its author has a notice that names it.
+    fn may_have_changed_sides(&self, original: &Original, peer: usize) -> bool {
+        let is_noticed = self.evidence.looks[peer]
+            .as_ref()
+            .and_then(|it| it.swapped.as_ref())
+            .is_none_or(|it| it.touches(original.ids));
+        let is_its_anchor = |other: &Original| lost_an_anchor(&original.entry.edits, &Version::from_iter([other.ids]));
+        self.history.was_reissued(original)
+            || is_noticed && self.history.newest_claim(Index(u64::MAX)) > Index(0)
+            || self.history.originals.iter().any(|other| self.history.was_reissued(other) && is_its_anchor(other))
     }
 
     /// A report may be quiet only if its edit was stranded from birth, kept its place, and was not lacked at a removal.
@@ -177,7 +193,7 @@ impl Case<'_> {
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ if record.lacked.covers(ids) => true,
                 _ if !self.history.was_reissued(original) => false,
-                _ if look.losses.iter().all(|loss| loss.what != Lost::Unknown) => true,
+                _ if !record.damage.is_any || look.losses.iter().all(|loss| loss.what != Lost::Unknown) => true,
                 _ => self.left_by_a_write_off(original, author).is_none_or(|left| !left.is_empty()),
             };
             // An edit that changed nothing is known only by its receipt.
@@ -218,9 +234,7 @@ impl Case<'_> {
         let has_a_reason = match report.moved_by {
             Some(MovedBy::NeighbourGone) => lost_an_anchor(edits, &deleted.by_others),
             Some(MovedBy::FootingGone) => lost_a_footing(&deleted.by_others),
-            Some(MovedBy::ChangedSides) => {
-                record.damage.is_any || self.history.newest_claim(Index(u64::MAX)) > Index(0)
-            }
+            Some(MovedBy::ChangedSides) => record.damage.is_any || self.may_have_changed_sides(original, peer),
             None => false,
         };
         let has_rivals = is_moot(edits, &deleted.by_others);

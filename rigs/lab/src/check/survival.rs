@@ -87,8 +87,9 @@ impl Fates {
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
             let mut to_report = record.remembered.intersection(&written_off);
-            if look.state == State::Revoked && !to_report.is_empty() {
-                // Once it has read of its revocation it is told nothing more.
+            let is_away = look.island.is_none() && look.state != State::Retired && evidence.someone_is_away;
+            if (look.state == State::Revoked || is_away) && !to_report.is_empty() {
+                // Once it has read of its revocation it is told nothing more. One that is away is judged again when it is back.
                 to_report = to_report.intersection(&write_off::void_as_of(evidence, look.read));
             }
             if let Some(ids) = to_report.spans().next().filter(|_| look.losses.is_empty()) {

@@ -248,7 +248,10 @@ impl Fleet {
             let unseen = |inspector: &mut Inspector| {
                 let held = self.changes.iter().filter(|(doc, _)| Folders(inspector).has(doc));
                 let mut all = held.flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
-                let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, *checkpoint);
+                // A document is emptied on reading of its give-up, which may be later in the ledger than the checkpoint.
+                let (record, read) = (&self.setup.fleet_record, inspector.ledger().map(|it| it.index()));
+                let is_closed = |doc| record.closed_at(doc).is_some_and(|at| Some(at) <= read);
+                let is_void = |doc, ids| record.is_void(doc, ids, *checkpoint) || is_closed(doc);
                 let unseen =
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);

@@ -5,16 +5,21 @@ use super::{Crash, Fleet};
 use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Report, Request};
 use driftline_protocol::change::Change;
-use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store, StoreLoss};
+use driftline_protocol::council::Council;
+use driftline_protocol::store::{Blob, Disk, Harm, Kind, MemoryDisk, Region, Slot, Store, StoreLoss, spare_of};
 use driftline_protocol::{readable_changes, readable_reports};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 
+const HEAD: Slot = Kind::Head.slot(0);
+
 /// What can be read from a disk.
 struct Survey {
     /// Whether something has vanished that cannot be pinned on a slot.
     has_loss: bool,
+    /// Without one, a start also reads the log that the last flush has overtaken.
+    has_head: bool,
     damaged: Vec<Kind>,
     /// How many documents have a name.
     names: usize,
@@ -41,6 +46,7 @@ impl Survey {
     fn of_fork(fork: MemoryDisk) -> Survey {
         let mut store = Store::open(Box::new(fork)).expect("no damage keeps a store from opening");
         let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
+        let has_head = matches!(store.try_read(HEAD), Ok(Some(_)));
         let damaged = slots.iter().map(|slot| slot.kind).collect();
         let holed = [Kind::Journal, Kind::Stranded].map(|kind| {
             let slots = slots.iter().filter(|slot| slot.kind == kind);
@@ -61,7 +67,31 @@ impl Survey {
             let name = store.try_load(Kind::Metadata.slot(number)).ok()??;
             Some((name, store.try_read(Kind::Unreported.slot(number)).ok().flatten().map(Vec::from)))
         }));
-        Survey { unreported, has_loss, damaged, names, named, nameless, losses, reports, changes, stranded, holed }
+        Survey {
+            unreported,
+            has_loss,
+            has_head,
+            damaged,
+            names,
+            named,
+            nameless,
+            losses,
+            reports,
+            changes,
+            stranded,
+            holed,
+        }
+    }
+
+    /// The changes that have gone from their slots on this `disk`, and are read only because it has lost the `head` that it had.
+    fn only_in_old_logs(&self, disk: &MemoryDisk, head: Vec<(u64, Option<Blob>)>) -> Version {
+        if self.has_head {
+            return Version::default();
+        }
+        let mut mended = disk.fork();
+        let is_mended = mended.write_blobs(head).and_then(|()| mended.sync_blobs());
+        is_mended.expect("a fork neither crashes nor fills up");
+        self.named.without(&Survey::of_fork(mended).named)
     }
 
     fn next_loss(&self) -> u64 {
@@ -107,6 +137,11 @@ impl Fleet {
             "{peer}'s disk is damaged: {harm:?} in {:?}, with loss: {}",
             after.damaged, after.has_loss
         ));
+        if before.has_head {
+            let copies = [HEAD.key(), spare_of(HEAD.key())].map(|key| (key, disk.fork().read_blob(key).ok().flatten()));
+            self.machines[peer].last_head = copies.into();
+        }
+        let in_old_logs = after.only_in_old_logs(&trial, self.machines[peer].last_head.clone());
         spoil(disk, self.rng.clone());
         let mut readable = before.named.clone();
         readable.merge(&before.nameless);
@@ -149,7 +184,6 @@ impl Fleet {
         }
         record.damaged(&spoilt, &after.nameless, next_loss);
         if is_running {
-            let in_old_logs = if after.has_loss { after.named } else { Version::default() };
             record.runs_on_damaged(&in_old_logs, after.names < before.names, after.has_loss);
         }
         true
@@ -161,7 +195,7 @@ impl Fleet {
         let Some(Aftermath { had, in_old_logs, lacks_a_name, has_loss }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
         let mut at_risk = host.record.answers_for().without(&had).without(host.record.saved_ids());
-        let emptied = if survey.has_loss { Version::default() } else { in_old_logs };
+        let emptied = if survey.has_head { in_old_logs } else { Version::default() };
         at_risk.merge(&emptied);
         let [journalled, stranded] = survey.holed.each_ref().map(|docs| self.changes_to(docs));
         // Only entries of a journal lean on earlier ones. A stranded change is at risk only for its own bytes.
@@ -222,16 +256,32 @@ impl Fleet {
         self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
-    /// The numbers of the segments and summaries that its next start would find.
-    pub fn segments_on_disk(&self, peer: usize) -> Vec<u32> {
-        let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
-        store.map(|store| store.numbers(Kind::Segment)).unwrap_or_default()
+    /// The number that the peer's disk has for the document with this identity.
+    ///
+    /// # Panics
+    /// If it has none.
+    pub fn number_on_disk(&self, peer: usize, doc: &str) -> u32 {
+        let mut store = Store::open(Box::new(self.machines[peer].host.disk.fork())).expect("any disk opens");
+        let numbers = store.numbers(Kind::Metadata);
+        let is_it = |&number: &u32| store.try_load(Kind::Metadata.slot(number)) == Ok(Some(doc.to_owned()));
+        numbers.into_iter().find(is_it).expect("the disk has that document")
     }
 
-    /// Whether its next start would go back to before a lost commit.
-    pub fn has_lost_a_commit(&self, peer: usize) -> bool {
+    /// The numbers of the segments and summaries that its next start would find.
+    pub fn segments_on_disk(&self, peer: usize) -> Vec<u32> {
+        self.slots_on_disk(peer, &[Kind::Segment]).into_iter().map(|slot| slot.number).collect()
+    }
+
+    /// The slots of these kinds that its next start would find.
+    pub fn slots_on_disk(&self, peer: usize, kinds: &[Kind]) -> Vec<Slot> {
+        let Ok(store) = Store::open(Box::new(self.machines[peer].host.disk.fork())) else { return Vec::new() };
+        kinds.iter().flat_map(|&kind| store.numbers(kind).into_iter().map(move |number| kind.slot(number))).collect()
+    }
+
+    /// Whether its next start would find a ledger, and not go back to before a lost commit.
+    pub fn would_start_with_its_ledger(&self, peer: usize) -> bool {
         let store = Store::open(Box::new(self.machines[peer].host.disk.fork()));
-        store.is_ok_and(|store| store.loss() == Some(StoreLoss::Commit))
+        store.is_ok_and(|mut store| store.loss() != Some(StoreLoss::Commit) && Council::read(&mut store).is_some())
     }
 
     pub fn was_damaged(&self, peer: usize) -> bool {

@@ -27,6 +27,17 @@ pub(super) struct Insert {
 #[derive(Default)]
 pub(super) struct Edits(pub BTreeMap<Arc<str>, BTreeMap<Id, Made>>);
 
+impl Edits {
+    /// The edits that were made to delete an anchor of the one with this first id.
+    pub fn deleters_of_anchors(&self, doc: &str, edit: Id) -> Version {
+        let Some((all, made)) = self.0.get(doc).and_then(|all| Some((all, all.get(&edit)?))) else {
+            return Version::default();
+        };
+        let anchors = Version::from_iter(made.inserts.iter().filter_map(|it| it.anchor.map(Span::from)));
+        all.values().filter(|it| it.targets[&Index(0)].overlaps(&anchors)).map(|it| it.ids).collect()
+    }
+}
+
 fn targets(change: &Change) -> Version {
     Vec::from_iter(change.edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names)).into()
 }

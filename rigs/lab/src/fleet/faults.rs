@@ -243,6 +243,12 @@ impl Fleet {
         assert!(self.run_until(|fleet| !fleet.has_pending_orders(via)), "{order:?} was never agreed");
     }
 
+    /// Names the voters, and gives them time to take their seats.
+    pub fn seat(&mut self, via: usize, voters: &[usize]) {
+        self.agree(via, Order::SetVoters(voters.to_vec()));
+        self.settle();
+    }
+
     pub fn has_pending_orders(&self, via: usize) -> bool {
         self.machines[via].host.has_pending_orders()
     }
@@ -258,6 +264,12 @@ impl Fleet {
         self.order(via, Order::Invite(peer));
         self.name_inviter(peer, via);
         self.start(peer);
+    }
+
+    /// The same with a ticket that names only `via`, so that `peer` knows nobody at its own site.
+    pub fn join_by_ticket(&mut self, peer: usize, via: usize) {
+        self.machines[peer].host.config.contacts = vec![self.machines[via].host.config.profile.key];
+        self.join(peer, via);
     }
 
     /// The ticket that `peer` starts with says that `via` can vouch for it.

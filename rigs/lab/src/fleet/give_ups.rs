@@ -86,7 +86,9 @@ impl Fleet {
             };
             let held = self.text_held(other, Index(at.0 - 1), &have.intersection(cut));
             let is_void = |doc, ids| held.covers(ids) && self.setup.fleet_record.is_void(doc, ids, at);
-            let lost = self.changes.iter().find_map(|(doc, all)| all.iter().find(|&&ids| is_void(doc, ids)));
+            // A voter may read an operator's give-up in the same turn, and empties that document first.
+            let mut open = self.changes.iter().filter(|(doc, _)| self.setup.fleet_record.closed_at(doc).is_none());
+            let lost = open.find_map(|(doc, all)| all.iter().find(|&&ids| is_void(doc, ids)));
             if let Some(&ids) = lost {
                 self.fail(leader, format!("wrote off {ids:?}, which {other} holds"));
             }

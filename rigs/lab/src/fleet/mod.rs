@@ -122,6 +122,8 @@ struct Machine {
     frozen: Option<Vec<Packet>>,
     /// Its disk has been damaged on purpose.
     is_damaged: bool,
+    /// The blobs of its store's head, from before the last damage that found one.
+    last_head: Vec<(u64, Option<driftline_protocol::store::Blob>)>,
     is_reader: bool,
     /// What it has said since the checker last looked at it.
     unchecked: Vec<Output>,
@@ -213,6 +215,7 @@ impl Fleet {
                 client: Client::default(),
                 frozen: None,
                 is_damaged: false,
+                last_head: Vec::new(),
                 is_reader: false,
                 unchecked: Vec::new(),
                 has_said_goodbye: false,
@@ -374,7 +377,7 @@ impl Fleet {
         outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
         self.machines[peer].unchecked.extend(outputs);
         // Until then, the checker would see in the peer what its observations have yet to tell of.
-        if !self.machines[peer].host.awaits_a_promise() {
+        if !self.machines[peer].host.holds_packets() {
             self.check_what_was_said(peer);
         }
         self.notice_crash(peer);

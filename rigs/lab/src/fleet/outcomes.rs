@@ -25,6 +25,8 @@ pub(super) struct Told {
     verdicts: BTreeMap<Id, (Verdict, bool)>,
     /// Those that last said `unchecked` for want of their folder.
     masked: BTreeSet<Id>,
+    /// What those that last said `absent` had said before.
+    before_absent: BTreeMap<Id, Verdict>,
     has_damaged_records: bool,
     /// The edits from before damage to its receipts, cases or reports.
     unprovable: Version,
@@ -174,6 +176,9 @@ impl Fleet {
             }
             let was_masked = self.machines[peer].told.masked.remove(&report.ids.start);
             let earlier = self.machines[peer].told.verdicts.insert(report.ids.start, (says, is_provisional));
+            if let Some((before, _)) = earlier.filter(|it| says.0 == Outcome::Absent && it.0 != says) {
+                self.machines[peer].told.before_absent.insert(report.ids.start, before);
+            }
             // A start finds reports whose look a crash has hidden. The checker judges those, with all others, at the end.
             if earlier == Some((says, is_provisional)) || has_started || was_masked && earlier.is_none() {
                 continue;
@@ -210,9 +215,11 @@ impl Fleet {
         let (unprovable, forgotten) = (told.unprovable.clone(), host.record.forgotten());
         let mut looks = self.facts(peer, &report.doc, outputs, &|_| true);
         if !unprovable.is_empty() || !forgotten.is_empty() {
-            looks.extend(
-                self.facts(peer, &report.doc, outputs, &|ids| !unprovable.covers(ids) && !forgotten.covers(ids)),
-            );
+            let is_sure = |ids| !unprovable.covers(ids) && !forgotten.covers(ids);
+            looks.extend(self.facts(peer, &report.doc, outputs, &is_sure));
+            // Receipts go one by one. It may know that it deleted the anchor, and not that it deleted the footing.
+            let of_anchors = self.edits.deleters_of_anchors(&report.doc, report.ids.start);
+            looks.extend(self.facts(peer, &report.doc, outputs, &|ids| is_sure(ids) || of_anchors.covers(ids)));
         }
         let Some(made) = self.edits.0.get(report.doc.as_str()).and_then(|all| all.get(&report.ids.start)) else {
             return Vec::new();
@@ -238,6 +245,18 @@ impl Fleet {
             due = vec![UNCHECKED];
         } else if unprovable.covers(made.ids) || is_closed || looks.is_empty() && (is_expelled || is_void) {
             due.push(UNCHECKED);
+        }
+        // Its own delete from before a write-off may have left no marker in the copy that stood for that.
+        let ground = made.inserts.iter().flat_map(|it| [it.anchor, it.footing]).flatten().map(Span::from);
+        let ground = if made.inserts.is_empty() { targets.clone() } else { ground.collect() };
+        if looks.iter().any(|it| it.purged_by_own.overlaps(&ground))
+            && self.setup.fleet_record.lacks_markers(&report.doc)
+        {
+            due.push(UNCHECKED);
+        }
+        // `absent` is checked at every read. It ends if the targets that a write-off brought back are deleted again.
+        if earlier == Some((Outcome::Absent, None)) && (looks.is_empty() || due.contains(&UNCHECKED)) && !is_undone {
+            due.extend(self.machines[peer].told.before_absent.get(&report.ids.start));
         }
         // What an earlier look saw stands, if the evidence has gone since.
         if due.contains(&UNCHECKED) {

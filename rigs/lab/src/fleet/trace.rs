@@ -2,9 +2,9 @@
 
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{Observation, Output, Reply};
 use driftline_protocol::network::LinkStatus;
+use driftline_protocol::{Folders, Inspector};
 use driftline_text::{Edit, Id, Version};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -124,6 +124,11 @@ impl Fleet {
             };
             let reach = Vec::from_iter(self.peers().filter(|&other| other != peer && self.can_talk(peer, other)));
             self.say(format_args!("{peer} could talk to {reach:?}, and {summary}"));
+            let flags =
+                self.inspect(peer, |it| (it.is_confirmed(), Folders(it).is_settled(), Folders(it).held().clone()));
+            if let Some((is_confirmed, is_settled, held)) = flags.filter(|it| !(it.0 && it.1)) {
+                self.say(format_args!("    confirmed: {is_confirmed}, folders settled: {is_settled}, holds {held:?}"));
+            }
             for LinkStatus { key, upward, alive, rtt, queued_bytes, .. } in links {
                 let (role, state) = (if upward { "parent" } else { "child" }, if alive { "alive" } else { "stalled" });
                 let other = FleetSetup::peer_of(&key);
@@ -148,6 +153,13 @@ impl Fleet {
             .filter(|&(name, count)| traced.counts.get(name) != Some(count) && !name.ends_with("bytes"));
         lines.extend(rises.map(|(name, _)| format!("counts {name:?}")));
         lines.extend((now.summary != traced.summary && host.is_running()).then(|| now.summary.clone()));
+        if now.counts.get("new order shown") != traced.counts.get("new order shown") {
+            let passages = host.inspect(|it| it.reorderings().pop()?.passages).flatten().unwrap_or_default();
+            lines.push(format!(
+                "gives notice of {:?}",
+                Vec::from_iter(passages.iter().map(|it| (it.was_at, &it.excerpt)))
+            ));
+        }
         *traced = now;
         lines.iter().for_each(|line| self.say(format_args!("    {peer} {line}")));
     }

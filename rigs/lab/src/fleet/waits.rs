@@ -160,7 +160,7 @@ impl Fleet {
                 let is_full = self.standing(wait.peer, other).is_some() && self.holds_all(other);
                 (is_full || wait.whom.contains(&other)) && self.would_host(other, wait.peer)
             }),
-            Cause::SilentWithoutRoster => {
+            Cause::SilentAndUnlisted => {
                 self.machines[wait.peer].host.config.is_silent && self.standing(wait.peer, wait.peer).is_none()
             }
             Cause::UnknownToNeighbour => wait.whom.iter().all(|&other| self.standing(other, wait.peer).is_none()),

@@ -14,7 +14,7 @@ use crate::chance::generator;
 use driftline_protocol::config::Thresholds;
 pub use history::History;
 use rand::Rng;
-pub use storm::record;
+pub use storm::{record, record_bad_disks};
 
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -62,14 +62,18 @@ pub fn replay(history: &History, trace: bool) -> Tally {
     tally_of(history.seed, || storm::replay(history, trace))
 }
 
-/// Few steps that fail as this seed does, if it does. Its failure may then name other numbers, and other text.
-pub fn shrink(seed: u64, has_folders: bool) -> Option<History> {
+/// Like [`run_seed`], with little but damage and old disks.
+pub fn run_bad_disks<const HAS_FOLDERS: bool>(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || storm::run_bad_disks(seed, HAS_FOLDERS, trace))
+}
+
+/// Few steps that fail as these do, if they do. The failure may then name other numbers, and other text.
+pub fn shrink(history: History) -> Option<History> {
     let kind = |history: &History| {
         let first = replay(history, false).failures.into_values().flatten().next()?;
         let words = first.split_whitespace().filter(|word| word.chars().all(|c| c.is_ascii_alphabetic()));
         Some(Vec::from_iter(words.map(String::from)))
     };
-    let history = record(seed, has_folders);
     let wanted = kind(&history)?;
     Some(history.shrink(|shorter| kind(shorter).as_ref() == Some(&wanted)))
 }
@@ -150,9 +154,10 @@ impl fmt::Display for Tally {
 }
 
 /// Bases get segments at their first marker, after a few, or never. Then they grow into large snapshots instead.
-/// In half the seeds, a few changes make a journal long.
+/// In half the seeds, a few changes make a journal long. In half, any two children that keep up share a coder.
 fn tiny_thresholds(seed: u64) -> Thresholds {
     let segment_markers = [0, 10, u64::MAX][(seed % 3) as usize];
     let long_journal_bytes = [100, Thresholds::TINY.long_journal_bytes][(seed / 3 % 2) as usize];
-    Thresholds { segment_markers, long_journal_bytes, ..Thresholds::TINY }
+    let shared_codings = [1, Thresholds::TINY.shared_codings][(seed / 6 % 2) as usize];
+    Thresholds { segment_markers, long_journal_bytes, shared_codings, ..Thresholds::TINY }
 }

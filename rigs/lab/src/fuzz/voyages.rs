@@ -546,7 +546,15 @@ impl Voyages {
         }
         let (out, honest): (Vec<&Made>, _) = self.made.iter().partition(|it| self.expelled.contains(&it.author));
         moved.extend(out.iter().flat_map(|it| &it.typed).filter(|it| !exact.contains(it)));
+        let mut turned_somewhere =
+            Vec::from_iter(self.fleet.peers().flat_map(|peer| turned_pairs(&mut self.fleet, peer)));
+        turned_somewhere.retain(|(_, pair)| !pair.iter().any(|it| moved.contains(it)));
         for Made { author, doc, typed, deleted, after } in honest {
+            let saw =
+                |pair: &[char; 2]| pair.iter().any(|it| typed.contains(it)) && pair.iter().all(|it| after.contains(it));
+            if let Some((peer, pair)) = turned_somewhere.iter().find(|(_, pair)| saw(pair)) {
+                self.failures.push(format!("PASSING ORDER: {peer} has turned {pair:?} in {doc}, of which {author} typed one in sight of the other"));
+            }
             if let Some(it) = typed.iter().find(|it| !place.contains_key(it) && !self.maybe_deleted.contains(it)) {
                 self.failures.push(format!("LOST: {author} typed {it:?} in {doc}"));
             }
@@ -567,4 +575,17 @@ impl Voyages {
             }
         }
     }
+}
+
+/// The characters that the peer has shown in both orders, by its notices.
+fn turned_pairs(fleet: &mut Fleet, peer: usize) -> Vec<(usize, [char; 2])> {
+    let mut pairs = Vec::new();
+    for passages in fleet.inspect(peer, |it| it.reorderings()).into_iter().flatten().filter_map(|it| it.passages) {
+        for (at, left) in passages.iter().enumerate() {
+            let passed =
+                passages[at..].iter().filter(|right| right.was_at < left.was_at).flat_map(|it| it.excerpt.chars());
+            pairs.extend(passed.flat_map(|right| left.excerpt.chars().map(move |left| (peer, [left, right]))));
+        }
+    }
+    pairs
 }

@@ -141,6 +141,7 @@ impl Host {
                 stranded: health.all_stranded,
                 reports: inspector.all_reports(),
                 folders: Folders(inspector).held().clone(),
+                swapped: swapped(inspector),
                 sees_hidden: true,
                 told: inspector.reports().iter().map(|it| it.ids).collect(),
                 losses: inspector.losses().cloned().collect(),
@@ -152,4 +153,10 @@ impl Host {
         }
         Some(LastLook { have: self.record.renumberings.first_ids(&look.have).into_owned(), ..look })
     }
+}
+
+fn swapped(inspector: &mut Inspector) -> Option<Version> {
+    let notices = inspector.reorderings();
+    let ids = notices.iter().flat_map(|it| it.passages.iter().flatten()).flat_map(|it| it.ids.iter().copied());
+    notices.first().is_none_or(|it| it.number == 1).then(|| Vec::from_iter(ids).into())
 }

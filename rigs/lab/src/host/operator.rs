@@ -4,7 +4,7 @@ use super::{FleetSetup, Host};
 use driftline_protocol::api::{Rejection, Reply, Request, RequestId};
 use driftline_protocol::ledger::Rights;
 use driftline_protocol::ledger::{Ledger, Motion, Policy};
-use driftline_protocol::naming::{NAMES_LABEL, has_the_names, pinned, sealed_by};
+use driftline_protocol::naming::{label_of, pinned, sealed_by};
 use driftline_protocol::time::Time;
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ impl Order {
     /// What must come before its motion.
     fn beginning(&self) -> Option<Request> {
         let (Order::GiveUp(doc) | Order::BeginAnew(doc)) = self else { return None };
-        let doc = if has_the_names(doc) { NAMES_LABEL.into() } else { pinned(sealed_by(doc).unwrap_or(doc)).into() };
+        let doc = label_of(doc).map_or_else(|| pinned(sealed_by(doc).unwrap_or(doc)).into(), Into::into);
         Some(Request::BeginAnew { doc, keep: matches!(self, Order::BeginAnew(_)) })
     }
 

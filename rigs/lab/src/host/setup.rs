@@ -138,6 +138,7 @@ impl FleetSetup {
         }
         Config {
             secret: secret_in(self.seed, peer),
+            mates: near.iter().map(|other| other.key).collect(),
             contacts: near.into_iter().chain(far.into_iter().take(FAR_CONTACTS)).map(|other| other.key).collect(),
             invitation: (peer >= self.founders).then(|| self.invitation(peer)),
             folders: self.folders[peer].clone(),

@@ -8,15 +8,17 @@ use driftline::Client;
 use driftline::client::document_path;
 use driftline::http::documents::{Document, Listed, Progress};
 use driftline::http::fleet::Fleet;
+use driftline::http::holdings::Holdings;
+use driftline::http::reorderings::Reordering;
 use driftline::http::reports;
-use driftline::http::status::{Holdings, Memory, Status};
+use driftline::http::status::{Memory, Status};
 use driftline_node::ids::Ids;
 use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::selection::Selection;
 use driftline_text::{Span, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// For a last look, the wait for a turn included.
@@ -67,7 +69,12 @@ pub async fn last_look(
     };
     let told = if reports.is_empty() { Vec::new() } else { self::reports(client, false).await? };
     let (told, losses) = (told.iter().map(|it| it.ids).collect(), Vec::new());
+    let notices: Vec<Reordering> = if reports.is_empty() { Vec::new() } else { client.get("/v1/reorderings").await? };
+    let docs = BTreeSet::from_iter(notices.iter().filter_map(|it| it.doc.as_deref()));
+    let swapped = saved.iter().filter(|it| !docs.is_empty() && docs.contains(&*naming.name(it.0))).map(|it| it.1);
+    let swapped = notices.first().is_none_or(|it| it.number == 1).then(|| Vec::from_iter(swapped).into());
     Ok(LastLook {
+        swapped,
         island,
         state,
         have,

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 fn with_voters<const N: usize>(sites: [usize; N], voters: &[usize]) -> (Fleet, [usize; N]) {
     let (mut fleet, peers) = Fleet::with_text(sites, "ice");
-    fleet.agree(voters[0], Order::SetVoters(voters.to_vec()));
-    fleet.settle();
+    fleet.seat(voters[0], voters);
     (fleet, peers)
 }
 
@@ -291,8 +290,7 @@ fn a_member_that_is_taken_for_removed_is_found_by_any_peer_of_a_group_that_is_cu
 fn a_copy_of_the_only_peer_that_is_not_metered_is_noticed() {
     let mut fleet = Fleet::new(Plan { metered_sites: vec![1], ..Plan::new(&[0, 1, 1], "ice") });
     let (base, hut) = (0, [1, 2]);
-    fleet.agree(hut[0], Order::SetVoters(hut.to_vec()));
-    fleet.settle();
+    fleet.seat(hut[0], &hut);
     let copy = fleet.backup(base);
     fleet.start_twin(base, &copy);
     fleet.run_for(LONG_WAIT);
@@ -342,8 +340,7 @@ fn a_peer_that_hears_before_its_sponsor_that_it_was_let_in_and_removed_again_sti
 #[test]
 fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
     let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     let copy = fleet.backup(ship);
     fleet.start_exact_twin(ship, &copy);
     fleet.settle();
@@ -362,8 +359,7 @@ fn a_copy_of_a_folder_does_not_acknowledge_for_its_original() {
 #[test]
 fn a_copy_of_a_folder_acknowledges_only_once_an_epoch_has_put_it_in_its_originals_place() {
     let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     let copy = fleet.backup(ship);
     fleet.pause(ship);
     fleet.delete(base, "40 ");
@@ -405,8 +401,7 @@ fn two_copies_take_turns_at_a_slow_link() {
 #[test]
 fn a_laptop_that_moves_to_a_ship_with_no_link_makes_nothing_fresh_there() {
     let (mut fleet, [base, _, _, mover, ship, mate, cook]) = Fleet::with_text([0, 1, 2, 0, 3, 3, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     let aboard = [ship, mate, cook, mover];
     let fresh = |fleet: &mut Fleet| aboard.map(|peer| fleet.inspect(peer, |it| it.is_fresh(Fleet::LOG)).unwrap());
     fleet.stop(mover);

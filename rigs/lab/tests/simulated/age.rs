@@ -19,8 +19,7 @@ const SHIP: usize = 2;
 fn fleet_after(starts: usize, thresholds: Thresholds) -> Fleet {
     let past = Past { starts, ..Past::default() };
     let mut fleet = Fleet::new(Plan { past, thresholds, audit_chance: 0.0, ..Plan::new(&[0, 0, 3], "Day 1.") });
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
+    fleet.seat(SHORE, &[SHORE]);
     fleet
 }
 
@@ -113,6 +112,29 @@ fn a_new_link_in_an_old_fleet_fetches_nothing() {
 }
 
 #[test]
+fn a_newcomer_fetches_the_past_from_its_shipmate_if_that_runs() {
+    let join = |has_a_shipmate: bool| {
+        let (past, newcomer) = (Past { starts: 100_000, ..Past::default() }, 3);
+        let mut fleet = Fleet::new(Plan { past, founders: 3, audit_chance: 0.0, ..Plan::new(&[0, 0, 3, 3], "Day 1.") });
+        fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+        fleet.settle();
+        if !has_a_shipmate {
+            fleet.stop(SHIP);
+        }
+        fleet.join_by_ticket(newcomer, SHORE);
+        let seconds = (1..600).find(|_| {
+            fleet.run_for(Duration::from_secs(1));
+            fleet.read(newcomer, Fleet::LOG).is_some()
+        });
+        let seen = (seconds.unwrap(), count(&mut fleet, "newcomer moved to a shipmate"));
+        fleet.assert_promises_kept();
+        seen
+    };
+    let [(beside, moves), (alone, no_moves)] = [true, false].map(join);
+    assert!(moves == 1 && no_moves == 0 && 2 * beside < alone, "{beside} s beside it, and {alone} s alone");
+}
+
+#[test]
 fn a_peer_whose_archive_is_lost_fetches_it_again_and_keeps_its_edits() {
     let mut fleet = fleet_after(20_000, Thresholds::USUAL);
     fleet.isolate(&[SHIP]);
@@ -172,6 +194,24 @@ fn a_laptop_that_never_runs_for_long_still_compacts() {
         fleet.run_for(Duration::from_secs(5));
     }
     assert_eq!(fleet.inspect(LAPTOP, |it| it.health().markers), Some(0));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_long_journal_that_no_checkpoint_covers_is_not_read_again_and_again() {
+    let mut fleet = fleet_after(0, Thresholds { journal_bytes: 0, ..Thresholds::USUAL });
+    fleet.agree(SHORE, Order::Remove(vec![LAPTOP]));
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    let before = count(&mut fleet, "compacted in vain");
+    for _ in 0..20 {
+        fleet.append(SHIP, " Pack ice to the south.");
+        fleet.run_for(Duration::from_secs(100));
+    }
+    // Once for the document, and once for its seals.
+    assert_eq!(count(&mut fleet, "compacted in vain") - before, 2);
+    fleet.heal();
+    fleet.settle();
     fleet.assert_promises_kept();
 }
 

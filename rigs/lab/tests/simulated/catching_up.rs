@@ -1,7 +1,7 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
-use driftline_lab::host::{Backup, Order};
+use driftline_lab::host::Backup;
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use driftline_text::Splice;
@@ -242,8 +242,7 @@ fn bulk_that_its_sender_has_since_withdrawn_is_not_taken_for_something_that_it_h
         thresholds: Thresholds::TINY,
         ..Plan::new(&[0, 0, 1, 1], "Day 1.")
     });
-    fleet.agree(base, Order::SetVoters(vec![voter]));
-    fleet.settle();
+    fleet.seat(base, &[voter]);
     let backup = fleet.backup(tender);
     fleet.splice(base, 0..0, "Log. ");
     fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().stable().index.0) > Some(1));

@@ -16,8 +16,7 @@ const CAMP: usize = 1;
 fn at_sea(seed: u64, sites: &[usize], removed: &[usize]) -> Fleet {
     let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[&[0, 1], sites].concat(), "Day 1.") });
     let aboard = Vec::from_iter(2..2 + sites.len());
-    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE]);
     fleet.isolate(&aboard);
     fleet.agree(BASE, Order::Remove(removed.to_vec()));
     fleet.settle();
@@ -62,8 +61,7 @@ fn what_one_removed_laptop_has_from_the_shore_passes_along_a_chain() {
     let (crew @ [first, second, third], hut) = ([2, 3, 4], 5);
     (0..12).into_par_iter().for_each(|seed| {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1, 2, 2, 2, 3], "Day 1. Fog.") });
-        fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-        fleet.settle();
+        fleet.seat(BASE, &[BASE]);
         fleet.isolate(&crew);
         fleet.agree(BASE, Order::Remove(crew.to_vec()));
         fleet.settle();

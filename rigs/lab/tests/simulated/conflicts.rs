@@ -17,8 +17,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 fn fleet(text: &str) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 3, 3], text);
-    fleet.agree(SHORE, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(SHORE, &[0, 1, 2]);
     fleet
 }
 
@@ -203,6 +202,19 @@ fn correcting_a_late_edit_that_has_been_seen_raises_nothing() {
     fleet.run_for(HOUR);
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.text(SHORE) == "Set 55 psi.\n"));
+    fleet.splice(SHORE, 5..6, "8");
+    meet(&mut fleet);
+    assert_all_read(&mut fleet, "Set 58 psi.\n");
+}
+
+#[test]
+fn correcting_an_edit_that_left_just_before_a_stall_raises_nothing() {
+    let mut fleet = fleet("Set 45 psi.\n");
+    fleet.run_for(HOUR);
+    fleet.splice(SHIP, 4..5, "5");
+    assert!(fleet.run_until(|fleet| fleet.text(SHORE) == "Set 55 psi.\n"));
+    fleet.isolate(&[SHIP, MATE]);
+    fleet.run_for(60 * SECOND);
     fleet.splice(SHORE, 5..6, "8");
     meet(&mut fleet);
     assert_all_read(&mut fleet, "Set 58 psi.\n");

@@ -62,8 +62,7 @@ fn write_apart(fleet: &mut Fleet, [base, camp, ship]: [usize; 3], restore: impl 
 /// A fleet in which the base was once the last member, and its disk from then.
 fn fleet_that_came_back() -> (Fleet, [usize; 3], Backup) {
     let (mut fleet, peers @ [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[base]);
     fleet.agree(base, Order::Remove(vec![camp, ship]));
     fleet.agree(base, Order::SetVoters(Vec::new()));
@@ -77,8 +76,7 @@ fn fleet_that_came_back() -> (Fleet, [usize; 3], Backup) {
 #[test]
 fn the_only_voter_hears_every_member_before_it_decides_again() {
     let (mut fleet, peers @ [base, ..]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     let backup = fleet.backup(base);
     assert!(!write_apart(&mut fleet, peers, |fleet| fleet.restore(base, &backup)));
     assert_eq!(peers.map(|peer| fleet.text(peer)), ["wind NW! kn, sea rough, ice"; 3]);
@@ -171,8 +169,7 @@ fn peers_that_each_take_the_other_for_removed_still_meet() {
 fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3, 2, 2, 2, 2, 2], "wind") });
     let [unaware, go_between, voter, newcomer] = [0, 1, 2, 3];
-    fleet.agree(voter, Order::SetVoters(vec![voter]));
-    fleet.settle();
+    fleet.seat(voter, &[voter]);
     fleet.isolate(&[unaware]);
     invite_beyond_proof(&mut fleet, &[newcomer], voter);
     fleet.start(newcomer);
@@ -194,8 +191,7 @@ fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
 #[test]
 fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
     fleet.delete(ship, " 40");
     fleet.settle();
@@ -220,8 +216,7 @@ fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
 fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_member() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 0, 0, 0, 0, 0], "wind 40 kn") });
     let [base, camp, newcomer] = [0, 1, 2];
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
     invite_beyond_proof(&mut fleet, &[newcomer], base);
     fleet.start(newcomer);
@@ -239,8 +234,7 @@ fn a_council_of_copies_waits_for_an_operator_since_it_may_never_have_met_a_membe
 #[test]
 fn copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart() {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
     fleet.append(base, " 40 kn");
     fleet.settle();
@@ -263,8 +257,7 @@ fn copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart() {
 fn copies_and_a_newcomer(seed: u64) -> (Fleet, Option<u64>) {
     let mut fleet = Fleet::new(Plan { seed, founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
     let [base, camp, ship, newcomer] = [0, 1, 2, 3];
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
     fleet.append(base, " 40 kn");
     fleet.settle();
@@ -348,8 +341,7 @@ fn a_council_of_empty_disks_waits_for_a_removed_peer_and_for_a_contact_that_its_
 #[test]
 fn empty_disks_that_regain_their_seats_with_a_second_ledger_wait_for_a_removed_peer() {
     let (mut fleet, [oldest, stale, base, camp, ship]) = Fleet::with_text([0, 1, 2, 3, 4], "wind");
-    fleet.agree(stale, Order::SetVoters(vec![stale]));
-    fleet.settle();
+    fleet.seat(stale, &[stale]);
     fleet.stop(oldest);
     fleet.agree(stale, Order::SetVoters(vec![base, camp]));
     fleet.stop(ship);
@@ -393,8 +385,7 @@ fn voters_that_are_rolled_back_together_wait_for_a_contact_that_their_roster_lac
 fn the_only_voter_that_is_told_of_its_own_decisions_does_not_give_up_on_removed_peers() {
     let (mut fleet, [ship, base, hut]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
     let backup = fleet.backup(base);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[hut]);
     fleet.order(base, Order::Remove(vec![ship, hut]));
     fleet.run_to_the_moment(|fleet| fleet.standing(ship, ship) == Some(Standing::Removed));
@@ -424,8 +415,7 @@ fn the_only_voter_that_is_told_of_its_own_decisions_does_not_give_up_on_removed_
 #[test]
 fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat() {
     let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship]);
     fleet.append(base, " 40 kn");
     fleet.run_for(DAY / 24);
@@ -443,8 +433,7 @@ fn a_copied_peer_that_asks_to_remove_the_only_voter_is_heard_and_takes_its_seat(
 /// The new voter cannot know that it never had its seat before, so it needs both others until it is confirmed.
 fn cut_off_one_of_two(is_the_leader: bool, after_the_third_is_seated: Duration) {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     fleet.order(base, Order::SetVoters(vec![base, camp, ship]));
     fleet.run_to_the_moment(|fleet| fleet.voters(ship).is_some_and(|voters| voters.len() == 3));
     if !after_the_third_is_seated.is_zero() {

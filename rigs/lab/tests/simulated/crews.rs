@@ -28,8 +28,7 @@ fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {
     for (sites, keeps_contact) in [([3, 3, 3], false), ([3, 3, 3], true), ([3, 5, 6], false)] {
         let (mut fleet, [base, _, _, camp, crew @ ..]) =
             Fleet::with_text([0, 1, 2, 4, sites[0], sites[1], sites[2]], "Day 1. Fog.");
-        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(base, &[0, 1, 2]);
         fleet.isolate(&crew);
         fleet.append(crew[1], " Ice.");
         fleet.agree(base, Order::Remove(crew.to_vec()));
@@ -64,8 +63,7 @@ fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {
 #[test]
 fn a_removed_crew_shuts_out_a_thief_at_once() {
     let (mut fleet, [base, _, _, camp, ship, mate, stolen]) = Fleet::with_text([0, 1, 2, 4, 3, 3, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     fleet.isolate(&[ship, mate, stolen]);
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.agree(base, Order::Revoke(vec![stolen]));
@@ -121,8 +119,7 @@ fn a_member_and_a_removed_peer_keep_the_link_that_is_bringing_the_news() {
             Fleet::new(Plan { site_kbit: vec![10_000, 9_000, kbit, kbit], ..Plan::new(&[0, 1, 2, 3], "Fog.") });
         let [base, camp, ship, sledge] = [0, 1, 2, 3];
         fleet.weather.latency = Duration::from_millis(50);
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.isolate(&[sledge]);
         lengthen_the_ledger(&mut fleet, camp, 400);
         fleet.settle();
@@ -144,8 +141,7 @@ fn a_crew_of_four_hears_of_its_removal_about_as_soon_as_one_peer_would() {
     let time_to_hear = |sites: &[usize]| {
         let mut fleet = Fleet::new(Plan { site_kbit: vec![2, 10_000], ..Plan::new(sites, "Fog.") });
         let (base, crew) = (0, Vec::from_iter(1..sites.len()));
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.isolate(&crew);
         fleet.agree(base, Order::Remove(crew.clone()));
         lengthen_the_ledger(&mut fleet, base, 1000);
@@ -172,8 +168,7 @@ fn removed_peers_that_hold_different_checkpoints_presume_nothing_of_each_other()
     for streams in [1, 30, 150] {
         let [base, camp, ship, tender] = [0, 1, 2, 3];
         let mut fleet = Fleet::new(Plan { site_kbit: vec![352, 352, 4], ..Plan::new(&[0, 1, 2, 3], "Day 1.") });
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.isolate(&[ship]);
         for _ in 0..streams {
             fleet.stop(ship);
@@ -201,8 +196,7 @@ fn removed_peers_that_hold_different_checkpoints_presume_nothing_of_each_other()
 /// Three shipmates have written at sea, cleanup has passed them, and they have just read that they are admitted again.
 fn a_crew_on_its_way_back() -> (Fleet, [usize; 3]) {
     let (mut fleet, [base, _, _, crew @ ..]) = Fleet::with_text([0, 1, 2, 3, 3, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     fleet.isolate(&crew);
     fleet.append(crew[1], " Ice.");
     remove_and_outrun(&mut fleet, &crew);
@@ -323,8 +317,7 @@ fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_
 fn an_insert_keeps_its_side_of_stranded_text_that_a_shipmates_old_copy_had_deleted() {
     for [typist, thief] in [[3, 4], [4, 3]] {
         let (mut fleet, [base, _, _, crew @ ..]) = Fleet::with_text([0, 1, 2, 3, 3], "Day 1.");
-        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(base, &[0, 1, 2]);
         fleet.isolate(&crew);
         fleet.append(typist, " Ice.");
         fleet.splice(thief, 0..0, "Mutiny. ");
@@ -353,8 +346,7 @@ fn a_laptop_that_hears_of_its_removal_from_a_shipmate_which_has_purged_further_g
     let [base, camp, laptop, mate] = [0, 3, 4, 5];
     for seed in 0..12 {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1, 2, 4, 3, 3], "Day 1. Fog.") });
-        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(base, &[0, 1, 2]);
         fleet.stop(laptop);
         fleet.agree(base, Order::Remove(vec![laptop]));
         fleet.delete(base, " Fog.");
@@ -584,8 +576,7 @@ fn the_link_drops_during_a_preview(in_its_place: &str, has_acknowledged: bool, c
     let rest = String::from_iter((0..300_000).map(|_| rng.random_range('0'..='9')));
     let mut fleet =
         Fleet::new(Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 1, 1], &format!("Day 1. End.{rest}")) });
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, cabin]);
     fleet.run_for(Duration::from_secs(600));
     fleet.insert_after(base, "Day 1.", " Fog.");
@@ -647,8 +638,7 @@ fn a_refused_preview_holds_up_no_other_document() {
     let mut plan = Plan { site_kbit: vec![10_000, 4], ..Plan::new(&[0, 1, 2], "Day 1. End.") };
     plan.documents.push(("notes".into(), "Notes.".into()));
     let mut fleet = Fleet::new(plan);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship]);
     fleet.run_for(Duration::from_secs(600));
     fleet.insert_after(base, "Day 1.", " Fog.");
@@ -688,8 +678,7 @@ fn a_refused_preview_holds_up_no_other_document() {
 #[test]
 fn a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed() {
     let (mut fleet, [base, camp, hut, thief]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[camp, thief]);
     fleet.append(thief, " Safe.");
     fleet.settle();
@@ -709,8 +698,7 @@ fn a_revoked_peers_text_leaves_an_old_copy_though_nothing_else_has_changed() {
 #[test]
 fn stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_nothing() {
     let (mut fleet, [base, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
     remove_and_outrun(&mut fleet, &[ship]);
@@ -730,8 +718,7 @@ fn stranded_edits_reach_other_sites_while_a_council_that_is_in_contact_decides_n
 #[test]
 fn a_removed_ship_syncs_with_members_while_a_council_that_is_in_contact_decides_nothing() {
     let (mut fleet, [base, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
     remove_and_outrun(&mut fleet, &[ship]);
@@ -770,8 +757,7 @@ fn an_old_copy_that_cannot_catch_up_shows_what_a_shipmate_had_from_the_shore() {
 /// from a hut that it is removed and the thief revoked, and is alone again before it has caught up.
 fn a_crew_with_a_revoked_peers_stranded_text(more: &str) -> (Fleet, [usize; 2]) {
     let (mut fleet, [base, ship, mate, thief, courier, hut]) = Fleet::with_text([0, 1, 1, 1, 1, 2], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate, thief, courier]);
     fleet.append(thief, " Safe.");
     fleet.settle();
@@ -820,8 +806,7 @@ fn shipmates_agree_on_an_order_though_a_revoked_peers_delivered_edit_is_stranded
 fn a_laptop_that_still_shows_a_revoked_peers_text_takes_its_shipmates_order() {
     for [on, off] in [[1, 2], [2, 1]] {
         let (mut fleet, [base, ship, mate, thief, hut, camp]) = Fleet::with_text([0, 1, 1, 1, 2, 3], "Day 1. Fog.");
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.isolate(&[ship, mate, thief]);
         fleet.append(thief, " Lie.");
         fleet.settle();
@@ -952,8 +937,7 @@ fn a_crews_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_beside
     let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
     let (mut fleet, [base, ship, mate]) =
         (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate]);
     lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
     fleet.settle();
@@ -978,8 +962,7 @@ fn one_authors_return_does_not_wait_while_the_shore_deletes_what_it_has_typed_be
     let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
     let (mut fleet, [base, ship, mate]) =
         (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate]);
     lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
     fleet.settle();
@@ -1263,8 +1246,7 @@ fn the_council_grows_again_from_one_voter_through_a_one_way_partition() {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 0, 0, 1, 1, 2, 3], "Day 1.") });
         let (ship, others) = (0, Vec::from_iter(1..7));
         fleet.settle();
-        fleet.agree(ship, Order::SetVoters(vec![ship]));
-        fleet.settle();
+        fleet.seat(ship, &[ship]);
         fleet.isolate(&[ship]);
         others.iter().for_each(|&peer| fleet.append(peer, " Ice."));
         remove_and_outrun(&mut fleet, &others);
@@ -1293,8 +1275,7 @@ fn wait_after_an_outdated_claim(is_watched: bool) -> Duration {
     let lines = Vec::from_iter((0..300).map(|number| format!("<{number}>")));
     let (mut fleet, [base, ship, mate]) =
         (Fleet::new(Plan { site_kbit: vec![10_000, 12], ..Plan::new(&[0, 1, 1], &lines.join("\n")) }), [0, 1, 2]);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate]);
     lines.iter().for_each(|line| fleet.insert_after(ship, line, " Ice"));
     fleet.settle();

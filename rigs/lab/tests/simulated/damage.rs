@@ -18,8 +18,7 @@ pub const MOMENT: Duration = Duration::from_secs(5);
 /// Three voters ashore, and two peers on a vessel that has just lost its link.
 pub fn at_sea(text: &str) -> Fleet {
     let mut fleet = Fleet::new(Plan::new(&[0, 1, 2, 3, 3], text));
-    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
-    fleet.settle();
+    fleet.seat(SHORE[0], &SHORE);
     fleet.isolate(&[SHIP, MATE]);
     fleet
 }
@@ -411,8 +410,7 @@ fn a_document_that_has_lost_its_name_is_handed_back_without_what_was_deleted_una
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "Day 1.") });
         let [ada, ship] = [0, 1];
-        fleet.agree(ada, Order::SetVoters(vec![ada]));
-        fleet.settle();
+        fleet.seat(ada, &[ada]);
         fleet.isolate(&[ship]);
         fleet.append(ship, " Fog lifts.");
         restart(&mut fleet, ship);
@@ -554,4 +552,35 @@ fn an_edit_that_only_an_old_copy_still_has_is_not_lost() {
     assert_eq!(fleet.text(ship).matches("Soundings").count(), 1);
     come_home(&mut fleet, ship);
     fleet.peers().for_each(|peer| assert_eq!(fleet.text(peer).matches("Soundings").count(), 1));
+}
+
+/// The ship's edits are stranded, and then these slots vanish.
+fn stranded_and_vanished(kinds: &[Kind]) -> (Fleet, usize) {
+    let (mut fleet, [_, ship, ..]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Petrel.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) > Some(0));
+    fleet.isolate(&[ship]);
+    fleet.stop(ship);
+    let places = Vec::from_iter(kinds.iter().map(|kind| Region::Slot(kind.slot(0))));
+    assert!(fleet.damage(ship, Harm::Vanish, &places));
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(300));
+    (fleet, ship)
+}
+
+#[test]
+fn the_text_of_a_stranded_edit_that_has_vanished_is_handed_back_once_and_is_shown_no_more() {
+    for kinds in [&[Kind::Stranded][..], &[Kind::Stranded, Kind::Base]] {
+        let (mut fleet, ship) = stranded_and_vanished(kinds);
+        assert_eq!(lost_edits(&mut fleet, ship), 1);
+        let has_it = |what: &Lost| matches!(what, Lost::Text(text) if text.contains("Petrel"));
+        assert_eq!(fleet.losses(ship).iter().filter(|loss| has_it(&loss.what)).count(), 1, "{kinds:?}");
+        assert!(fleet.read(ship, "log").is_none_or(|it| !it.text.contains("Petrel")), "{kinds:?}");
+        fleet.retry(ship);
+        come_home(&mut fleet, ship);
+        fleet.assert_promises_kept();
+    }
 }

@@ -56,8 +56,7 @@ fn a_voter_that_has_lost_its_place_is_caught_up_while_motions_keep_coming() {
     fleet.weather.latency = Duration::from_millis(2);
     fleet.stop(wreck);
     fleet.agree(base, Order::Remove(vec![wreck]));
-    fleet.agree(base, Order::SetVoters(vec![base, camp, hut, sledge]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp, hut, sledge]);
     // The sledge misses the start of a term.
     fleet.isolate(&[sledge]);
     fleet.run_for(MINUTE);
@@ -71,8 +70,7 @@ fn a_voter_that_has_lost_its_place_is_caught_up_while_motions_keep_coming() {
     }
     fleet.heal();
     fleet.run_for(MINUTE);
-    fleet.agree(hut, Order::SetVoters(vec![base, camp, hut, sledge, ship]));
-    fleet.settle();
+    fleet.seat(hut, &[base, camp, hut, sledge, ship]);
     assert!(fleet.voters(base).unwrap().contains(&ship));
 }
 
@@ -120,8 +118,7 @@ fn a_leader_is_removed_at_the_request_of_a_peer_that_is_many_hops_away() {
 fn claims_that_are_repeated_over_a_thin_link_leave_room_for_an_election() {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 1, 1, 1, 1], "wind 40 kn") });
     let (base, camp, crew) = (0, 1, [2, 3, 4, 5]);
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     crew.iter().for_each(|&peer| fleet.isolate(&[peer]));
     fleet.agree(base, Order::Remove(crew.into()));
     fleet.delete(base, "40");
@@ -138,8 +135,7 @@ fn claims_that_are_repeated_over_a_thin_link_leave_room_for_an_election() {
 fn a_restarted_voter_gets_to_hear_an_entry_that_takes_minutes_to_cross() {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 2], ..Plan::new(&[0, 1, 0], "wind 40 kn") });
     let [base, camp, sledge] = [0, 1, 2];
-    fleet.agree(base, Order::SetVoters(vec![base, camp]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp]);
     fleet.isolate(&[sledge]);
     fleet.agree(base, Order::Remove(vec![sledge]));
     fleet.delete(base, "40");
@@ -185,8 +181,7 @@ fn voters_along_a_long_chain_of_slow_links_elect_a_leader_and_keep_it() {
 fn markers_go_while_one_voter_keeps_restarting() {
     for restless in 0..3 {
         let mut fleet = Fleet::new(Plan::new(&[0, 1, 2], "wind 40 kn"));
-        fleet.agree(0, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(0, &[0, 1, 2]);
         let steady = (restless + 1) % 3;
         for life in 0..40 {
             fleet.crash(restless, Crash::Kill);

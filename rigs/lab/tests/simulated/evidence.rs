@@ -262,8 +262,7 @@ fn the_delete_of_a_removed_peer_of_another_site_is_a_rival() {
 fn a_shipmates_delete_is_a_rival_if_a_cut_has_it_and_lacks_the_edit() {
     let (mut fleet, [base, hut, depot, ship, mate, cook, camp]) =
         Fleet::with_text([0, 1, 2, 3, 3, 3, 4], "Day 1. Fog.");
-    fleet.agree(base, Order::SetVoters(vec![base, hut, depot]));
-    fleet.settle();
+    fleet.seat(base, &[base, hut, depot]);
     fleet.keep_away(Some(camp));
     fleet.isolate(&[ship]);
     fleet.isolate(&[mate, cook]);
@@ -361,8 +360,7 @@ fn a_removed_peer_looks_at_a_cut_that_has_its_edit_before_a_newer_base_takes_the
 #[test]
 fn a_delete_that_was_withdrawn_alive_has_its_look_before_the_markers_go() {
     let (mut fleet, [base, camp, mate, ship, thief, hut]) = Fleet::with_text([0, 1, 1, 2, 3, 4], "Day 1. Fog.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[camp, mate]);
     fleet.isolate(&[ship, thief]);
     fleet.splice(camp, 0..0, "Log. ");
@@ -423,6 +421,41 @@ fn a_third_peer_says_so_when_an_exact_edit_changes_sides_with_a_concurrent_one()
     restart(&mut fleet, mate);
     assert_eq!(fleet.swaps(mate), [[" Ice.", " Sun."]]);
     assert!(fleet.swaps(base).is_empty() && fleet.swaps(ship).is_empty());
+    fleet.assert_promises_kept();
+}
+
+/// The same, but the mate has typed in the shore's text, with the ship's in sight. That edit is never stranded.
+#[test]
+fn a_live_edit_is_reported_once_stranded_text_that_its_author_saw_has_passed_it() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.splice(base, 0..0, "Ship's log. ");
+    fleet.append(base, " Sun.");
+    fleet.settle();
+    [ship, camp].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.agree(base, Order::Remove(vec![ship, mate, camp]));
+    fleet.settle();
+    fleet.connect(&[mate, camp]);
+    assert!(fleet.run_until(|fleet| fleet.text(mate).ends_with(" Sun. Ice.")));
+    fleet.isolate(&[camp]);
+    call_ashore(&mut fleet, mate);
+    let has_caught_up = |it: &mut driftline_protocol::Inspector| {
+        it.health().all_stranded > 0 && it.held() == it.ledger().unwrap().newest().index
+    };
+    fleet.run_to_the_moment(|fleet| fleet.inspect(mate, has_caught_up) == Some(true));
+    fleet.insert_after(mate, " S", "torm, then s");
+    assert_eq!(fleet.inspect(mate, |it| it.health().stranded), Some(1), "only the ship's is");
+    assert!(fleet.text(mate).ends_with(" Storm, then sun. Ice."));
+    fleet.isolate(&[mate]);
+    restart(&mut fleet, ship);
+    call_ashore(&mut fleet, ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(mate).ends_with(" Ice. Storm, then sun."));
+    assert_eq!(told(&mut fleet, mate), [(Moved, false)]);
+    assert_eq!(fleet.counts()["live edit changed sides"], 1);
     fleet.assert_promises_kept();
 }
 

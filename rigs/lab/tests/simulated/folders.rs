@@ -3,11 +3,11 @@
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::fuzz;
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::Folders;
-use driftline_protocol::api::{Filing, Lost, Outcome, Reach, Rejection, State};
-use driftline_protocol::ledger::Policy;
+use driftline_protocol::api::{Filing, Lost, Outcome, Reach, Rejection, Reply, Request, State};
+use driftline_protocol::ledger::{Motion, Policy};
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
+use driftline_protocol::{Folders, Registry};
 use driftline_rules::Rule;
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -400,13 +400,16 @@ fn a_returning_peer_that_reaches_only_a_camp_asks_for_a_peer_with_every_folder()
 }
 
 #[test]
-fn an_empty_disk_at_a_silent_site_says_why_it_finds_nobody() {
-    let (mut fleet, laptop) = (fleet(&[0, 1, 1], &[]), 2);
+fn an_empty_disk_at_a_silent_site_says_why_it_finds_nobody_until_its_shipmate_is_on() {
+    let (mut fleet, [mate, laptop]) = (fleet(&[0, 1, 1], &[]), [1, 2]);
     fleet.silence(1);
+    fleet.stop(mate);
     fleet.restore(laptop, &Backup::default());
     fleet.start(laptop);
     fleet.check_waits();
-    assert_eq!(fleet.waits(laptop, Work::Join)[0].0, Cause::SilentWithoutRoster);
+    assert_eq!(fleet.waits(laptop, Work::Join)[0].0, Cause::SilentAndUnlisted);
+    fleet.start(mate);
+    assert!(fleet.run_until(|fleet| text(fleet, laptop, ICE).is_some_and(|text| text == "12 m")));
     fleet.end_silences();
     fleet.assert_promises_kept();
 }
@@ -447,8 +450,7 @@ fn a_full_laptop_that_fills_its_disk_above_a_partial_shipmate_ends_with_no_wait(
 #[test]
 fn a_lone_voter_that_has_chosen_few_folders_links_with_a_camp() {
     let (mut fleet, [camp, voter]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
-    fleet.agree(BASE, Order::SetVoters(vec![voter]));
-    fleet.settle();
+    fleet.seat(BASE, &[voter]);
     fleet.isolate(&[BASE]);
     fleet.agree(voter, Order::Remove(vec![BASE]));
     fleet.choose_folders(voter, Some(&["ice"]));
@@ -464,8 +466,7 @@ fn a_lone_voter_that_has_chosen_few_folders_links_with_a_camp() {
 #[test]
 fn a_removal_that_would_leave_only_a_voter_with_few_folders_is_answered() {
     let (mut fleet, hub) = (fleet(&[0, 1], &[]), 1);
-    fleet.agree(BASE, Order::SetVoters(vec![BASE, hub]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE, hub]);
     [BASE, hub].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
     fleet.settle();
     fleet.order(BASE, Order::Remove(vec![hub]));
@@ -476,8 +477,7 @@ fn a_removal_that_would_leave_only_a_voter_with_few_folders_is_answered() {
 #[test]
 fn a_camp_drops_a_folder_though_a_named_voter_has_chosen_few() {
     let (mut fleet, [hub, camp]) = (fleet(&[0, 1, 2], &[]), [1, 2]);
-    fleet.agree(BASE, Order::SetVoters(vec![BASE, hub]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE, hub]);
     [hub, camp].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
     assert!(fleet.run_until(|fleet| !fleet.holds(camp, CREW)), "the folder stays");
     fleet.assert_promises_kept();
@@ -617,4 +617,141 @@ fn a_write_off_waits_for_a_holder_that_reaches_only_a_shipmate_without_its_folde
     fleet.run_for(Duration::from_secs(900));
     assert_eq!(text(&mut fleet, BASE, CREW).unwrap(), "Cy");
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn only_the_names_in_a_folder_that_is_yet_to_come_wait_for_it() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.isolate(&[camp]);
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    for filing in [
+        Filing::Rename { doc: ICE.into(), to: CREW.into() },
+        Filing::MoveFolder { folder: "ice".into(), to: "crew/ice".into() },
+        Filing::Trash { doc: CREW.into() },
+        Filing::TrashFolder { folder: "crew".into() },
+        Filing::Restore { doc: "crew/".into() },
+        Filing::Empty { doc: None },
+    ] {
+        assert_eq!(fleet.file(camp, filing.clone()), Some(Err(Rejection::Joining)), "{filing:?}");
+    }
+    for filing in [
+        Filing::Rename { doc: ICE.into(), to: "ice/old".into() },
+        Filing::TrashFolder { folder: "ice".into() },
+        Filing::Restore { doc: "ice/old".into() },
+    ] {
+        assert!(matches!(fleet.file(camp, filing.clone()), Some(Ok(_))), "{filing:?}");
+    }
+    fleet.heal();
+    fleet.settle();
+    assert_eq!([BASE, camp].map(|peer| listed(&mut fleet, peer)), [[CREW, "ice/old"]; 2]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_camp_drops_a_folder_while_one_of_two_voters_that_have_chosen_all_is_away() {
+    let (mut fleet, [hub, ship, camp]) = (fleet(&[0, 1, 2, 3], &[]), [1, 2, 3]);
+    fleet.seat(BASE, &[BASE, hub, ship]);
+    fleet.isolate(&[ship]);
+    fleet.settle();
+    append(&mut fleet, camp, CREW, ", Cy");
+    [hub, camp].into_iter().for_each(|peer| fleet.choose_folders(peer, Some(&["ice"])));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, CREW)), "the folder stays");
+    assert_eq!(fleet.inspect(hub, |it| it.peek(CREW)), Some(Ok("Bo, Cy".into())));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn camps_leave_a_hub_that_was_revoked_while_they_were_the_majority_with_it() {
+    let (mut fleet, hub) = (fleet(&[0, 1, 2, 3], &[2, 3]), 1);
+    fleet.isolate(&[BASE]);
+    fleet.settle();
+    fleet.agree(BASE, Order::Revoke(vec![hub]));
+    fleet.heal();
+    // So it never hears of that.
+    fleet.cut(BASE, hub);
+    fleet.cut(hub, BASE);
+    append(&mut fleet, BASE, ICE, ", blue");
+    assert!(fleet.run_until(|fleet| [2, 3].iter().all(|&camp| text(fleet, camp, ICE).unwrap() == "12 m, blue")));
+    fleet.assert_promises_kept();
+}
+
+/// The camp has joined `crew`, and cannot get its base: the hub's is damaged, and no other peer is in reach.
+fn fleet_with_a_document_that_cannot_arrive() -> (Fleet, [usize; 2]) {
+    let (mut fleet, peers @ [hub, camp]) = (fleet(&[0, 1, 2], &[2]), [1, 2]);
+    fleet.isolate(&peers);
+    append(&mut fleet, hub, CREW, ", Cy");
+    fleet.stop(hub);
+    fleet.damage_base(hub, 1);
+    fleet.start(hub);
+    assert_eq!(text(&mut fleet, hub, CREW), None);
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.settle();
+    assert_eq!(fleet.inspect(camp, |it| Folders(it).arriving() == [CREW]), Some(true));
+    (fleet, peers)
+}
+
+#[test]
+fn changes_that_die_before_their_document_has_arrived_leave_no_guess_of_its_order() {
+    let (mut fleet, [hub, camp]) = fleet_with_a_document_that_cannot_arrive();
+    fleet.agree(BASE, Order::Remove(vec![hub, camp]));
+    append(&mut fleet, BASE, CREW, ", Di");
+    fleet.settle();
+    fleet.heal();
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert_eq!(fleet.swaps(camp), [[""; 0]; 0]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_camp_says_whom_to_ask_about_a_document_that_does_not_arrive() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.stop(BASE);
+    fleet.damage_base(BASE, 1);
+    fleet.start(BASE);
+    assert_eq!(text(&mut fleet, BASE, CREW), None);
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.check_waits();
+    assert_eq!(fleet.waits(camp, Work::Delivery), [(Cause::UnderWay { progress: 1 }, vec![BASE])]);
+    assert_eq!(fleet.waits(BASE, Work::Delivery), [(Cause::Damaged, vec![])]);
+    fleet.agree(BASE, Order::GiveUp(CREW.into()));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_damaged_document_in_the_trash_is_given_up_by_the_name_that_status_has() {
+    let mut fleet = fleet(&[0, 1], &[1]);
+    assert!(matches!(fleet.file(BASE, Filing::Trash { doc: CREW.into() }), Some(Ok(_))));
+    fleet.settle();
+    fleet.stop(BASE);
+    fleet.damage_base(BASE, 1);
+    fleet.start(BASE);
+    assert_eq!(fleet.inspect(BASE, |it| it.peek(CREW)), Some(Err(Rejection::Damaged)));
+    assert_eq!(fleet.inspect(BASE, |it| Registry::of(it).is_damaged(CREW)), Some(true));
+    let begun = fleet.ask(BASE, &Request::BeginAnew { doc: CREW.into(), keep: false });
+    let Some(Ok(Reply::Begun(motion))) = begun else { panic!("{begun:?}") };
+    assert!(matches!(*motion, Motion::Close { doc, .. } if doc == CREW));
+}
+
+#[test]
+fn the_orders_to_erase_are_given_up_if_no_disk_has_them_and_can_be_given_again() {
+    let mut fleet = fleet(&[0], &[]);
+    assert!(fleet.erase_history(BASE, ICE));
+    fleet.settle();
+    fleet.stop(BASE);
+    let erasures = fleet.number_on_disk(BASE, "\u{1f}erasures");
+    fleet.damage_base(BASE, erasures);
+    fleet.start(BASE);
+    assert!(!fleet.erase_history(BASE, CREW));
+    assert_eq!(fleet.inspect(BASE, |it| it.by_name().health().damaged), Some(vec!["/erasures".into()]));
+    fleet.agree(BASE, Order::GiveUp("\u{1f}erasures".into()));
+    assert!(fleet.erase_history(BASE, CREW));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn of_two_removals_that_together_leave_only_a_camp_one_goes_first() {
+    let (mut fleet, [hub, ship, camp]) = (fleet(&[0, 1, 2, 3], &[3]), [1, 2, 3]);
+    fleet.order(ship, Order::Remove(vec![BASE, hub]));
+    fleet.order(camp, Order::Remove(vec![BASE, ship]));
+    assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(ship) || !fleet.has_pending_orders(camp)));
 }

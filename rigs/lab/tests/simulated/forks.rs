@@ -22,8 +22,7 @@ fn set_policy(fleet: &mut Fleet, days: u64) {
 fn histories_that_differ_only_in_a_setting_are_told_apart_whichever_is_longer() {
     for (before, after) in [(1, 9), (9, 1), (4, 5)] {
         let (mut fleet, peers @ [.., laptop]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
-        fleet.agree(0, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(0, &[0, 1, 2]);
         let monday = peers.map(|peer| fleet.backup(peer));
         (0..before).for_each(|_| set_policy(&mut fleet, 3));
         fleet.settle();
@@ -132,8 +131,7 @@ fn a_member_with_the_longer_ledger_names_the_fork_when_a_founder_that_has_forgot
 #[test]
 fn stations_that_are_shut_out_by_a_restoration_go_on_syncing_with_each_other() {
     let (mut fleet, [operator, a, b, c, x, y, north, south]) = Fleet::with_text([0, 1, 2, 3, 4, 5, 6, 7], "wind");
-    fleet.agree(operator, Order::SetVoters(vec![a, b, c]));
-    fleet.settle();
+    fleet.seat(operator, &[a, b, c]);
     [operator, x, y].into_iter().for_each(|peer| fleet.stop(peer));
     fleet.append(a, " 40 kn");
     fleet.settle();
@@ -160,8 +158,7 @@ fn one_laptops_newer_backup_takes_no_edit_away_and_is_named_whichever_ledger_is_
     };
     for (before, after) in [(12, 1), (1, 12)] {
         let (mut fleet, peers @ [base, .., laptop]) = Fleet::with_text([0, 1, 2, 3], "Torque:");
-        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-        fleet.settle();
+        fleet.seat(base, &[0, 1, 2]);
         let monday = peers.map(|peer| fleet.backup(peer));
         // Both histories begin with a start, and so would go through the same terms if those were only counted.
         peers.into_iter().for_each(|peer| fleet.stop(peer));

@@ -11,8 +11,7 @@ fn the_others_sync_past_a_full_peer_wherever_it_was_in_the_tree() {
     let (sites, voter) = ([0, 0, 1, 1, 2, 3, 3, 4], 7);
     for (full, seed) in (0..voter).flat_map(|full| (0..3).map(move |seed| (full, seed))) {
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&sites, "") });
-        fleet.agree(0, Order::SetVoters(vec![voter]));
-        fleet.settle();
+        fleet.seat(0, &[voter]);
         fleet.stop(voter);
         fleet.set_room(full, Room::Spent);
         let others = Vec::from_iter((0..voter).filter(|&peer| peer != full));
@@ -53,8 +52,7 @@ fn three_full_voters_clean_up_and_decide_for_members_that_reach_only_them() {
 #[test]
 fn a_copied_disk_that_has_no_room_to_catch_up_answers_as_unconfirmed() {
     let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
-    fleet.agree(voter, Order::SetVoters(vec![voter]));
-    fleet.settle();
+    fleet.seat(voter, &[voter]);
     fleet.stop(voter);
     let backup = fleet.backup(small);
     fleet.restore_copy(small, &backup);

@@ -72,3 +72,12 @@ fn every_kept_history_passes() {
         assert!(failures.is_empty(), "{}: {failures:?}", path.display());
     }
 }
+
+#[test]
+#[ignore = "a change to how fleets are drawn may rightly end it; run it to see whether histories outlast a change"]
+fn the_kept_history_of_a_planted_bug_still_shows_it() {
+    let history: History = include_str!("../../histories/visible-anchor.txt").parse().unwrap();
+    let failures = Rule::VisibleAnchor.dropped(|| fuzz::replay(&history, false).failures);
+    println!("{failures:?}");
+    assert!(!failures.is_empty() && fuzz::replay(&history, false).failures.is_empty());
+}

@@ -21,8 +21,7 @@ fn call_only(fleet: &mut Fleet, ship: usize, other: usize) {
 fn give_up_a_large_log(is_cut_short: bool) {
     let [base, ship, hut] = [0, 1, 2];
     let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "") });
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.stop(ship);
     fleet.append(base, &format!("The south route is safe.{}", "x".repeat(300_000)));
     fleet.splice(base, 24..300_024, "");
@@ -329,4 +328,25 @@ fn a_retry_that_crosses_a_give_up_is_known_to_a_peer_that_has_lost_its_place() {
     assert!(fleet.counts().contains_key("damage: all in doubt") && ids.is_some());
     assert_eq!(fleet.append_as(SHIP, "entry", " Soundings."), ids);
     assert_eq!(fleet.text(SHIP), "Day 1. Soundings.");
+}
+
+#[test]
+fn a_document_that_was_given_up_needs_no_neighbour_after_damage() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.heal();
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    fleet.append(SHIP, "Day 2.");
+    fleet.delete(SHIP, ".");
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.stop(SHIP);
+    let bases = Vec::from_iter(fleet.slots_on_disk(SHIP, &[Kind::Base]).into_iter().map(Region::Slot));
+    assert!(fleet.damage(SHIP, Harm::Vanish, &bases));
+    fleet.start(SHIP);
+    fleet.run_for(MOMENT);
+    let damaged = fleet.damaged(SHIP);
+    assert!(!damaged.is_empty() && !damaged.contains(&Fleet::LOG.into()), "{damaged:?}");
+    come_home(&mut fleet, SHIP);
+    fleet.assert_promises_kept();
 }

@@ -65,8 +65,7 @@ fn a_laptop_that_is_shut_out_keeps_a_revoked_shipmates_log_as_a_report() {
 fn a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log() {
     for (expel_carrier, own) in [Order::Retire, Order::Revoke].into_iter().flat_map(|it| [(it, ""), (it, " Mine.")]) {
         let (mut fleet, [base, dead, mate, thief]) = Fleet::with_text([0, 1, 1, 1], "Day 1.");
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.isolate(&[dead, mate, thief]);
         fleet.append(dead, " Soundings.");
         fleet.settle();
@@ -105,8 +104,7 @@ fn a_laptop_that_is_shut_out_undoes_a_thiefs_edit_to_its_shipmates_log() {
 #[test]
 fn a_retired_laptop_keeps_what_was_typed_in_a_thiefs_text_when_it_hears_of_the_theft_later() {
     let (mut fleet, [base, dead, mate, thief]) = Fleet::with_text([0, 1, 1, 1], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[dead, mate, thief]);
     fleet.append(dead, " Soundings.");
     fleet.settle();
@@ -148,8 +146,7 @@ fn a_carrier_at_another_site_names_its_author_even_if_their_own_council_has_cut_
     for is_the_council in [false, true] {
         let (mut fleet, [base, dead, _, camp]) = fleet_with_a_vessel("Day 1.");
         if is_the_council {
-            fleet.agree(base, Order::SetVoters(vec![camp]));
-            fleet.settle();
+            fleet.seat(base, &[camp]);
         }
         hand_over_and_die(&mut fleet, dead, camp);
         assert_eq!(carries_for(&mut fleet, camp), [dead]);
@@ -188,8 +185,7 @@ fn a_carrier_names_its_author_if_only_the_authors_ship_is_known_to_have_the_cut(
 fn a_carrier_names_its_author_if_their_ship_had_removed_the_shore() {
     for carriers_site in [1, 2] {
         let (mut fleet, [base, dead, bridge, carrier]) = Fleet::with_text([0, 1, 1, carriers_site], "Day 1.");
-        fleet.agree(base, Order::SetVoters(vec![base, dead, bridge]));
-        fleet.settle();
+        fleet.seat(base, &[base, dead, bridge]);
         fleet.stop(base);
         fleet.agree(dead, Order::Remove(vec![base]));
         let ids = fleet.append_as(dead, "soundings", " Soundings.").unwrap();

@@ -108,6 +108,23 @@ fn time_in_which_a_peer_did_not_listen_does_not_count_against_the_council() {
     }
 }
 
+#[test]
+fn an_order_to_restore_goes_on_from_the_last_one_only_if_it_follows_at_once() {
+    for (gap_seconds, is_restored) in [(2, true), (120, false)] {
+        let (mut fleet, [operator, _]) = shore_and_two();
+        fleet.isolate(&[operator]);
+        fleet.run_for(Duration::from_secs(120));
+        for _ in 0..2 {
+            assert!(!has_restored(&mut fleet, operator));
+            fleet.order(operator, Order::RestoreCouncil);
+            fleet.run_for(Duration::from_secs(60));
+            fleet.give_up_errands(operator);
+            fleet.run_for(Duration::from_secs(gap_seconds));
+        }
+        assert_eq!(has_restored(&mut fleet, operator), is_restored, "after {gap_seconds} s");
+    }
+}
+
 fn has_restored(fleet: &mut Fleet, peer: usize) -> bool {
     let is_restoration = |epoch: &Epoch| epoch.event == EpochKind::Restored;
     fleet.inspect(peer, |it| it.ledger().unwrap().history().iter().any(is_restoration)).unwrap()

@@ -27,8 +27,7 @@ pub fn readings() -> String {
 /// Both voters lose their disks once the camp has read of a cut with the readings in it. Only the ship has those.
 pub fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
     let (mut fleet, [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, hut]);
     fleet.stop(camp);
     fleet.append(base, &readings());
     fleet.create(base, "ice");
@@ -90,8 +89,7 @@ fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report
 #[test]
 fn a_ship_is_told_of_the_text_that_a_write_off_has_brought_back() {
     let (mut fleet, [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "Route is safe. Fog.");
-    fleet.agree(base, Order::SetVoters(vec![base, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, hut]);
     fleet.stop(camp);
     // The camp reads of the cut before this has crossed, and nothing of it is left to report.
     fleet.append(ship, &readings());
@@ -116,8 +114,7 @@ fn a_ship_is_told_of_the_text_that_a_write_off_has_brought_back() {
 #[test]
 fn a_peer_that_is_damaged_too_is_told_that_a_write_off_may_have_cost_its_edits() {
     let (mut fleet, [base, ship, camp]) = Fleet::with_text([0, 1, 2], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[camp]);
     fleet.agree(base, Order::Remove(vec![camp]));
     fleet.append(ship, " 40 kn");
@@ -229,8 +226,7 @@ fn a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview(
     let thresholds = Thresholds { limits: Thresholds::USUAL.limits, many_markers: 1 << 20, ..Thresholds::TINY };
     let plan = Plan { thresholds, ..Plan::new(&[0, 1, 3, 4], "Fog. Route is safe.") };
     let (mut fleet, peers @ [base, hut, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3]);
-    fleet.agree(base, Order::SetVoters(vec![base, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, hut]);
     fleet.stop(camp);
     fleet.isolate(&[ship]);
     fleet.stop(ship);
@@ -264,8 +260,7 @@ fn a_removed_ship_is_not_told_that_a_delete_is_undone_which_it_has_yet_to_delive
     for thresholds in [Thresholds { preview_markers: 0, ..Thresholds::USUAL }, Thresholds::USUAL] {
         let plan = Plan { thresholds, ..Plan::new(&[0, 1, 2, 3], "Route is safe. Fog.") };
         let (mut fleet, peers @ [base, hut, ship, camp]) = (Fleet::new(plan), [0, 1, 2, 3]);
-        fleet.agree(base, Order::SetVoters(vec![base, hut]));
-        fleet.settle();
+        fleet.seat(base, &[base, hut]);
         fleet.isolate(&[ship]);
         fleet.delete(ship, "Route is safe. ");
         fleet.stop(camp);

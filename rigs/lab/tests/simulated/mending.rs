@@ -43,8 +43,7 @@ fn a_damaged_ship_that_can_never_return_gets_its_sound_edits_back() {
 /// The only voter has cut days 3 to 5 alone. The ship, which is off, has written day 2.
 fn with_a_cut_on_one_disk(thresholds: Thresholds) -> (Fleet, [usize; 2]) {
     let (mut fleet, [ada, ship]) = (Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1], "Day 1.") }), [0, 1]);
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.append(ship, "Day 2.");
     fleet.run_to_the_moment(|fleet| fleet.text(ada).contains("Day 2"));
     fleet.stop(ship);
@@ -294,8 +293,7 @@ fn a_document_that_is_repaired_after_the_last_checkpoint_loses_its_markers() {
     let readings = String::from_iter((0..20_000u64).map(|n| format!("{} ", n.pow(3) % 99_991)));
     let plan = Plan { site_kbit: vec![10_000, 16], ..Plan::new(&[0, 1], &format!("wind 40 kn {readings}")) };
     let (mut fleet, ada) = (Fleet::new(plan), 0);
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.delete(ada, "40 kn");
     let newest = |fleet: &mut Fleet| fleet.inspect(ada, |it| it.ledger().unwrap().newest().cut.clone());
     let before = newest(&mut fleet);
@@ -315,8 +313,7 @@ fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_resto
     fleet.agree(ada, Order::SetVoters(vec![ada, bo, camp]));
     fleet.isolate(&[ship]);
     fleet.agree(ada, Order::Remove(vec![ship]));
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.stop(ada);
     assert!(fleet.damage(ada, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     fleet.start(ada);
@@ -330,8 +327,7 @@ fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_resto
 fn a_lone_voter_whose_documents_are_ahead_of_every_ledger_that_is_left_asks_for_a_restore() {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
     let [ada, bo, camp] = [0, 1, 2];
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.append(bo, ", ice");
     fleet.run_for(MOMENT);
     fleet.isolate(&[ada]);
@@ -352,8 +348,7 @@ fn a_lone_voter_whose_documents_are_ahead_of_every_ledger_that_is_left_asks_for_
 fn unnoticed_damage_to_a_ledger_takes_nothing_that_its_peer_later_decides_alone() {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
     let [ada, bo, camp] = [0, 1, 2];
-    fleet.agree(ada, Order::SetVoters(vec![ada, bo]));
-    fleet.settle();
+    fleet.seat(ada, &[ada, bo]);
     // The ledger is written afresh after a start, and the edits push it out of the log.
     restart(&mut fleet, ada);
     fleet.run_for(Duration::from_secs(20));
@@ -494,13 +489,27 @@ fn a_peer_that_runs_on_without_its_head_loses_nothing_and_hands_back_what_a_thie
 
 #[test]
 fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit_next() {
+    let get_a_ledger = |fleet: &mut Fleet| {
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| fleet.voters(SHIP).is_some());
+    };
+    assert_eq!(lose_the_head_and_a_stranded_edit(get_a_ledger), (1, 4));
+}
+
+/// The audit that follows the ledger finds the damage, so the peer starts again before any flush.
+#[test]
+fn a_peer_without_its_head_loses_nothing_that_an_old_log_still_has() {
+    assert_eq!(lose_the_head_and_a_stranded_edit(|_| {}), (0, 5));
+}
+
+/// Gives how many edits are lost, and how many lines reach the shore.
+fn lose_the_head_and_a_stranded_edit(before: impl FnOnce(&mut Fleet)) -> (usize, usize) {
     // The ice chart comes first after the repair, and is long enough to cause a flush.
     let chart = String::from_iter((0..400).map(|mile| format!("{} ", mile * mile)));
     let documents = vec![("ice".into(), chart), (Fleet::LOG.into(), "Day 1.\n".into())];
     let plan = Plan { documents, thresholds: Thresholds::TINY, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], "") };
     let mut fleet = Fleet::new(plan);
-    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
-    fleet.settle();
+    fleet.seat(SHORE[0], &SHORE);
     fleet.isolate(&[SHIP]);
     let ice = fleet.read(SHIP, "ice").unwrap();
     fleet.append_to(SHIP, &ice, "Open water.");
@@ -509,13 +518,15 @@ fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit
     fleet.stop(SHIP);
     assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     fleet.start(SHIP);
+    before(&mut fleet);
     // An old log has the stranded changes too. A start without a head would read it, but that flush empties it.
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Head.slot(0))]));
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Slot(Kind::Stranded.slot(1))]));
     come_home(&mut fleet, SHIP);
 
-    assert_eq!((lost_edits(&mut fleet, SHIP), fleet.text(SHORE[0]).lines().count()), (1, 4));
+    let outcome = (lost_edits(&mut fleet, SHIP), fleet.text(SHORE[0]).lines().count());
     fleet.assert_promises_kept();
+    outcome
 }
 
 /// The ship is off, and the disk has lost the name of a document that it wrote in long ago, and deleted from just now.
@@ -567,8 +578,7 @@ fn text_that_was_handed_back_needs_no_second_report_for_damage_to_a_later_one() 
 #[test]
 fn unfinished_deletes_that_are_too_large_for_one_change_are_all_finished() {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1.\n") });
-    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
-    fleet.settle();
+    fleet.seat(SHORE[0], &SHORE);
     fleet.isolate(&[SHIP, MATE]);
     let line = "The route past the second cairn is safe.\n";
     fleet.append(MATE, &line.repeat(4));
@@ -605,8 +615,7 @@ fn a_document_that_is_damaged_on_the_leader_at_a_write_off_is_mended_from_anothe
 #[test]
 fn a_leader_that_joined_again_without_a_document_does_not_take_its_old_base_for_a_new_one() {
     let (mut fleet, [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.stop(bo);
     fleet.append(ada, "Day 2.");
     fleet.settle();
@@ -637,8 +646,7 @@ fn an_older_copy_passes_through_a_peer_that_is_damaged_too() {
         (["Day 3", "Day 1"], "Day 1.Day 2.Day 3."),
     ] {
         let (mut fleet, peers @ [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
-        fleet.agree(ada, Order::SetVoters(vec![ada]));
-        fleet.settle();
+        fleet.seat(ada, &[ada]);
         fleet.stop(mate);
         for (peer, day) in [(gateway, "Day 2."), (ada, "Day 3.")] {
             fleet.append(peer, day);
@@ -655,8 +663,7 @@ fn an_older_copy_passes_through_a_peer_that_is_damaged_too() {
 #[test]
 fn a_peer_that_a_remnant_has_mended_offers_its_own_to_a_damaged_leader() {
     let (mut fleet, peers @ [ada, gateway, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     for (peer, day) in [(mate, "Day 2."), (gateway, "Day 3.")] {
         fleet.stop(peer);
         fleet.append(ada, day);
@@ -679,8 +686,7 @@ fn a_line_of_damaged_peers_is_mended_from_its_far_end() {
         let last = rng.random_range(2..5);
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&Vec::from_iter(0..=last), "Day 0.") });
         let voter = rng.random_range(0..last);
-        fleet.agree(0, Order::SetVoters(vec![voter]));
-        fleet.settle();
+        fleet.seat(0, &[voter]);
         for from in fleet.peers() {
             fleet.peers().filter(|to| to.abs_diff(from) > 1).for_each(|to| fleet.cut(from, to));
         }
@@ -711,8 +717,7 @@ fn a_line_of_damaged_peers_is_mended_from_its_far_end() {
 fn a_peer_whose_base_is_damaged_reports_what_a_write_off_takes_from_it() {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
     let peers @ [ada, bo, ship] = [0, 1, 2];
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.stop(ship);
     fleet.append(bo, &"Day 2.".repeat(100));
     fleet.settle();
@@ -766,8 +771,7 @@ fn a_stranded_edit_that_is_written_off_is_a_loss_and_has_no_report() {
 fn told_after_a_write_off(edit: impl FnOnce(&mut Fleet, usize), dies: bool, camp_is_waited_for: bool) -> Vec<Outcome> {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 1, 3], "Day 1. Fog.") });
     let [ada, bo, ship, mate, camp] = [0, 1, 2, 3, 4];
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     if !dies {
         fleet.stop(camp);
     }
@@ -821,8 +825,7 @@ fn a_delete_is_absent_if_a_write_off_has_brought_its_text_back() {
 #[test]
 fn an_exact_from_before_a_write_off_becomes_absent() {
     let (mut fleet, peers @ [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "Day 1.");
-    fleet.agree(ada, Order::SetVoters(vec![ada]));
-    fleet.settle();
+    fleet.seat(ada, &[ada]);
     fleet.stop(ship);
     fleet.isolate(&[bo]);
     fleet.append(bo, "Day 2.");
@@ -843,8 +846,7 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_damaged_author() {
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
         let peers @ [ada, bo, ship] = [0, 1, 2];
-        fleet.agree(ada, Order::SetVoters(vec![ada]));
-        fleet.settle();
+        fleet.seat(ada, &[ada]);
         fleet.stop(ship);
         for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
             fleet.append(peer, &text);
@@ -878,25 +880,13 @@ fn an_edit_that_a_damaged_leader_moves_is_reported_on_a_sound_author_that_was_aw
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
         let [ada, bo, ship] = [0, 1, 2];
-        fleet.agree(ada, Order::SetVoters(vec![ada]));
-        fleet.settle();
+        fleet.seat(ada, &[ada]);
         fleet.stop(ship);
         for (peer, text) in [(ada, "Day 2.".repeat(100)), (bo, "Day 3.".into())] {
             fleet.append(peer, &text);
             fleet.settle();
         }
-        fleet.stop(bo);
-        fleet.flip_a_bit(ada, "Day 1");
-        [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
-        fleet.run_for(Duration::from_secs(600));
-        for _ in 0..2 {
-            fleet.read(ada, Fleet::LOG);
-            if !fleet.damaged(ada).is_empty() {
-                fleet.agree(ada, Order::RestoreCouncil);
-                fleet.run_for(Duration::from_secs(600));
-            }
-        }
-        come_home(&mut fleet, bo);
+        write_off_without_the_author(&mut fleet, [ada, bo, ship]);
         if fleet.text(bo) == "Day 1.Day 3." {
             assert!(fleet.losses(bo).iter().any(|loss| loss.what == Lost::Text("Day 2.".repeat(100))));
             assert!(fleet.reports(bo).iter().any(|it| it.outcome == Outcome::Moved), "it is not told of the move");
@@ -913,8 +903,7 @@ fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written
     for seed in 0..16 {
         let mut fleet = Fleet::new(Plan { seed, thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "Day 1.") });
         let [ada, bo, ship] = [0, 1, 2];
-        fleet.agree(ada, Order::SetVoters(vec![ada]));
-        fleet.settle();
+        fleet.seat(ada, &[ada]);
         fleet.stop(ship);
         fleet.append(ada, &"Day 2.".repeat(100));
         fleet.settle();
@@ -925,18 +914,7 @@ fn a_sound_author_is_told_that_an_edit_in_its_base_followed_text_that_is_written
         });
         fleet.stop(ada);
         fleet.run_for(Duration::from_secs(600));
-        fleet.stop(bo);
-        fleet.flip_a_bit(ada, "Day 1");
-        [ada, ship].into_iter().for_each(|peer| fleet.start(peer));
-        fleet.run_for(Duration::from_secs(600));
-        for _ in 0..2 {
-            fleet.read(ada, Fleet::LOG);
-            if !fleet.damaged(ada).is_empty() {
-                fleet.agree(ada, Order::RestoreCouncil);
-                fleet.run_for(Duration::from_secs(600));
-            }
-        }
-        come_home(&mut fleet, bo);
+        write_off_without_the_author(&mut fleet, [ada, bo, ship]);
         if fleet.text(bo) == format!("Day 1.{entry}") {
             outcomes.push(fleet.reports(bo).first().expect("it is not told").outcome);
         }
@@ -1167,8 +1145,7 @@ fn the_retry_of_a_delete_is_called_saved_if_a_write_off_has_cost_its_document_no
 #[test]
 fn a_peer_whose_room_is_spent_takes_others_edits_only_for_a_checkpoint_and_then_cleans_up() {
     let (mut fleet, [voter, ada, small]) = Fleet::with_text([0, 1, 2], "Day 1.");
-    fleet.agree(voter, Order::SetVoters(vec![voter]));
-    fleet.settle();
+    fleet.seat(voter, &[voter]);
     fleet.stop(voter);
     fleet.delete(ada, "Day 1.");
     fleet.settle();

@@ -1,6 +1,8 @@
 //! A site that pays by the byte.
 
 use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::State;
 use std::time::Duration;
 
 const SHORE: usize = 0;
@@ -117,5 +119,29 @@ fn a_silent_site_goes_on_by_itself_and_the_fleet_soon_stops_calling_even_if_its_
         fleet.run_for(Duration::from_secs(10));
         assert!(fleet.text(SHORE).contains("Hut.") && fleet.text(LAPTOP).contains("Shore."));
         fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_removed_crew_soon_finds_a_ship_that_comes_into_reach_after_a_long_outage() {
+    let (crew, ship) = ([3, 4], [7, 8]);
+    for seed in 0..4 {
+        let plan = Plan { seed, metered_sites: vec![3], ..Plan::new(&[0, 1, 2, 3, 3, 4, 4, 5, 5], "Day 1.") };
+        let mut fleet = Fleet::new(plan);
+        fleet.settle();
+        fleet.agree(SHORE, Order::Remove(crew.into()));
+        fleet.run_to_the_moment(|fleet| fleet.state(GATEWAY) == Some(State::Removed));
+        fleet.isolate(&crew);
+        fleet.settle();
+        fleet.isolate(&ship);
+        fleet.run_for(Duration::from_secs(3600));
+        fleet.connect(&[crew, ship].concat());
+        let since = fleet.elapsed();
+        let is_linked = |fleet: &mut Fleet, peer| {
+            let links = fleet.inspect(peer, |it| it.network().links(Default::default())).unwrap();
+            links.iter().any(|link| link.alive && !link.local)
+        };
+        assert!(fleet.run_until(|fleet| crew.iter().any(|&peer| is_linked(fleet, peer))));
+        assert!(fleet.elapsed() - since < Duration::from_secs(150), "seed {seed}");
     }
 }

@@ -46,8 +46,7 @@ fn a_ship_whose_contacts_were_all_replaced_comes_home() {
     for (is_removed, knows) in [(false, false), (true, false), (true, true)] {
         let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 0, 0], "wind") });
         let [founder, ship, heir, last] = [0, 1, 2, 3];
-        fleet.agree(founder, Order::SetVoters(vec![founder]));
-        fleet.settle();
+        fleet.seat(founder, &[founder]);
         if !knows {
             fleet.isolate(&[ship]);
         }
@@ -59,8 +58,7 @@ fn a_ship_whose_contacts_were_all_replaced_comes_home() {
         }
         for (old, new) in [(founder, heir), (heir, last)] {
             fleet.join(new, old);
-            fleet.agree(new, Order::SetVoters(vec![new]));
-            fleet.settle();
+            fleet.seat(new, &[new]);
             fleet.agree(new, Order::Retire(vec![old]));
             fleet.stop(old);
         }
@@ -76,8 +74,7 @@ fn a_ship_comes_home_though_a_newcomer_has_expelled_the_only_voter_that_it_knows
     for (expel, is_removed) in [Order::Retire, Order::Revoke].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
         let [founder, ship, heir] = [0, 1, 2];
-        fleet.agree(founder, Order::SetVoters(vec![founder]));
-        fleet.settle();
+        fleet.seat(founder, &[founder]);
         fleet.isolate(&[ship]);
         fleet.append(ship, " 40 kn");
         if is_removed {

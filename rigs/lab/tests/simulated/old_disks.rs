@@ -455,8 +455,7 @@ fn an_old_disk_in_contact_always_answers_for_what_has_come_and_never_for_what_it
     let mut plan = Plan::new(&[0, 1, 2], "Day 1.");
     plan.documents.push(("readings".into(), "None yet.".into()));
     let (mut fleet, [shore, ship, camp]) = (Fleet::new(plan), [0, 1, 2]);
-    fleet.agree(shore, Order::SetVoters(vec![shore, camp]));
-    fleet.settle();
+    fleet.seat(shore, &[shore, camp]);
     let (backup, readings) = (fleet.backup(ship), fleet.read(shore, "readings").unwrap());
     fleet.edit(shore, &readings, vec![Splice { position: 0, deleted: 0, inserted: "40 kn. ".into() }]);
     fleet.append(shore, " Day 2.");

@@ -154,8 +154,7 @@ fn a_peer_that_restarts_in_mid_rejoin_does_not_vouch_for_its_old_copy() {
 #[test]
 fn a_peer_that_nothing_was_cleaned_past_just_syncs_and_still_reports() {
     let (mut fleet, [base, camp, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.pause(camp);
     fleet.isolate(&[ship]);
     fleet.append(ship, " 40 kn");
@@ -185,8 +184,7 @@ fn a_revoked_peer_gets_its_edits_back_with_their_text() {
 #[test]
 fn a_peer_revoked_while_removed_is_told_what_its_shipmate_handed_in() {
     let (mut fleet, [base, camp, _, mate, stolen]) = Fleet::with_text([0, 1, 2, 3, 3], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.pause(camp);
     fleet.isolate(&[mate, stolen]);
     fleet.append(stolen, " calm");

@@ -17,8 +17,7 @@ fn an_edit_that_the_neighbour_ignores_has_not_reached_it() {
     for seed in 0..20 {
         let (base, ship) = (0, 1);
         let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "wind") });
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.weather.jitter = Duration::from_secs(2);
         fleet.order(base, Order::Remove(vec![ship]));
         fleet.append(ship, " 40 kn");
@@ -30,8 +29,7 @@ fn an_edit_that_the_neighbour_ignores_has_not_reached_it() {
 #[test]
 fn an_edit_is_known_to_be_at_another_site_without_a_council() {
     let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[base]);
     fleet.settle();
     for peer in [camp, ship] {
@@ -47,8 +45,7 @@ fn an_edit_is_known_to_be_at_another_site_without_a_council() {
 fn an_edit_has_reached_a_neighbour_that_says_so_and_crashes_over_its_next_motion() {
     for writes in 0..10 {
         let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind");
-        fleet.agree(base, Order::SetVoters(vec![base]));
-        fleet.settle();
+        fleet.seat(base, &[base]);
         fleet.pause(base);
         fleet.append(ship, " 40 kn");
         fleet.run_for(Duration::from_secs(1));

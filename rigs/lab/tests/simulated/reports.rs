@@ -13,8 +13,7 @@ use std::time::Duration;
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
 pub fn fleet_with_a_vessel(text: &str) -> (Fleet, [usize; 4]) {
     let (mut fleet, [base, _, _, ship, mate, camp]) = Fleet::with_text([0, 1, 2, 3, 3, 4], text);
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     (fleet, [base, ship, mate, camp])
 }
 
@@ -228,8 +227,7 @@ fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_late
     plan.documents
         .push(("ice".into(), (0..50_000u64).map(|number| format!("{} ", number.pow(3) % 1_000_003)).collect()));
     let (mut fleet, [base, ship]) = (Fleet::new(plan), [0, 3]);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.restore(ship, &Backup::default());
     fleet.start(ship);
     fleet.run_to_the_moment(|fleet| fleet.read(ship, Fleet::LOG).is_some());
@@ -663,8 +661,7 @@ fn a_stranded_edit_is_looked_at_though_the_fleet_had_it_by_the_time_of_a_second_
 #[test]
 fn what_stands_before_an_edit_that_is_given_up_is_given_up_too() {
     let (mut fleet, [base, _, _, ship, mate, camp, stolen]) = Fleet::with_text([0, 1, 2, 3, 4, 5, 6], "Tank OPEN.");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     fleet.isolate(&[ship, mate, camp, stolen]);
     for (peer, words) in [(ship, " Ice."), (stolen, " thief"), (mate, " Calm.")] {
         fleet.append(peer, words);
@@ -771,8 +768,7 @@ fn an_insert_has_not_moved_by_passing_text_that_was_deleted_when_it_was_typed() 
 fn a_carried_delete_is_not_judged_by_a_preview() {
     let [base, camp, thief, mate, ship] = [0, 1, 2, 3, 4];
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1. Fog.") });
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[mate, ship]);
     fleet.delete(ship, " Fog.");
     remove_and_outrun(&mut fleet, &[mate, ship]);

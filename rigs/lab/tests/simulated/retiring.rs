@@ -109,8 +109,7 @@ fn a_lost_carriers_claim_holds_up_nobody_while_a_member_is_silent() {
 #[test]
 fn the_only_voter_needs_no_neighbour_to_issue_again_what_it_built_on_a_thiefs_text() {
     let (mut fleet, [base, stolen, camp]) = Fleet::with_text([0, 1, 2], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.keep_away(Some(camp));
     fleet.settle();
     fleet.append(stolen, " thief");
@@ -237,8 +236,7 @@ fn a_laptop_that_is_revoked_as_it_is_mended_shows_the_mended_document() {
 fn a_peer_that_is_retired_with_only_a_preview_blames_nobody_for_the_markers_that_it_lacks() {
     let [base, camp, mate, ship] = [0, 1, 2, 3];
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3], "Day 1. Fog.") });
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[mate, ship]);
     fleet.delete(ship, " Fog.");
     fleet.settle();
@@ -293,16 +291,14 @@ fn a_ship_hears_of_an_expulsion_from_the_fleet_and_not_from_the_laptop_which_hea
 fn a_retired_laptop_does_not_take_a_newcomer_for_another_site() {
     let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 0, 0, 0], "Day 1.") });
     let [base, laptop, mate, newcomer] = [0, 1, 2, 3];
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.keep_away(Some(mate));
     fleet.append(laptop, " Day 2.");
     fleet.settle();
     fleet.agree(base, Order::Retire(vec![laptop]));
     fleet.join(newcomer, base);
     fleet.settle();
-    fleet.agree(base, Order::SetVoters(vec![newcomer]));
-    fleet.settle();
+    fleet.seat(base, &[newcomer]);
     let ids = fleet.inspect(laptop, |it| it.have().spans().last()).flatten().unwrap();
     assert_eq!(fleet.inspect(laptop, |it| it.reach(ids)), Some(Reach::ThisPeer));
 }
@@ -310,8 +306,7 @@ fn a_retired_laptop_does_not_take_a_newcomer_for_another_site() {
 #[test]
 fn a_laptop_that_is_retired_in_mid_return_does_not_keep_its_shipmate_out() {
     let (mut fleet, [base, first, mate]) = Fleet::with_text([0, 1, 1], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     [first, mate].into_iter().for_each(|peer| fleet.stop(peer));
     fleet.agree(base, Order::Remove(vec![first, mate]));
     let mut rng = SmallRng::seed_from_u64(1);

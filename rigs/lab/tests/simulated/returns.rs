@@ -168,8 +168,7 @@ fn a_large_old_copy_that_is_typed_on_does_not_keep_the_others_from_a_shipmate() 
 /// has an older copy, and is still away.
 fn rival_is_damaged(words: &str, author: usize, compacts: bool) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
-    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE]);
     fleet.isolate(&[CAMP]);
     fleet.isolate(&[GATEWAY, MATE]);
     fleet.delete(author, words);
@@ -245,8 +244,7 @@ fn a_retry_of_a_delete_that_was_done_again_after_a_write_off_takes_no_effect() {
 fn an_edit_that_came_home_and_was_written_off_deletes_once_with_its_retry() {
     for inserted in ["", "45 "] {
         let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn NNW") });
-        fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-        fleet.settle();
+        fleet.seat(BASE, &[BASE]);
         fleet.isolate(&[GATEWAY]);
         fleet.splice(GATEWAY, 5..8, inserted);
         fleet.agree(BASE, Order::Remove(vec![GATEWAY]));
@@ -293,8 +291,7 @@ fn a_retired_authors_delete_is_not_lost_with_its_rival() {
 #[test]
 fn half_of_a_replacement_is_not_done_again_after_a_write_off() {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
-    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE]);
     [CAMP, MATE].into_iter().for_each(|peer| fleet.isolate(&[peer]));
     fleet.isolate(&[GATEWAY]);
     fleet.splice(GATEWAY, 5..7, "55");
@@ -322,8 +319,7 @@ fn half_of_a_replacement_is_not_done_again_after_a_write_off() {
 /// The ship has made this edit at sea, and the base then `theirs`. The link drops just as the ship's claim is granted.
 fn claimed(ours: (Range<usize>, &str), theirs: impl FnOnce(&mut Fleet)) -> Fleet {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn NNW");
-    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE]);
     fleet.stop(MATE);
     [CAMP, GATEWAY].into_iter().for_each(|peer| fleet.isolate(&[peer]));
     fleet.splice(GATEWAY, ours.0, ours.1);
@@ -451,8 +447,7 @@ fn a_claim_with_thousands_of_rivals_crosses_in_short_contacts() {
     const RIVALS: usize = 40_000;
     let plan = Plan { audit_chance: 0.0, site_kbit: vec![10_000, 8], ..Plan::new(&[0, 1], &"a".repeat(10 * RIVALS)) };
     let (mut fleet, ship) = (Fleet::new(plan), 1);
-    fleet.agree(BASE, Order::SetVoters(vec![BASE]));
-    fleet.settle();
+    fleet.seat(BASE, &[BASE]);
     fleet.isolate(&[ship]);
     fleet.splice(ship, 0..10 * RIVALS, "Fire.");
     fleet.agree(BASE, Order::Remove(vec![ship]));

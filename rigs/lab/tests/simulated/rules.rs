@@ -1,23 +1,35 @@
 //! Each rule is needed: with it dropped, a story that otherwise keeps every promise breaks one.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::fuzz;
+use driftline_lab::fuzz::{self, History};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Reach;
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::store::Room;
 use driftline_rules::Rule;
 use rayon::prelude::*;
+use std::fs;
 use std::panic::catch_unwind;
+use std::path::Path;
 use std::time::Duration;
 
 /// The most seeds to try for a failure. The search stops at the first.
 const SEEDS: u64 = 20_000;
 
+/// A kept history spares the search, for as long as it shows the need. A search leaves a new one, unshrunk, in `target/tmp`.
 fn the_fuzzer_needs(rule: Rule) {
+    let fails = |history: &History| !fuzz::replay(history, false).failures.is_empty();
+    let shows_it = |history: &History| rule.dropped(|| fails(history)) && !fails(history);
+    let file = format!("needs-{rule:?}.txt");
+    let kept = fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("histories").join(&file));
+    if kept.is_ok_and(|kept| shows_it(&kept.parse().unwrap())) {
+        return;
+    }
     let fails = |seed| !fuzz::run_seed(seed, false).failures.is_empty();
     let caught = (0..SEEDS).par_bridge().find_any(|&seed| rule.dropped(|| fails(seed)) && !fails(seed));
-    assert!(caught.is_some(), "no seed needs {rule:?}");
+    let seed = caught.unwrap_or_else(|| panic!("no seed needs {rule:?}"));
+    let history = rule.dropped(|| fuzz::record(seed, false));
+    fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(file), history.to_string()).unwrap();
 }
 
 fn the_story_needs(rule: Rule, story: fn()) {
@@ -29,8 +41,7 @@ fn the_story_needs(rule: Rule, story: fn()) {
 fn hasty_fleet(text: &str) -> (Fleet, [usize; 3]) {
     let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
     let mut fleet = Fleet::new(Plan { policy, ..Plan::new(&[0, 1, 2], text) });
-    fleet.agree(0, Order::SetVoters(vec![0]));
-    fleet.settle();
+    fleet.seat(0, &[0]);
     (fleet, [0, 1, 2])
 }
 
@@ -73,8 +84,7 @@ fn text_after_a_power_cut(fleet: &mut Fleet, peer: usize) -> String {
 #[test]
 fn a_relay_passes_an_edit_on_before_its_sync() {
     let (mut fleet, [base, gateway, laptop]) = Fleet::with_text([0, 1, 1], "wind");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     [gateway, laptop].into_iter().for_each(|peer| fleet.set_sync_time(peer, SLOW_SYNC));
     let ids = fleet.append_as(base, "id", " 40").unwrap();
     fleet.run_for(Duration::from_secs(2));
@@ -109,6 +119,42 @@ fn saved_is_said_only_after_the_sync() {
 }
 
 #[test]
+fn promise_before_packet_when_a_document_is_owed() {
+    the_story_needs(Rule::PromiseBeforePacket, || {
+        let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind");
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        for text in [" 4", "0"] {
+            fleet.append(ship, text);
+            fleet.run_for(Duration::from_secs(20));
+        }
+        fleet.set_sync_time(ship, SLOW_SYNC);
+        fleet.send_append(ship, " kn");
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| fleet.text(base) == "wind 40 kn");
+        assert_eq!(text_after_a_power_cut(&mut fleet, ship), "wind 40 kn");
+    });
+}
+
+#[test]
+fn a_relay_passes_edits_on_while_its_own_is_synced() {
+    let (mut fleet, [base, gateway, laptop]) = Fleet::with_text([0, 1, 1], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.isolate(&[laptop]);
+    fleet.connect(&[gateway, laptop]);
+    fleet.append(gateway, " 4");
+    fleet.settle();
+    fleet.set_sync_time(gateway, SLOW_SYNC);
+    fleet.send_append(gateway, "0");
+    fleet.insert_after(base, "wind", " NW");
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!([base, laptop].map(|peer| fleet.text(peer)), ["wind NW 4"; 2]);
+    fleet.run_to_the_moment(|fleet| fleet.text(laptop) == "wind NW 40");
+    assert!(text_after_a_power_cut(&mut fleet, gateway).ends_with("40"));
+}
+
+#[test]
 fn sync_before_showing() {
     the_story_needs(Rule::SyncBeforeShowing, || {
         let (mut fleet, [base, ship, _]) = hasty_fleet("wind");
@@ -128,8 +174,7 @@ fn sync_before_showing_in_storms() {
 /// `meanwhile` follows the sending of an edit, which must be on the other disk once its author says so.
 fn an_edit_reaches_another_site(meanwhile: fn(&mut Fleet, usize, usize)) {
     let (mut fleet, [author, other]) = Fleet::with_text([0, 1], "wind");
-    fleet.agree(author, Order::SetVoters(vec![author]));
-    fleet.settle();
+    fleet.seat(author, &[author]);
     fleet.set_sync_time(other, SLOW_SYNC);
     let ids = fleet.append_as(author, "id", " 40").unwrap();
     meanwhile(&mut fleet, author, other);

@@ -1,8 +1,11 @@
 //! Bases that keep their markers in segments, while a member is away.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::Lost;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
+use std::time::Duration;
 
 const SHORE: [usize; 3] = [0, 1, 2];
 const SHIP: usize = 3;
@@ -27,7 +30,7 @@ fn churn(fleet: &mut Fleet, rounds: usize) {
 /// The ship leaves after a few rounds with a fifth peer away, so the text that it last saw lies in a segment.
 fn with_a_ship_away(thresholds: Thresholds) -> Fleet {
     let mut fleet = Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 2, 3, 4], "Log.") });
-    fleet.agree(SHORE[0], driftline_lab::host::Order::SetVoters(SHORE.into()));
+    fleet.agree(SHORE[0], Order::SetVoters(SHORE.into()));
     fleet.settle();
     fleet.stop(4);
     churn(&mut fleet, 3);
@@ -144,5 +147,84 @@ fn a_view_that_is_built_thin_just_before_a_purge_ends_with_no_markers() {
     assert!(count(&mut fleet, "long journal thinned") > thinned);
     fleet.settle();
     assert_eq!(fleet.markers(1), 0);
+    fleet.assert_promises_kept();
+}
+
+/// The first peer is the only voter.
+fn with_ice_ahead() -> (Fleet, [usize; 3]) {
+    let mut fleet = Fleet::new(Plan { thresholds: THRESHOLDS, ..Plan::new(&SHORE, "Log. Ice ahead.") });
+    fleet.seat(SHORE[0], &SHORE[..1]);
+    (fleet, SHORE)
+}
+
+fn churn_alone(fleet: &mut Fleet, peer: usize) {
+    for _ in 0..8 {
+        fleet.append(peer, " wind 9 kn, drifting snow");
+        fleet.delete(peer, " wind 9 kn, drifting snow");
+        fleet.settle();
+    }
+}
+
+fn make_segments_and_lose_their_list(fleet: &mut Fleet, peer: usize) {
+    churn_alone(fleet, peer);
+    fleet.stop(peer);
+    let list = Kind::Segments.slot(fleet.number_on_disk(peer, Fleet::LOG));
+    assert!(fleet.damage(peer, Harm::Vanish, &[Region::BothCopies(list)]));
+    fleet.start(peer);
+    // A disk that has lost blobs does not vote.
+    fleet.agree(peer, Order::RestoreCouncil);
+    fleet.settle();
+}
+
+fn assert_is_pieced_together(fleet: &mut Fleet, peers: &[usize], text: &str) {
+    assert!(fleet.run_until(|fleet| count(fleet, "document pieced together") > 0));
+    fleet.settle();
+    peers.iter().for_each(|&peer| assert_eq!(fleet.text(peer), text));
+}
+
+#[test]
+fn a_root_that_has_lost_its_segments_gives_way_to_a_newer_remnant() {
+    let (mut fleet, peers @ [ada, bo, cy]) = with_ice_ahead();
+    fleet.stop(cy);
+    churn_alone(&mut fleet, ada);
+    fleet.delete(ada, " Ice ahead.");
+    fleet.append(ada, " Calm.");
+    fleet.settle();
+    fleet.stop(bo);
+    make_segments_and_lose_their_list(&mut fleet, ada);
+    [bo, cy].into_iter().for_each(|peer| fleet.start(peer));
+    assert_is_pieced_together(&mut fleet, &peers, "Log. Calm.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_root_that_has_lost_its_segments_outlasts_an_older_remnant_and_names_its_loss() {
+    let (mut fleet, peers @ [ada, bo, cy]) = with_ice_ahead();
+    [bo, cy].into_iter().for_each(|peer| fleet.stop(peer));
+    let calm = " Calm.".repeat(20);
+    fleet.append(ada, &calm);
+    fleet.settle();
+    churn_alone(&mut fleet, ada);
+    fleet.delete(ada, " Ice ahead.");
+    make_segments_and_lose_their_list(&mut fleet, ada);
+    [bo, cy].into_iter().for_each(|peer| fleet.start(peer));
+    // No disk has that delete any longer.
+    assert_is_pieced_together(&mut fleet, &peers, &format!("Log. Ice ahead.{calm}"));
+    assert!(fleet.losses(ada).iter().any(|it| it.what == Lost::Unknown && it.doc.as_deref() == Some(Fleet::LOG)));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_root_that_has_lost_its_segments_is_newer_by_a_delete_that_it_has_purged() {
+    let (mut fleet, [ada, bo, cy]) = with_ice_ahead();
+    fleet.stop(bo);
+    fleet.agree(ada, Order::Remove(vec![bo]));
+    fleet.delete(cy, " Ice ahead.");
+    fleet.run_for(Duration::from_secs(3 * 3600));
+    fleet.stop(cy);
+    make_segments_and_lose_their_list(&mut fleet, ada);
+    fleet.agree(ada, Order::Retire(vec![cy]));
+    fleet.start(bo);
+    assert_is_pieced_together(&mut fleet, &[ada, bo], "Log.");
     fleet.assert_promises_kept();
 }

@@ -16,8 +16,7 @@ const ON_BOARD: &str = "Day 3: heavy pack ice to the north-east, turning back at
 fn after_the_voyage(seed: u64) -> Fleet {
     let mut fleet =
         Fleet::new(Plan { seed, audit_chance: 0.2, ..Plan::new(&[0, 1, 2, 3, 3, 3, 3, 3], "Log. Day 2: fog. End.") });
-    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
-    fleet.settle();
+    fleet.seat(SHORE[0], &SHORE);
     fleet.isolate(&CREW);
     fleet.order(SHORE[0], Order::Remove(CREW.to_vec()));
     fleet.delete(SHORE[1], "Day 2: fog. ");

@@ -24,8 +24,7 @@ fn shore_and_ships(ships: usize, kbit: u32, told_kbit: u32, seed: u64) -> Fleet 
     plan.documents.push((WEATHER.into(), "Calm.".into()));
     let site_kbit = vec![50_000, told_kbit];
     let mut fleet = Fleet::new(Plan { seed, site_kbit, policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
+    fleet.seat(SHORE, &[SHORE]);
     for site in 1..=ships {
         fleet.crowd(site, Crowding { kbit, queue: Duration::from_secs(2), transfers: [false; 2] });
     }
@@ -448,8 +447,7 @@ const LAPTOP: usize = 2;
 fn after_a_long_cut() -> (Fleet, &'static str) {
     let plan = Plan { site_kbit: vec![50_000, 2], audit_chance: 0.0, ..Plan::new(&[0, 1, 0], "Day 1.") };
     let mut fleet = Fleet::new(plan);
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
+    fleet.seat(SHORE, &[SHORE]);
     fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
     let lengthen = |fleet: &mut Fleet, starts, news| {
         fleet.stop(SHIP);
@@ -518,8 +516,7 @@ fn a_subscription_that_outlasts_each_contact_crosses_in_several() {
     plan.documents.extend((0..300).map(|number| (format!("{number:x>250}"), "Calm.".into())));
     let mut fleet =
         Fleet::new(Plan { site_kbit: vec![50_000, 2], policy: Policy::NEVER_REMOVE, audit_chance: 0.0, ..plan });
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
+    fleet.seat(SHORE, &[SHORE]);
     fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
     fleet.stop(SHIP);
     fetches_over_300_documents(fleet, 100);
@@ -551,8 +548,7 @@ fn a_first_ledger_that_outlasts_each_contact_crosses_in_several() {
     let sites = Vec::from_iter((0..150).map(|peer| usize::from(peer == SHIP)));
     let plan = Plan { site_kbit: vec![50_000, 2], audit_chance: 0.0, ..Plan::new(&sites, "Day 1.") };
     let mut fleet = Fleet::new(Plan { policy: Policy::NEVER_REMOVE, ..plan });
-    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
-    fleet.settle();
+    fleet.seat(SHORE, &[SHORE]);
     (SHIP..sites.len()).for_each(|peer| fleet.stop(peer));
     fleet.crowd(1, Crowding { kbit: 2, queue: Duration::from_secs(2), transfers: [false; 2] });
     fleet.restore(SHIP, &Backup::default());

@@ -191,3 +191,21 @@ fn an_edit_that_damage_took_and_a_shipmate_brought_back_is_judged_again() {
     assert_eq!(outcomes(&mut fleet, ship)[0], (" Ice.".into(), Outcome::Exact));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_provisional_exact_is_taken_back_as_soon_as_damage_takes_its_case() {
+    let (mut fleet, [_, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    fleet.isolate(&[ship]);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Exact)]);
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Unreported.slot(0))]));
+    fleet.start(ship);
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Unchecked)]);
+    come_home(&mut fleet, ship);
+    fleet.assert_promises_kept();
+}

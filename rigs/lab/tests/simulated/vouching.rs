@@ -4,6 +4,7 @@ use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::Standing;
+use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
 
 const VOTER: usize = 0;
@@ -15,8 +16,7 @@ const THIEF: usize = 4;
 /// The inviter is at another site than the rest, and only the voter is away.
 fn with_no_council(seed: u64) -> Fleet {
     let mut fleet = Fleet::new(Plan { seed, founders: 3, ..Plan::new(&[0, 1, 2, 2, 0], "wind") });
-    fleet.agree(VOTER, Order::SetVoters(vec![VOTER]));
-    fleet.settle();
+    fleet.seat(VOTER, &[VOTER]);
     fleet.isolate(&[VOTER]);
     fleet.run_for(Duration::from_secs(120));
     fleet
@@ -117,4 +117,20 @@ fn a_newcomer_lists_the_documents_before_it_is_admitted() {
     fleet.run_for(Duration::from_secs(10));
     let listed = fleet.inspect(NEWCOMER, |it| it.names().and(it.documents()).map(|all| all.len()));
     assert_eq!((listed, fleet.state(NEWCOMER)), (Some(Ok(1)), Some(State::Joining)));
+}
+
+#[test]
+fn a_host_names_the_inviter_that_has_left_with_its_guests_ticket() {
+    let mut fleet = with_no_council(0);
+    fleet.join(NEWCOMER, INVITER);
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
+    fleet.stop(INVITER);
+    fleet.heal();
+    fleet.settle();
+    fleet.check_waits();
+    let [(Cause::Sponsored, hosts)] = &fleet.waits(NEWCOMER, Work::Join)[..] else { panic!("it names no host") };
+    assert_eq!(fleet.waits(hosts[0], Work::Join), [(Cause::InviterAway, vec![INVITER])]);
+    fleet.start(INVITER);
+    assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)));
+    fleet.assert_promises_kept();
 }

@@ -43,8 +43,7 @@ fn markers_that_a_damaged_base_keeps_are_said_to_wait_for_its_repair() {
 #[test]
 fn a_ship_at_sea_and_the_shore_each_say_whom_they_wait_for() {
     let (mut fleet, [base, camp, hut, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp, hut]);
     fleet.isolate(&[ship]);
     fleet.delete(base, "40");
     fleet.order(ship, Order::Remove(vec![hut]));
@@ -85,8 +84,7 @@ fn a_restarted_voter_names_the_voter_that_it_must_hear_from() {
 #[test]
 fn members_whose_answers_the_council_cannot_record_point_to_the_voters() {
     let (mut fleet, [base, camp, hut, ship, sledge]) = Fleet::with_text([0, 1, 2, 3, 4], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp, hut]);
     fleet.isolate(&[ship, sledge]);
     fleet.delete(base, "40");
     fleet.settle();
@@ -106,8 +104,7 @@ fn members_whose_answers_the_council_cannot_record_point_to_the_voters() {
 fn a_newcomer_with_no_documents_expects_none_from_a_ship_that_does_not_know_it() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 1, 0, 0, 0, 0, 0], "wind 40 kn") });
     let [base, ship, newcomer] = [0, 1, 2];
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship]);
     invite_beyond_proof(&mut fleet, &[newcomer], base);
     fleet.start(newcomer);
@@ -121,8 +118,7 @@ fn a_newcomer_with_no_documents_expects_none_from_a_ship_that_does_not_know_it()
 #[test]
 fn a_crew_that_is_cut_off_in_the_middle_of_its_return_says_whom_it_needs() {
     let (mut fleet, [base, ship, mate]) = Fleet::with_text([0, 1, 1], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate]);
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.delete(base, "40");
@@ -160,8 +156,7 @@ fn a_wait_that_was_explained_until_its_cause_ended_is_not_called_silent() {
 #[test]
 fn a_restarted_lone_voter_names_no_removed_peer_while_a_member_is_silent() {
     let (mut fleet, [base, ship, wreck]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.stop(wreck);
     fleet.agree(base, Order::Remove(vec![wreck]));
     fleet.isolate(&[ship]);
@@ -175,8 +170,7 @@ fn a_restarted_lone_voter_names_no_removed_peer_while_a_member_is_silent() {
 fn nobody_expects_documents_through_a_peer_whose_parent_does_not_know_it() {
     let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 2, 1, 1, 1, 1, 1], "wind 40 kn") });
     let [hub, base, ship, mate] = [0, 1, 2, 3];
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[hub]);
     invite_beyond_proof(&mut fleet, &[ship, mate], base);
     [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
@@ -210,8 +204,7 @@ fn two_newcomers_with_no_documents_expect_none_from_each_other() {
 #[test]
 fn a_last_member_that_cannot_admit_those_who_hold_the_cut_does_not_ask_for_them() {
     let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.order(base, Order::Remove(vec![ship]));
     fleet.run_to_the_moment(|fleet| fleet.standing(ship, ship) == Some(Standing::Removed));
     fleet.isolate(&[ship]);
@@ -228,8 +221,7 @@ fn a_last_member_that_cannot_admit_those_who_hold_the_cut_does_not_ask_for_them(
 fn motion_during_a_long_transfer(is_open: bool) -> (Fleet, [usize; 2]) {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 2], ..Plan::new(&[0, 1], "wind 40 kn") });
     let [base, ship] = [0, 1];
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.stop(ship);
     let noise = (0..8000u32).filter_map(|at| char::from_u32(0x4e00 + at * at % 19_997));
     fleet.append(base, &String::from_iter(noise));
@@ -258,8 +250,7 @@ fn a_motion_passes_a_long_transfer_that_nobody_is_waiting_for() {
 fn a_silent_parent_is_left_within_minutes_however_slow_it_once_was_and_however_many_others_answer() {
     let (mut fleet, [base, camp, .., ship]) = Fleet::with_text([0, 1, 1, 1, 1, 1, 1, 2], "wind 40 kn");
     let crew = Vec::from_iter(camp..ship);
-    fleet.agree(base, Order::SetVoters(vec![camp]));
-    fleet.settle();
+    fleet.seat(base, &[camp]);
     fleet.isolate(&crew);
     fleet.agree(camp, Order::Remove(vec![base, ship]));
     for _ in 0..200 {
@@ -344,8 +335,7 @@ fn probes_of_stalled_links_leave_room_on_a_thin_uplink_for_a_neighbour_to_catch_
 #[test]
 fn a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet() {
     let (mut fleet, [base, camp, hut, ship, laptop]) = Fleet::with_text([0, 1, 2, 3, 4], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
-    fleet.settle();
+    fleet.seat(base, &[base, camp, hut]);
     fleet.isolate(&[laptop]);
     fleet.delete(base, "40");
     fleet.settle();
@@ -372,8 +362,7 @@ fn a_ship_that_reaches_only_a_retired_laptop_is_sent_to_the_fleet() {
 #[test]
 fn a_ship_that_reaches_only_a_retired_voter_is_sent_to_the_fleet() {
     let (mut fleet, [base, ship, laptop]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![laptop]));
-    fleet.settle();
+    fleet.seat(base, &[laptop]);
     fleet.isolate(&[ship]);
     fleet.agree(base, Order::SetVoters(vec![base]));
     fleet.agree(base, Order::Retire(vec![laptop]));
@@ -397,8 +386,7 @@ fn a_ship_that_reaches_only_a_retired_voter_is_sent_to_the_fleet() {
 #[test]
 fn a_peer_that_a_shipmates_claim_locks_out_says_so() {
     let (mut fleet, [base, _, _, ship, mate]) = Fleet::with_text([0, 1, 2, 3, 3], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     fleet.isolate(&[ship, mate]);
     fleet.append(mate, ", rising");
     remove_and_outrun(&mut fleet, &[ship, mate]);

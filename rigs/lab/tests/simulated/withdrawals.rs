@@ -24,8 +24,7 @@ fn it_stays_though_the_view_has_let_go_of_those_markers() {
 fn deleted_by_a_thief_first(thresholds: Thresholds) {
     let (mut fleet, [base, ship, thief]) =
         (Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 1], "ab1234cdEF") }), [0, 1, 2]);
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.toggle_watch(ship, Fleet::LOG, true);
     fleet.isolate(&[ship, thief]);
     let read = fleet.read(ship, Fleet::LOG).unwrap();
@@ -46,8 +45,7 @@ fn deleted_by_a_thief_first(thresholds: Thresholds) {
 #[test]
 fn a_revoked_peers_text_stays_deleted_when_a_shipmate_has_carried_the_delete() {
     let (mut fleet, [base, camp, ship, mate, thief]) = Fleet::with_text([0, 1, 2, 2, 2], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[ship, mate, thief]);
     fleet.append(thief, " Safe.");
     fleet.settle();
@@ -110,8 +108,7 @@ fn refused_text_is_kept_as_its_author_last_saw_it() {
 /// The camp has shown an edit that died with a thief's. It has heard of that from the hut, and neither reaches the council.
 fn a_bystander_types() -> (Fleet, [usize; 2]) {
     let (mut fleet, [base, writer, camp, hut, thief]) = Fleet::with_text([0, 1, 2, 3, 4], "Day 1.");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
+    fleet.seat(base, &[base]);
     fleet.isolate(&[writer, camp, thief]);
     fleet.append(thief, " Safe.");
     fleet.settle();
@@ -434,8 +431,7 @@ fn an_edit_has_not_moved_with_an_anchor_that_moved_in_an_earlier_return() {
 fn ice_dies_again(comes: &[&str], gone: &[&str], restarts: bool) -> Outcome {
     let (mut fleet, [base, _, _, ship, camp, hut]) = Fleet::with_text([0, 1, 2, 3, 4, 5], "Day 1.");
     let stranded = |fleet: &mut Fleet| fleet.inspect(ship, |it| it.health().stranded);
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
+    fleet.seat(base, &[0, 1, 2]);
     fleet.isolate(&[ship]);
     fleet.insert_after(ship, "Day 1.", " Ice.");
     for round in 0..=comes.len() {

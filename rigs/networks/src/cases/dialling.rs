@@ -6,7 +6,6 @@ use crate::link::{BACKUP, Terms, VSAT, Weather};
 use crate::transfer::Transfer;
 use crate::world::{FAST, World};
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::Signal;
 use std::time::SystemTime;
 
 const DEEP: Terms = Terms { queue_seconds: 30.0, ..BACKUP };
@@ -71,9 +70,9 @@ pub fn a_sleep_is_not_taken_for_contact(world: &World) -> Result<String> {
     let (ship, _shore, site) = world.voyage(VSAT, "")?;
     site.link.set(Terms { weather: Weather::Drops, ..VSAT });
     let cut_at = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-    ship.signal(Signal::SIGSTOP)?;
+    ship.process()?.freeze()?;
     wait(120);
-    ship.signal(Signal::SIGCONT)?;
+    ship.process()?.thaw()?;
     within(PATIENCE, "it notices", || Ok(ship.count("in_contact")? == 1))?;
     let fleet = ship.get("/v1/fleet")?;
     let shore = fleet["members"].as_array().into_iter().flatten().find(|member| member["name"] == "shore");

@@ -1,10 +1,10 @@
 //! Makes up edits, and sees each through to an answer as the API's manual asks.
 
 use super::Clients;
-use crate::fleet::api::Failure;
 use crate::layout::DOCS;
 use crate::padding::{pad, pad_count};
-use crate::record::{self, DocNo, Edit, Event, Insert, PeerNo, Record};
+use crate::record::{self, DocNo, Edit, Insert, PeerNo, Record};
+use driftline_promises::api::Failure;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
@@ -80,7 +80,7 @@ impl<'a> Author<'a> {
             edit.base = Some(version.into());
             self.add_patches(&mut edit, text.to_vec());
         }
-        self.record.note(Event::Sent(edit.clone()));
+        self.record.sent(&edit);
         self.pending = Some(edit);
         true
     }
@@ -131,17 +131,17 @@ impl<'a> Author<'a> {
         let id = edit.id.clone();
         match reply {
             Ok(saved) => {
-                self.record.note(Event::Saved { id, ids: saved["ids"].as_str().unwrap_or_default().into() });
+                self.record.saved(id, saved["ids"].as_str().unwrap_or_default().into());
                 self.clients.saved.fetch_add(1, Relaxed);
                 self.saved.get_or_insert(edit);
             }
             Err(code) if ["base-too-old", "out-of-range", "not-held"].contains(&&*code) => {
-                self.record.note(Event::Rejected { id, code });
+                self.record.note("reply", json!({"id": id, "status": 400, "body": {"code": code}}));
             }
             Err(why) => {
                 let is_hopeless = why == "revoked";
                 if is_hopeless || !std::mem::replace(&mut self.is_in_doubt, true) {
-                    self.record.note(Event::Unanswered { id, why });
+                    self.record.note("reply", json!({"id": id, "status": 0, "body": {"code": why}}));
                 }
                 self.pending = (!is_hopeless).then_some(edit);
             }

@@ -62,7 +62,7 @@ impl Clients {
             scope.spawn(move || script::work(script, peer, |_| HEAVY_DOC));
         }
         scope.spawn(move || {
-            let mut watcher = Watcher::new(peer, record);
+            let mut watcher = Watcher::new(peer);
             while !self.are_done.load(Relaxed) {
                 watcher.look();
                 sleep(Duration::from_millis(150));

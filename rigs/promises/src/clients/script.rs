@@ -3,8 +3,10 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
+use crate::layout::DOCS;
 use crate::padding::unpad;
-use crate::record::{DocNo, Event, Record, Text};
+use crate::record::{DocNo, Record, Text};
+use serde_json::json;
 use std::thread::sleep;
 
 pub fn work(mut author: Author, peer: &Peer, choose_doc: fn(&mut Author) -> DocNo) {
@@ -37,6 +39,6 @@ pub fn read(peer: &Peer, doc: DocNo, record: &Record) -> Option<Text> {
     let asked = record.now();
     let mut got: Text = peer.api.get(&peer.doc_path(doc)).ok()?;
     got.text = unpad(doc, &got.text);
-    record.note(Event::Read { peer: peer.number, doc, asked, is_live: false, got: got.clone() });
+    peer.note_since(asked, "read", json!({"doc": DOCS[doc].0, "body": got}));
     Some(got)
 }

@@ -2,12 +2,12 @@
 
 use super::Clients;
 use crate::fleet::Peer;
-use crate::layout::{DOCS, escape};
-use crate::record::{DocNo, Event, Found, Record};
+use crate::layout::{DOCS, escape, folder_of};
+use crate::record::Record;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
@@ -28,26 +28,34 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
 
 /// Returns None if the peer did not answer.
 pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
-    let (before, mut unlisted) = (peer.status()?, find_unlisted(peer)?);
+    let (before, mut unheld) = (peer.status()?, find_unheld(peer)?);
     let asked = record.now();
-    let mut found: Vec<Found> = peer.api.get(&format!("/v1/search?q={}", escape(query))).ok()?;
-    peer.to_first_names(found.iter_mut().map(|found| &mut found.name));
-    unlisted.extend(find_unlisted(peer)?);
+    let found = peer.get_with_first_names(&format!("/v1/search?q={}", escape(query)), "name")?;
+    unheld.extend(find_unheld(peer)?);
     let after = peer.status()?;
     if before.state == "joining" && after.state == "joining" {
-        record.broke("catches-up-first", format!("{} answered a search while joining", peer.name()));
+        record.broke("F3/catches-up-first", format!("{} answered a search while joining", peer.name()));
     }
     let damaged = [before.damaged, after.damaged].concat();
-    record.note(Event::Searched { peer: peer.number, query: query.into(), asked, found, damaged, unlisted });
+    peer.note_since(asked, "search", json!({"query": query, "body": found, "damaged": damaged, "unheld": unheld}));
     Some(())
 }
 
-fn find_unlisted(peer: &Peer) -> Option<Vec<DocNo>> {
+/// The documents that a camp need not search. It does not list them, and serves none of them in a folder that it holds.
+fn find_unheld(peer: &Peer) -> Option<Vec<&'static str>> {
     if !peer.is_a_camp() {
         return Some(Vec::new());
     }
-    let list: Vec<Value> = peer.api.get("/v1/docs").ok()?;
-    Some((0..DOCS.len()).filter(|&doc| list.iter().all(|listed| listed["identity"] != peer.doc(doc))).collect())
+    let (list, status): (Vec<Value>, Value) = (peer.api.get("/v1/docs").ok()?, peer.api.get("/v1/status").ok()?);
+    let holds = |name: &str| {
+        let is_chosen = status["folders"].as_array().is_none_or(|all| all.iter().any(|it| it == folder_of(name)));
+        is_chosen && status["folders_arriving"] == false
+    };
+    let is_held = |doc| {
+        list.iter().any(|listed| listed["identity"] == peer.doc(doc))
+            || peer.api.get::<Value>(&peer.doc_path(doc)).is_ok_and(|got| got["name"].as_str().is_some_and(holds))
+    };
+    Some((0..DOCS.len()).filter(|&doc| !is_held(doc)).map(|doc| DOCS[doc].0).collect())
 }
 
 /// Names in another case; and of each text a word, that word reversed, five words, that word twice around one of a name,

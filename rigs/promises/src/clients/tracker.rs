@@ -2,13 +2,13 @@
 
 use super::Clients;
 use crate::fleet::Peer;
-use crate::layout::LIVE_DOCS;
+use crate::layout::{DOCS, LIVE_DOCS};
 use crate::padding::unpad_count;
-use crate::record::{Authors, DocNo, Event, Reach, Record};
+use crate::record::{Authors, DocNo, Record};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
@@ -18,27 +18,28 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
         sleep(Duration::from_millis(rng.random_range(0..200)));
         let _disk = peer.disk.read().unwrap();
         if rng.random_ratio(1, 8) {
-            authors(peer, rng.random_range(LIVE_DOCS), record);
+            authors(peer, rng.random_range(LIVE_DOCS));
         }
         let back = *[100, 1000, 10_000, 30_000].choose(&mut rng).expect("it is not empty");
         let before = record.now().saturating_sub(rng.random_range(0..back));
-        let author = rng.random_bool(0.6).then_some(peer.number);
-        let Some((edit, ids)) = record.last_saved(author, 0..before) else { continue };
-        // A camp rightly shows nothing of a document that it has dropped, or is fetching again.
-        let is_served = || !peer.is_a_camp() || peer.api.get::<Value>(&peer.doc_path(edit.doc)).is_ok();
-        let (was_served, asked) = (is_served(), record.now());
-        if let Ok(got) = peer.api.get::<Reach>(&format!("{}/reach?ids={ids}", peer.doc_path(edit.doc)))
-            && (got.shown || was_served && is_served())
-        {
-            record.note(Event::Reached { peer: peer.number, id: edit.id, asked, got });
+        let wants_its_own = rng.random_bool(0.6);
+        let last = record.last_saved(0..before, |edit| !wants_its_own || edit.peer == peer.number);
+        let Some((edit, ids)) = last else { continue };
+        if peer.is_a_camp() {
+            // It rightly shows nothing of a document that it has dropped, until it serves that again.
+            super::read(peer, edit.doc, record);
+        }
+        let asked = record.now();
+        if let Ok(got) = peer.api.get::<Value>(&format!("{}/reach?ids={ids}", peer.doc_path(edit.doc))) {
+            peer.note_since(asked, "reach", json!({"id": edit.id, "body": got}));
         }
     }
 }
 
 /// Returns None if the peer did not answer.
-pub fn authors(peer: &Peer, doc: DocNo, record: &Record) -> Option<()> {
+pub fn authors(peer: &Peer, doc: DocNo) -> Option<()> {
     let mut got: Authors = peer.api.get(&format!("{}/authors", peer.doc_path(doc))).ok()?;
     got.runs.iter_mut().for_each(|(_, len)| *len = unpad_count(doc, *len));
-    record.note(Event::Authors { peer: peer.number, doc, got });
+    peer.note("authors", json!({"doc": DOCS[doc].0, "body": got}));
     Some(())
 }

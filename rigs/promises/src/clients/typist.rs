@@ -3,8 +3,8 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
-use crate::layout::{HEAVY_DOC, LIVE_DOCS};
-use crate::record::{self, DocNo, Event, Moment, Patch, Reach, Text};
+use crate::layout::{DOCS, HEAVY_DOC, LIVE_DOCS};
+use crate::record::{self, DocNo, Moment, Patch, Text};
 use anyhow::{Context, Result, bail};
 use rand::Rng;
 use serde_json::{Value, from_value, json};
@@ -46,7 +46,7 @@ pub fn work(mut author: Author, peer: &Peer) {
 
 impl<'s, 'a> Session<'s, 'a> {
     fn open(author: &'s mut Author<'a>, peer: &'s Peer) -> Result<Self> {
-        let socket = peer.api.socket()?;
+        let socket = peer.api.socket("/v1/live")?;
         let opened = author.record.now();
         let (copies, not_held, is_waiting, new_edit, last_saved, awaited) = Default::default();
         let mut session =
@@ -69,15 +69,14 @@ impl<'s, 'a> Session<'s, 'a> {
     /// Asks to be told when the newest saved edit shows here.
     fn await_newest(&mut self) -> Result<()> {
         let now = self.author.record.now();
-        let Some((edit, ids)) = self.author.record.last_saved(None, 0..now) else { return Ok(()) };
+        let Some((edit, ids)) = self.author.record.last_saved(0..now, |_| true) else { return Ok(()) };
         let tag = self.awaited.len();
         self.awaited.push((edit.id, now));
         self.send(&json!({"type": "await", "doc": self.peer.doc(edit.doc), "ids": ids, "tag": tag}))
     }
 
     fn note_shown(&self, id: String, asked: Moment, reach: &str) {
-        let got = Reach { shown: true, reach: reach.into() };
-        self.author.record.note(Event::Reached { peer: self.peer.number, id, asked, got });
+        self.peer.note_since(asked, "reach", json!({"id": id, "body": {"shown": true, "reach": reach}}));
     }
 
     fn type_on(mut self) -> Result<()> {
@@ -114,15 +113,16 @@ impl<'s, 'a> Session<'s, 'a> {
     }
 
     fn take(&mut self, mut message: Value) -> Result<()> {
-        let (peer, record) = (self.peer.number, self.author.record);
+        let (peer, record) = (self.peer, self.author.record);
         let doc = LIVE_DOCS.into_iter().find(|&doc| message["doc"] == self.peer.doc(doc));
         match (message["type"].as_str().unwrap_or_default(), doc) {
             ("text", Some(doc)) => {
+                peer.note_since(self.opened, "socket", json!({"doc": DOCS[doc].0, "body": message}));
                 let got: Text = from_value(message)?;
-                self.copies[doc] = Some((got.text.chars().collect(), got.version.clone()));
-                record.note(Event::Read { peer, doc, asked: self.opened, is_live: true, got });
+                self.copies[doc] = Some((got.text.chars().collect(), got.version));
             }
             ("change", Some(doc)) => {
+                peer.note("socket", json!({"doc": DOCS[doc].0, "body": message}));
                 let patches: Vec<Patch> = from_value(message["patches"].take())?;
                 let (text, version) = self.copies[doc].as_mut().context("a change before the text")?;
                 *version = from_value(message["version"].take())?;
@@ -131,14 +131,13 @@ impl<'s, 'a> Session<'s, 'a> {
                 if let Some((new, has_changed)) = &mut self.new_edit {
                     *has_changed |= id.as_ref() == Some(new);
                 }
-                record.note(Event::Changed { peer, doc, version: version.clone(), patches, id });
                 anyhow::ensure!(fits, "a change that does not fit");
             }
             ("saved", Some(doc)) => {
                 let new_edit =
                     self.new_edit.take().filter(|_| !message["ids"].as_str().is_some_and(|ids| ids.ends_with(":0")));
                 if let Some((id, false)) = &new_edit {
-                    record.broke("socket-in-order", format!("@{}: {id} was saved before its change", record.now()));
+                    record.broke("A5/socket-in-order", format!("@{}: {id} was saved before its change", record.now()));
                 }
                 (self.last_saved[doc], self.is_waiting) = (new_edit.map(|(id, _)| id), false);
                 self.author.hear(Ok(message));

@@ -4,8 +4,9 @@
 use super::{Fault, Nemesis, crews, disks, intruders, removals};
 use crate::fleet::{Apart, Fleet};
 use crate::layout::{CREW, FOUNDERS};
-use crate::record::{Event, PeerNo};
+use crate::record::PeerNo;
 use anyhow::Result;
+use serde_json::json;
 
 /// Those that can do without cleanup.
 const STORIES: [Fault; 7] = [
@@ -48,7 +49,7 @@ impl<'a> Nemesis<'a> {
         let peer = self.choose(&others).number;
         *fleet.away.lock().unwrap() = Some(peer);
         let absence = Absence { peer, fleet, _apart: fleet.set_apart(&[peer]) };
-        fleet.record.note(Event::StaysAway { peer });
+        fleet.peers[peer].note("away", json!({}));
         self.count("member-stays-away", &[peer]);
 
         STORIES[story % STORIES.len()](self)?;

@@ -40,7 +40,7 @@ pub fn retired(nemesis: &mut Nemesis) -> Result<()> {
         return Ok(());
     }
     drop(apart);
-    nemesis.demand("comes-back", "the dead laptop was not retired", || {
+    nemesis.demand("F1/comes-back", "the dead laptop was not retired", || {
         let history = operator.history().unwrap_or_default();
         history.iter().any(|epoch| epoch.event == "retired") || removals::ask(fleet, operator, &[dead], Exit::Retire)
     });

@@ -82,18 +82,18 @@ pub fn whole_council(nemesis: &mut Nemesis) -> Result<()> {
     voters.iter().try_for_each(|voter| voter.start())?;
     nemesis.linger(80.0..120.0);
     if nemesis.choose(&seats).api.post("/v1/fleet/invite?wait=30", &json!({})).is_ok() {
-        fleet.record.broke("copy-decides-nothing", format!("the copies of {seats:?} issued a ticket"));
+        fleet.record.broke("F4/copy-decides-nothing", format!("the copies of {seats:?} issued a ticket"));
     }
     drop(apart);
     let status = |peer: usize| fleet.peers[peer].api.get::<Value>("/v1/status?members=false").unwrap_or_default();
-    nemesis.demand("comes-back", "the copies did not catch up", || {
+    nemesis.demand("F1/comes-back", "the copies did not catch up", || {
         let newest = status(seats[0])["checkpoint"].take();
         !newest.is_null() && fleet.members().iter().all(|&member| status(member)["held"] == newest)
     });
-    let operator = nemesis.operator_outside(&seats);
+    let operator = nemesis.full_operator_outside(&seats);
     let restorations = || operator.history().unwrap_or_default().iter().filter(|it| it.event == "restored").count();
     let before = restorations();
-    nemesis.demand("comes-back", "the council of copies was not restored", || {
+    nemesis.demand("F1/comes-back", "the council of copies was not restored", || {
         restorations() > before || operator.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "copied"})).is_ok()
     });
     Ok(())
@@ -142,6 +142,6 @@ pub fn damaged_at_sea(nemesis: &mut Nemesis) -> Result<()> {
     } else {
         drop(apart);
     }
-    nemesis.demand("comes-back", "the damaged peer did not come back", || peer.is_in_good_standing());
+    nemesis.demand("F1/comes-back", "the damaged peer did not come back", || peer.is_in_good_standing());
     Ok(())
 }

@@ -3,7 +3,7 @@
 use super::Nemesis;
 use crate::fleet::{Fleet, Peer};
 use crate::layout::{CAMPS, DOCS, without_folder};
-use crate::record::{DocNo, Event};
+use crate::record::DocNo;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -35,12 +35,12 @@ pub fn shuffle(mut nemesis: Nemesis, until: Receiver<Infallible>) {
 
 fn choose(nemesis: &Nemesis, camp: &Peer, folders: Option<Vec<String>>) {
     let (record, mut answer) = (&nemesis.fleet.record, Value::Null);
-    let asked = record.now();
-    nemesis.demand("held-as-chosen", &format!("{} takes no choice of folders", camp.name()), || {
+    let (_choosing, asked) = (nemesis.fleet.choosing.lock(), record.now());
+    nemesis.demand("H1/held-as-chosen", &format!("{} takes no choice of folders", camp.name()), || {
         answer = camp.api.put("/v1/folders", &json!({"chosen": folders})).unwrap_or_default();
         !answer.is_null() || !camp.is_set_up()
     });
-    record.note(Event::Chose { peer: camp.number, asked, folders });
+    camp.note_since(asked, "choice", json!({"chosen": folders}));
     // Every camp began with all folders.
     let had_left = answer["folders"].as_array().into_iter().flatten().any(|folder| folder["state"] == "arriving");
     nemesis.count(if had_left { "folders/added-after-a-drop" } else { "folders/chosen" }, &[camp.number]);
@@ -48,7 +48,16 @@ fn choose(nemesis: &Nemesis, camp: &Peer, folders: Option<Vec<String>>) {
 
 fn rename(fleet: &Fleet, peer: &Peer, doc: DocNo, to: &str) -> bool {
     let request = json!({"id": format!("move at {}", fleet.record.now()), "to": to});
+    peer.note("aside", json!({"id": request["id"], "request": request}));
     peer.api.post(&(peer.doc_path(doc) + "/rename"), &request).is_ok()
+}
+
+/// The folders that it holds, and so is owed the edits of. None if it does not answer.
+pub fn held_by(peer: &Peer) -> Option<Vec<&'static str>> {
+    let answer: Value = if peer.is_a_camp() { peer.api.get("/v1/folders").ok()? } else { return Some(FOLDERS.into()) };
+    let is_chosen = |name: &&str| answer["chosen"].as_array().is_none_or(|all| all.iter().any(|it| it == name));
+    let arriving = Vec::from_iter(answer["folders"].as_array()?.iter().filter(|it| it["state"] == "arriving"));
+    Some(FOLDERS.into_iter().filter(is_chosen).filter(|name| arriving.iter().all(|it| it["name"] != *name)).collect())
 }
 
 /// Once the members agree, gives each document its first name again. Says which member does not list them all so yet.

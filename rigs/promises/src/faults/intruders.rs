@@ -1,10 +1,10 @@
 //! Those who knock: with no ticket, a used one, a revoked key or a good ticket, or in a crowd at the API.
 
 use super::{Nemesis, removals};
-use crate::fleet::api::Api;
 use crate::layout::{DOCS, LATECOMER, NEWCOMER, STRANGER};
 use crate::record::Exit;
 use anyhow::Result;
+use driftline_promises::api::Api;
 use rand::Rng;
 use serde_json::Value;
 use std::fs;
@@ -31,7 +31,7 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.linger(1.0..2.0);
     }
     if member.api.get_with::<Value>(("Authorization", &stranger.api.authorization()), "/v1/docs").is_ok() {
-        fleet.record.broke("strangers-out", format!("{} took another peer's token", member.name()));
+        fleet.record.broke("X1/strangers-out", format!("{} took another peer's token", member.name()));
     }
     for (intruder, fault) in [(stranger, "knock/stranger"), (latecomer, "knock/used-ticket")] {
         let Some(status) = intruder.status() else { continue };
@@ -39,12 +39,12 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
         let mut paths = (0..DOCS.len()).map(|doc| intruder.doc_path(doc)).chain(["/v1/search?q=md".into()]);
         let has_read = paths.any(|path| intruder.api.get::<Value>(&path).is_ok());
         if has_read || status.state != "joining" {
-            fleet.record.broke("strangers-out", format!("{} got in: {status:?}", intruder.name()));
+            fleet.record.broke("X2/strangers-out", format!("{} got in: {status:?}", intruder.name()));
         }
     }
     // That ticket names only the first peer.
     if fleet.members().contains(&0) {
-        nemesis.demand("strangers-out", "the holder of a used ticket was not told", || {
+        nemesis.demand("X2/strangers-out", "the holder of a used ticket was not told", || {
             latecomer.status().is_some_and(|status| status.refused && status.problem.is_some())
         });
     }
@@ -114,7 +114,7 @@ pub fn early_joiner(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.linger(20.0..60.0);
     nemesis.demand_wait(peer, "join", &[]);
     drop(apart);
-    nemesis.demand("comes-back", "the early joiner did not get in", || peer.is_in_good_standing());
+    nemesis.demand("F1/comes-back", "the early joiner did not get in", || peer.is_in_good_standing());
     Ok(())
 }
 
@@ -128,10 +128,13 @@ pub fn crowd(nemesis: &mut Nemesis) -> Result<()> {
     let mut crowd = (0..CROWD).map(|_| TcpStream::connect(peer.api.address)).collect::<Result<Vec<_>, _>>()?;
     nemesis.count("knock/crowd", &[peer.number]);
     if let Err(why) = Api::new(peer.api.address, peer.folder.join("api-token")).get::<Value>("/v1/status") {
-        nemesis.fleet.record.broke("crowd-shuts-nobody-out", format!("{} answered a new client: {why}", peer.name()));
+        nemesis
+            .fleet
+            .record
+            .broke("X3/crowd-shuts-nobody-out", format!("{} answered a new client: {why}", peer.name()));
     }
     crowd.iter().try_for_each(|stream| stream.set_nonblocking(true))?;
-    nemesis.demand("crowd-shuts-nobody-out", "silent connections were left open", || {
+    nemesis.demand("X3/crowd-shuts-nobody-out", "silent connections were left open", || {
         crowd.retain_mut(|stream| match stream.read(&mut [0; 1024]) {
             Ok(len) => len > 0,
             Err(error) => error.kind() == ErrorKind::WouldBlock,

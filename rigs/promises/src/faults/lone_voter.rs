@@ -3,7 +3,7 @@
 use super::{Nemesis, removals};
 use crate::fleet::{Backup, Peer};
 use crate::layout::DOCS;
-use crate::record::{Event, Exit};
+use crate::record::Exit;
 use anyhow::Result;
 use rand::Rng;
 use serde_json::json;
@@ -17,7 +17,7 @@ impl Nemesis<'_> {
 
     /// Leaves the choice of voters to the council again, which other stories count on.
     pub(super) fn grow_council(&self, peer: &Peer) -> bool {
-        let demand = |what, is_true: &dyn Fn() -> bool| self.demand("comes-back", what, is_true);
+        let demand = |what, is_true: &dyn Fn() -> bool| self.demand("F1/comes-back", what, is_true);
         demand("the council did not take the choice of voters back", &|| {
             peer.api.put("/v1/fleet/voters", &json!({"names": []})).is_ok()
         }) && demand("the council did not grow again", &|| self.fleet.council(peer.number).0.len() >= 3)
@@ -27,7 +27,7 @@ impl Nemesis<'_> {
     fn tempt(&mut self, peer: &Peer) -> Result<()> {
         let since = self.fleet.record.now();
         peer.start()?;
-        self.demand("copy-decides-nothing", "its status did not say what it waits for", || {
+        self.demand("F4/copy-decides-nothing", "its status did not say what it waits for", || {
             peer.status().is_some_and(|status| status.problem.is_some())
         });
         // Its user makes again whatever the backup lacks.
@@ -40,9 +40,9 @@ impl Nemesis<'_> {
         // Longer than the minute after which it would go on without removed peers.
         self.linger(70.0..100.0);
         if peer.api.post("/v1/fleet/invite?wait=20", &json!({})).is_ok() {
-            self.fleet.record.broke("copy-decides-nothing", format!("{} issued a ticket", peer.name()));
+            self.fleet.record.broke("F4/copy-decides-nothing", format!("{} issued a ticket", peer.name()));
         }
-        self.fleet.record.note(Event::WasLoneCopy { peer: peer.number, since });
+        peer.note_since(since, "undecided", json!({}));
         Ok(())
     }
 
@@ -84,7 +84,7 @@ pub fn outgrown(nemesis: &mut Nemesis) -> Result<()> {
     if !nemesis.await_whole_fleet() {
         return Ok(());
     }
-    let (fleet, peer) = (nemesis.fleet, nemesis.operator_outside(&[]));
+    let (fleet, peer) = (nemesis.fleet, nemesis.full_operator_outside(&[]));
     let machine = peer.machine.lock();
     let is_alone = nemesis.seat_alone(peer);
     let mut others = fleet.members();
@@ -110,14 +110,14 @@ pub fn moved(nemesis: &mut Nemesis) -> Result<()> {
     if !nemesis.await_whole_fleet() {
         return Ok(());
     }
-    let peer = nemesis.operator_outside(&[]);
+    let peer = nemesis.full_operator_outside(&[]);
     let _machine = peer.machine.lock();
     if nemesis.seat_alone(peer) {
         nemesis.count("lone-voter/moved", &[peer.number]);
         peer.stop();
         peer.replace_folder(peer.back_up()?)?;
         nemesis.tempt(peer)?;
-        nemesis.demand("comes-back", "the council was not restored", || {
+        nemesis.demand("F1/comes-back", "the council was not restored", || {
             peer.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "moved"})).is_ok()
         });
     }

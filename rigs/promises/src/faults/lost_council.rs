@@ -42,12 +42,12 @@ pub fn restored(nemesis: &mut Nemesis) -> Result<()> {
         let voters = fleet.council(operator.number).0;
         voters.contains(&operator.number) && lost.iter().filter(|peer| voters.contains(peer)).count() < majority
     };
-    nemesis.demand("comes-back", "the lost council was not restored", || {
+    nemesis.demand("F1/comes-back", "the lost council was not restored", || {
         is_restored() || operator.api.post("/v1/fleet/restore?wait=140", &json!({"reason": "lost"})).is_ok()
     });
     // The lost are still members, so markers must stay.
     nemesis.linger(100.0..160.0);
-    nemesis.demand("comes-back", "the lost voters were not revoked", || {
+    nemesis.demand("F1/comes-back", "the lost voters were not revoked", || {
         let history = operator.history().unwrap_or_default();
         history.iter().any(|epoch| epoch.event == "revoked") || removals::ask(fleet, operator, lost, Exit::Revoke)
     });

@@ -60,12 +60,12 @@ fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
     nemesis.linger(10.0..40.0);
     demand_reads(record, peer, ailment);
     if ailment != "slow" && peer.status().is_some_and(|status| status.state != "joining") {
-        nemesis.demand("bad-disk-shows", &format!("{} hides its {ailment} disk", peer.name()), || {
+        nemesis.demand("F9/bad-disk-shows", &format!("{} hides its {ailment} disk", peer.name()), || {
             peer.status().is_some_and(|status| status.problem.is_some())
                 && peer.api.metrics().is_some_and(|text| text.lines().any(|line| line == "driftline_problem 1"))
         });
-        if let Some((edit, _)) = record.last_saved(Some(peer.number), since..record.now()) {
-            record.broke("bad-disk-shows", format!("{} saved {} on a {ailment} disk", peer.name(), edit.id));
+        if let Some((edit, _)) = record.last_saved(since..record.now(), |edit| edit.peer == peer.number) {
+            record.broke("F9/bad-disk-shows", format!("{} saved {} on a {ailment} disk", peer.name(), edit.id));
         }
     }
     // What the killed one left unsynced is still in the files, and the next must not show it.
@@ -89,7 +89,7 @@ fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
 fn demand_reads(record: &Record, peer: &Peer, ailment: &str) {
     for doc in [LIGHT_DOCS.end - 1, HEAVY_DOC] {
         if let Some(code) = peer.api.get::<Value>(&peer.doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
-            record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
+            record.broke("F9/reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
         }
     }
 }

@@ -16,13 +16,14 @@ pub use absence::Absence;
 pub use mishaps::in_mid_flush;
 
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
-use crate::layout::{FOUNDERS, name};
-use crate::record::{Event, PeerNo};
+use crate::layout::{DOCS, FOUNDERS, folder_of, name, names};
+use crate::record::{Edit, PeerNo};
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use serde_json::Value;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread::sleep;
 
@@ -86,7 +87,7 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     /// Called once a fault has really struck, so that the counts show what ran.
     fn count(&self, name: &str, peers: &[PeerNo]) {
-        self.fleet.record.note(Event::Fault { name: name.into(), peers: peers.into() });
+        self.fleet.record.note("fault", json!({"name": name, "peers": names(peers)}));
     }
 
     /// Waits for some of those seconds on the peers' clocks.
@@ -112,7 +113,7 @@ impl<'a> Nemesis<'a> {
         let has = |list: &Value, word: &str| list.as_array().is_some_and(|list| list.iter().any(|it| it == word));
         let is_said = |sentence: &Value| sentence.as_str().is_some_and(|sentence| !sentence.is_empty());
         let otherwise = format!("{} does not say that {work} waits, for {whom:?}", peer.name());
-        let is_kept = self.demand("waits-show", &otherwise, || {
+        let is_kept = self.demand("W1/waits-show", &otherwise, || {
             let status: Value = peer.api.get("/v1/status?members=false").unwrap_or_default();
             let mut waits = status["waits"].as_array().into_iter().flatten();
             waits.any(|wait| {
@@ -136,11 +137,14 @@ impl<'a> Nemesis<'a> {
     fn operator_outside(&mut self, group: &[PeerNo]) -> &'a Peer {
         let mut operators = self.fleet.members();
         operators.retain(|peer| FOUNDERS.contains(peer) && !group.contains(peer));
-        // Only a peer that holds every folder can vote, or restore the council.
-        if operators.iter().any(|&peer| !self.fleet.peers[peer].is_a_camp()) {
-            operators.retain(|&peer| !self.fleet.peers[peer].is_a_camp());
-        }
         self.choose(&operators)
+    }
+
+    /// Only a peer that holds every folder can vote, or restore the council.
+    fn full_operator_outside(&mut self, group: &[PeerNo]) -> &'a Peer {
+        let unfit = Vec::from_iter(FOUNDERS.filter(|&it| group.contains(&it) || self.fleet.peers[it].is_a_camp()));
+        let is_any_fit = self.fleet.members().iter().any(|it| FOUNDERS.contains(it) && !unfit.contains(it));
+        self.operator_outside(if is_any_fit { &unfit } else { group })
     }
 
     /// The voters and the leader, according to somebody who answers.
@@ -173,25 +177,46 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Members that reach each other must go on saving and delivering, with or without a council or a fast site.
+    /// The first one's edits must reach all, and so must those of the first that is no camp. A camp is owed the folders that
+    /// it holds, and drops none meanwhile.
     fn demand_delivery(&self, side: &[PeerNo]) {
-        let (fleet, since) = (self.fleet, self.fleet.record.now());
-        // A camp may drop the edit's folder at any moment.
-        let side = &Vec::from_iter(side.iter().copied().filter(|&peer| !fleet.peers[peer].is_a_camp()));
-        if side.is_empty() {
-            return;
-        }
-        let (mut edit, mut waiting) = (None, side.to_vec());
+        let (fleet, mut held) = (self.fleet, None);
+        let (_choosing, since) = (fleet.choosing.lock(), fleet.record.now());
+        self.demand("S2/reaches-all", "a camp does not say which folders it holds", || {
+            held = side.iter().map(|&peer| Some((peer, folders::held_by(&fleet.peers[peer])?))).collect();
+            held.is_some()
+        });
+        let held: BTreeMap<_, _> = held.unwrap_or_default();
+        let both_hold = |peers: [PeerNo; 2], doc: usize| {
+            peers.iter().all(|peer| held.get(peer).is_some_and(|folders| folders.contains(&folder_of(DOCS[doc].0))))
+        };
+        let first_full = side.iter().find(|&&peer| !fleet.peers[peer].is_a_camp());
+        let authors = side.iter().filter(|&peer| *peer == side[0] || Some(peer) == first_full);
+        let pairs = authors.flat_map(|&author| side.iter().map(move |&reader| [author, reader]));
+        let pairs = pairs.filter(|&pair| (0..DOCS.len()).any(|doc| both_hold(pair, doc)));
+        let mut waiting = Vec::from_iter(pairs.map(|pair| (pair, None)));
+        let owes_a_camp =
+            waiting.iter().any(|&([author, reader], _)| author != reader && fleet.peers[reader].is_a_camp());
         let has_spread = wait_until(fleet.seconds(PROGRESS_LIMIT_SECONDS), || {
-            edit = edit.take().or_else(|| fleet.record.last_saved(Some(side[0]), since..fleet.record.now()));
-            let Some((edit, ids)) = &edit else { return false };
-            let path = format!("{}/reach?ids={ids}", fleet.peers[side[0]].doc_path(edit.doc));
-            waiting.retain(|&peer| !fleet.peers[peer].api.get::<Value>(&path).is_ok_and(|got| got["shown"] == true));
+            let now = fleet.record.now();
+            waiting.retain_mut(|(pair, edit)| {
+                let is_owed = |edit: &Edit| edit.peer == pair[0] && both_hold(*pair, edit.doc);
+                *edit = edit.take().or_else(|| fleet.record.last_saved(since..now, is_owed));
+                let (Some((edit, ids)), reader) = (edit, &fleet.peers[pair[1]]) else { return true };
+                let path = format!("{}/reach?ids={ids}", reader.doc_path(edit.doc));
+                !reader.api.get::<Value>(&path).is_ok_and(|got| got["shown"] == true)
+            });
             waiting.is_empty()
         });
         if has_spread {
-            self.count("partition/delivered-within-a-side", side);
+            self.count(
+                if owes_a_camp { "partition/delivered-to-a-camp" } else { "partition/delivered-within-a-side" },
+                side,
+            );
         } else {
-            fleet.record.broke("reaches-all", format!("among {side:?}, {waiting:?} never showed the first's {edit:?}"));
+            fleet
+                .record
+                .broke("S2/reaches-all", format!("of each pair, the second never showed the first's: {waiting:?}"));
         }
     }
 

@@ -2,8 +2,8 @@
 
 use super::Nemesis;
 use crate::fleet::{Apart, Fleet, Peer, number_of};
-use crate::layout::{CREW, name};
-use crate::record::{Event, Exit, PeerNo};
+use crate::layout::{CREW, names};
+use crate::record::{Exit, PeerNo};
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -13,13 +13,11 @@ use std::thread;
 /// Asks once, and returns whether the council agreed.
 pub fn ask(fleet: &Fleet, operator: &Peer, peers: &[PeerNo], exit: Exit) -> bool {
     let reason = format!("{} at {}", operator.name(), fleet.record.now());
-    let names: Vec<_> = peers.iter().map(|&peer| name(peer)).collect();
-    let path = format!("{}?wait=60", exit.path());
-    let body = json!({"names": names, "reason": reason});
-    fleet.record.note(Event::RemovalAsked { by: operator.number, peers: peers.into(), reason: reason.clone(), exit });
-    let is_agreed = operator.api.post(&path, &body).is_ok();
+    let (what, body) = (format!("{exit:?}").to_lowercase(), json!({"names": names(peers), "reason": reason}));
+    operator.note("ask", json!({"what": what, "body": body}));
+    let is_agreed = operator.api.post(&format!("/v1/fleet/{what}?wait=60"), &body).is_ok();
     if is_agreed {
-        fleet.record.note(Event::RemovalAgreed { reason });
+        operator.note("answer", json!({"what": what, "body": body, "status": 200}));
     }
     is_agreed
 }
@@ -209,7 +207,9 @@ pub fn each_other(nemesis: &mut Nemesis) -> Result<()> {
         (false, true) => (they, ours),
         (false, false) => return Ok(()),
         (true, true) => {
-            fleet.record.broke("one-history", format!("{ours:?} and {theirs:?} each removed the other, while apart"));
+            fleet
+                .record
+                .broke("M5/one-history", format!("{ours:?} and {theirs:?} each removed the other, while apart"));
             return Ok(());
         }
     };

@@ -2,8 +2,8 @@
 
 use super::Nemesis;
 use crate::fleet::{Peer, number_of, wait_until};
-use crate::layout::PEERS;
-use crate::record::{Event, PeerNo, Text};
+use crate::layout::{PEERS, names};
+use crate::record::{PeerNo, Text};
 use anyhow::Result;
 use serde_json::{Value, json};
 use std::time::Instant;
@@ -30,12 +30,14 @@ pub fn nobody_asks(nemesis: &mut Nemesis) -> Result<()> {
         let named: Vec<_> = status["blockers"].as_array().into_iter().flatten().filter_map(number_of).collect();
         let mut members = status["members"].as_array().into_iter().flatten().filter_map(|it| number_of(&it["name"]));
         if members.any(|member| group.contains(&member) && !named.contains(&member)) {
-            fleet.record.broke("silence-shows", format!("{group:?} are silent, and {} has {status}", witness.name()));
+            fleet
+                .record
+                .broke("W2/silence-shows", format!("{group:?} are silent, and {} has {status}", witness.name()));
         }
     }
     if group.iter().all(|&peer| PEERS[peer].1 == PEERS[group[0]].1) {
         nemesis.count("silent-members/stale", &group);
-        nemesis.demand("silence-shows", "a site that is cut off calls its text fresh", || {
+        nemesis.demand("W3/silence-shows", "a site that is cut off calls its text fresh", || {
             let is_fresh = |peer: &Peer| peer.api.get::<Text>(&peer.doc_path(0)).is_ok_and(|got| got.fresh);
             !group.iter().any(|&peer| is_fresh(&fleet.peers[peer]))
         });
@@ -54,9 +56,10 @@ pub fn by_policy(nemesis: &mut Nemesis) -> Result<()> {
     let operator = nemesis.operator_outside(&group);
     let set_policy = |nemesis: &Nemesis, warn: u64, remove: u64| {
         let policy = json!({"warn_after_seconds": warn, "remove_after_seconds": remove});
-        nemesis.demand("comes-back", "the policy was not set", || operator.api.put("/v1/fleet/policy", &policy).is_ok())
+        nemesis
+            .demand("F1/comes-back", "the policy was not set", || operator.api.put("/v1/fleet/policy", &policy).is_ok())
     };
-    fleet.record.note(Event::LeftToPolicy { peers: group.clone() });
+    operator.note("ask", json!({"what": "policy", "silent": names(&group)}));
     set_policy(nemesis, REMOVE_AFTER_SECONDS / 2, REMOVE_AFTER_SECONDS);
     let apart = fleet.set_apart(&group);
     let mut removed = Vec::new();
@@ -67,12 +70,12 @@ pub fn by_policy(nemesis: &mut Nemesis) -> Result<()> {
     if has_struck {
         nemesis.count("removal/by-policy", &removed);
         if began.elapsed() < fleet.seconds(REMOVE_AFTER_SECONDS as f64) {
-            fleet.record.broke("policy-kept", format!("{removed:?} were removed within {:?}", began.elapsed()));
+            fleet.record.broke("M4/policy-kept", format!("{removed:?} were removed within {:?}", began.elapsed()));
         }
         nemesis.linger(60.0..120.0);
         removed = removed_by_policy(operator);
         if removed.len() * 4 > fleet.members().len() {
-            fleet.record.broke("policy-kept", format!("{removed:?} are over a quarter of {:?}", fleet.members()));
+            fleet.record.broke("M4/policy-kept", format!("{removed:?} are over a quarter of {:?}", fleet.members()));
         }
     }
     if group.iter().all(|peer| removed.contains(peer)) {

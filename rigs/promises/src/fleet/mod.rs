@@ -1,6 +1,5 @@
 //! A fleet of real processes behind emulated links, founded as the manual says.
 
-pub mod api;
 mod harm;
 mod peer;
 mod torn;
@@ -8,8 +7,8 @@ mod torn;
 pub use harm::{Aim, Damage, Harm, read_files};
 pub use peer::{Backup, Peer, Program, is_tally};
 
-use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};
-use crate::record::{Event, Moment, PeerNo, Record};
+use crate::layout::{FOUNDERS, INVITED, PEERS, SITES, name, names};
+use crate::record::{Moment, PeerNo, Record};
 use anyhow::{Result, anyhow, ensure};
 use driftline_links::{Emulator, Fabric, LinkSpec, PartitionId};
 use serde_json::{Value, json};
@@ -37,13 +36,16 @@ pub struct Fleet {
     pub revoked: Mutex<Vec<PeerNo>>,
     /// The member that stays away while the others are judged.
     pub away: Mutex<Option<PeerNo>>,
+    /// Held while a camp chooses its folders, and by whoever needs those to stay as they are.
+    pub choosing: Mutex<()>,
+    /// Each group that is apart.
+    cuts: Mutex<Vec<(PartitionId, Vec<PeerNo>)>>,
 }
 
 /// Some peers, cut off from all others until this is dropped.
 pub struct Apart<'a> {
     fleet: &'a Fleet,
     partition: PartitionId,
-    peers: Vec<PeerNo>,
     since: Moment,
 }
 
@@ -62,8 +64,9 @@ impl Fleet {
             Peer::new(number, root, [listen, links.attach(number, listen)?], program.clone(), record.clone())
         });
         let peers = peers.collect::<Result<_>>()?;
-        let (ticket, first_backup, revoked, away) = Default::default();
-        Ok(Fleet { peers, links, record, clock_scale: program.clock_scale, ticket, first_backup, revoked, away })
+        let (clock_scale, (ticket, first_backup, revoked, away, choosing, cuts)) =
+            (program.clock_scale, Default::default());
+        Ok(Fleet { peers, links, record, clock_scale, ticket, first_backup, revoked, away, choosing, cuts })
     }
 
     pub fn found(&mut self) -> Result<()> {
@@ -109,7 +112,17 @@ impl Fleet {
 
     pub fn set_apart(&self, peers: &[PeerNo]) -> Apart<'_> {
         let partition = self.links.fabric(|fabric| fabric.partition(peers, None, false));
-        Apart { fleet: self, partition, peers: peers.into(), since: self.record.now() }
+        self.note_cuts(|cuts| cuts.push((partition, peers.into())));
+        Apart { fleet: self, partition, since: self.record.now() }
+    }
+
+    /// Writes down the pairs that cannot talk: after a cut has begun, and before it ends.
+    fn note_cuts(&self, change: impl FnOnce(&mut Vec<(PartitionId, Vec<PeerNo>)>)) {
+        let mut cuts = self.cuts.lock().unwrap();
+        change(&mut cuts);
+        let pairs = INVITED.flat_map(|one| INVITED.map(move |other| [one, other]));
+        let blocked = pairs.filter(|[one, other]| cuts.iter().any(|(_, it)| it.contains(one) != it.contains(other)));
+        self.record.note("net", json!({"blocked": Vec::from_iter(blocked.map(|pair| pair.map(name)))}));
     }
 
     /// The real time that passes in so many seconds on the peers' clocks.
@@ -121,13 +134,13 @@ impl Fleet {
 impl Apart<'_> {
     /// Ends it, knowing that the fleet has gone on without those peers.
     pub fn end_owing_reports(self, peers: &[PeerNo]) {
-        self.fleet.record.note(Event::AreOwedReports { peers: peers.into(), since: self.since });
+        self.fleet.record.note("owed", json!({"peers": names(peers), "t0": self.fleet.record.t0(self.since)}));
     }
 }
 
 impl Drop for Apart<'_> {
     fn drop(&mut self) {
-        self.fleet.record.note(Event::WereApart { peers: std::mem::take(&mut self.peers), since: self.since });
+        self.fleet.note_cuts(|cuts| cuts.retain(|(partition, _)| *partition != self.partition));
         self.fleet.links.fabric(|fabric| fabric.heal(self.partition));
     }
 }

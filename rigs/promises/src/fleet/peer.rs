@@ -1,22 +1,25 @@
 //! One `driftline run`, its folder, and the things that can be done to its machine.
 
-use super::api::Api;
 use super::harm::{Aim, Damage, Harm, read_files};
 use super::torn::Written;
-use crate::layout::{self, CAMPS, DOCS, PEERS, SITES};
-use crate::record::{DocNo, Epoch, Event, Moment, PeerNo, Record, Status};
+use crate::layout::{self, CAMPS, DOCS, FOUNDERS, INVITED, PEERS, SITES};
+use crate::record::{DocNo, Epoch, Moment, PeerNo, Record, Status};
 use anyhow::{Context, Result, ensure};
+use driftline::local::Process;
 use driftline_powercut::Watch;
+use driftline_promises::api::Api;
 use rand::rngs::SmallRng;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use std::fs::{self, File};
+use serde_json::{Value, json};
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"));
+
+const STOP_LIMIT: Duration = Duration::from_secs(30);
 
 /// Under load, one commit holds several edits.
 const COMMIT_BYTES: usize = 1024;
@@ -59,7 +62,7 @@ pub struct Peer {
     front: SocketAddr,
     program: Program,
     watch: Watch,
-    process: Mutex<Option<Child>>,
+    process: Mutex<Option<Process>>,
     record: Arc<Record>,
 }
 
@@ -109,19 +112,37 @@ impl Peer {
         names.into_iter().filter(|_| self.has_folders).for_each(layout::to_first_name);
     }
 
-    pub fn log(&self) -> PathBuf {
-        self.folder.with_extension("log")
+    /// A list whose items have the name of a document in that field.
+    pub fn get_with_first_names(&self, path: &str, field: &str) -> Option<Vec<Value>> {
+        let mut items: Vec<Value> = self.api.get(path).ok()?;
+        for item in &mut items {
+            if let Value::String(name) = &mut item[field] {
+                self.to_first_names([name]);
+            }
+        }
+        Some(items)
     }
 
-    fn command(&self) -> Command {
-        let mut command = Command::new(&self.program.path);
-        command.arg("--dir").arg(&self.folder);
-        command
+    pub fn note(&self, kind: &str, mut fields: Value) {
+        fields["peer"] = self.name().into();
+        self.record.note(kind, fields);
+    }
+
+    pub fn note_since(&self, since: Moment, kind: &str, mut fields: Value) {
+        fields["t0"] = self.record.t0(since).into();
+        self.note(kind, fields);
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.folder.with_extension("log")
     }
 
     /// Runs `init`, or `join TICKET`.
     pub fn set_up(&self, how: &[&str]) -> Result<()> {
         let site = &SITES[PEERS[self.number].1];
+        if INVITED.contains(&self.number) {
+            self.note("peer", json!({"site": site.name, "operator": FOUNDERS.contains(&self.number)}));
+        }
         let flags = format!(
             "--name {} --site {} --listen {listen} --http {listen} --advertise {} --up-kbit {kbit} --down-kbit {kbit}",
             self.name(),
@@ -138,7 +159,7 @@ impl Peer {
     }
 
     pub fn call(&self, arguments: &[&str]) -> Result<()> {
-        let output = self.command().args(arguments).output().context("running driftline")?;
+        let output = Command::new(&self.program.path).arg("--dir").arg(&self.folder).args(arguments).output()?;
         ensure!(output.status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
@@ -149,7 +170,7 @@ impl Peer {
     }
 
     pub fn invite_for(&self, seconds: u64) -> Option<String> {
-        let request = serde_json::json!({"expires_seconds": seconds});
+        let request = json!({"expires_seconds": seconds});
         Some(self.api.post("/v1/fleet/invite", &request).ok()?["ticket"].as_str()?.into())
     }
 
@@ -158,30 +179,25 @@ impl Peer {
     }
 
     pub fn start(&self) -> Result<()> {
-        let mut command = self.command();
-        command.args(["run", "--adjustable-clock", "--until-stdin-closes", "--clock-scale"]);
-        command.arg(self.program.clock_scale.to_string());
-        self.watch.prepare(&mut command);
-        // Ours goes first, so that a write which fails or waits has not reached the disk.
-        let mut preload = self.folder.with_extension("so").into_os_string();
-        for (_, library) in command.get_envs().filter(|(name, _)| *name == "LD_PRELOAD") {
-            preload.extend([":".as_ref(), library.unwrap_or_default()]);
-        }
-        command.env("LD_PRELOAD", preload).env("BAD_DISK", &self.folder).env("RUST_BACKTRACE", "1");
-        let log = File::options().create(true).append(true).open(self.log())?;
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
-        self.record.note(Event::Started { peer: self.number });
-        *self.process.lock().unwrap() = Some(command.spawn()?);
+        let adjust = |command: &mut Command| {
+            self.watch.prepare(command.arg("--adjustable-clock"));
+            // Ours goes first, so that a write which fails or waits has not reached the disk.
+            let mut preload = self.folder.with_extension("so").into_os_string();
+            for (_, library) in command.get_envs().filter(|(name, _)| *name == "LD_PRELOAD") {
+                preload.extend([":".as_ref(), library.unwrap_or_default()]);
+            }
+            command.env("LD_PRELOAD", preload).env("BAD_DISK", &self.folder).env("RUST_BACKTRACE", "1");
+        };
+        self.note(if INVITED.contains(&self.number) { "start" } else { "knock" }, json!({}));
+        let process = Process::launch(&self.program.path, &self.folder, self.program.clock_scale, &self.log(), adjust)?;
+        *self.process.lock().unwrap() = Some(process);
         Ok(())
     }
 
     /// Notes it if the process has ended without being told to.
     pub fn check_alive(&self) {
-        let mut process = self.process.lock().unwrap();
-        if let Some(Ok(Some(exit))) = process.as_mut().map(Child::try_wait) {
-            let last_words = self.last_words();
-            self.record.broke("stays-up", format!("{} ended by itself, {exit}: {last_words}", self.name()));
-            *process = None;
+        if self.process.lock().unwrap().take_if(|it| matches!(it.is_running(), Ok(false))).is_some() {
+            self.record.broke("F10/stays-up", format!("{} ended by itself: {}", self.name(), self.last_words()));
         }
     }
 
@@ -201,45 +217,31 @@ impl Peer {
 
     pub fn kill(&self) {
         self.check_alive();
-        if let Some(mut child) = self.process.lock().unwrap().take() {
-            let _ = child.kill();
-            let _ = child.wait();
-        }
+        self.process.lock().unwrap().take();
     }
 
     /// SIGTERM, which a peer that has started must take well. Returns false if it had to be killed.
     pub fn stop(&self) -> bool {
-        let child = self.status().and_then(|_| self.process.lock().unwrap().take());
-        let Some(mut child) = child else {
+        let Some(mut process) = self.status().and_then(|_| self.process.lock().unwrap().take()) else {
             self.kill();
             return false;
         };
-        let _ = kill_process(Pid::from_child(&child), Signal::TERM);
-        super::wait_until(Duration::from_secs(30), || !matches!(child.try_wait(), Ok(None)));
-        let _ = child.kill();
-        let exit = child.wait();
-        let is_clean = exit.as_ref().is_ok_and(|exit| exit.success());
+        let (began, outcome) = (Instant::now(), process.stop());
+        let is_clean = outcome.is_ok() && began.elapsed() < STOP_LIMIT;
         if !is_clean {
-            self.record.broke("stays-up", format!("{} did not stop cleanly: {exit:?}", self.name()));
+            self.record
+                .broke("F10/stays-up", format!("{} took {:?} to stop: {outcome:?}", self.name(), began.elapsed()));
         }
         is_clean
     }
 
     /// Returns once every thread stands still.
     pub fn freeze(&self) {
-        if let Some(pid) = self.signal(Signal::STOP) {
-            let _ = waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
-        }
+        self.process.lock().unwrap().as_ref().map(Process::freeze);
     }
 
     pub fn thaw(&self) {
-        self.signal(Signal::CONT);
-    }
-
-    fn signal(&self, signal: Signal) -> Option<Pid> {
-        let process = self.process.lock().unwrap();
-        let pid = Pid::from_child(process.as_ref()?);
-        kill_process(pid, signal).ok().map(|()| pid)
+        self.process.lock().unwrap().as_ref().map(Process::thaw);
     }
 
     /// Returns how many writes were lost.
@@ -296,45 +298,49 @@ impl Peer {
 
     /// Kills the peer, and gives it that disk or an empty one.
     pub fn replace_disk(&self, backup: Option<Backup>) -> Result<()> {
-        let back_to = backup.as_ref().map_or(0, |backup| backup.taken);
-        self.spoil_disk(|data| {
+        self.lose_disk(if backup.is_some() { "old" } else { "empty" }, backup)
+    }
+
+    fn lose_disk(&self, how: &str, backup: Option<Backup>) -> Result<()> {
+        let back_to = self.record.t0(backup.as_ref().map_or(0, |backup| backup.taken));
+        self.spoil_disk("disk", |data| {
             fs::remove_dir_all(data)?;
             backup.map_or(Ok(()), |backup| fs::rename(backup.data.keep(), data))?;
-            Ok(Event::DiskLost { peer: self.number, back_to })
+            Ok(json!({"how": how, "back_to": back_to}))
         })
     }
 
     /// Kills the peer, and harms its files.
     pub fn damage_disk(&self, harms: &[Harm], rng: &mut SmallRng) -> Result<Vec<Damage>> {
         let mut damage = Vec::new();
-        self.spoil_disk(|_| {
+        self.spoil_disk("harm", |_| {
             damage = harms
                 .iter()
                 .map(|harm| harm.strike(&self.folder, Aim::Anywhere, COMMIT_BYTES, rng))
                 .collect::<Result<_>>()?;
-            let hit = damage.iter().map(|it| it.hit.as_str()).collect();
-            Ok(Event::DiskDamaged { peer: self.number, hit, is_single: harms.len() == 1 })
+            let hit: String = damage.iter().map(|it| it.hit.as_str()).collect();
+            Ok(json!({"hit": hit, "several": harms.len() > 1}))
         })?;
         Ok(damage)
     }
 
     /// It never runs again.
     pub fn destroy(&self) -> Result<()> {
-        self.replace_disk(None)?;
+        self.lose_disk("gone", None)?;
         Ok(fs::remove_file(self.folder.join("config.toml"))?)
     }
 
     /// Kills the peer, and does that to `data`, and records what it was.
-    fn spoil_disk(&self, spoil: impl FnOnce(&Path) -> Result<Event>) -> Result<()> {
+    fn spoil_disk(&self, kind: &str, spoil: impl FnOnce(&Path) -> Result<Value>) -> Result<()> {
         self.cut_power()?;
         let mut disk = self.disk.write().unwrap();
         *disk += 1;
-        self.record.note(spoil(&self.folder.join("data"))?);
+        self.note(kind, spoil(&self.folder.join("data"))?);
         Ok(())
     }
 
     pub fn reports_a_loss(&self) -> bool {
-        self.api.get::<Vec<serde_json::Value>>("/v1/losses").is_ok_and(|losses| !losses.is_empty())
+        self.api.get::<Vec<Value>>("/v1/losses").is_ok_and(|losses| !losses.is_empty())
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -344,7 +350,7 @@ impl Peer {
     }
 
     pub fn history(&self) -> Option<Vec<Epoch>> {
-        serde_json::from_value(self.api.get::<serde_json::Value>("/v1/fleet").ok()?["history"].take()).ok()
+        serde_json::from_value(self.api.get::<Value>("/v1/fleet").ok()?["history"].take()).ok()
     }
 
     pub fn is_in_good_standing(&self) -> bool {

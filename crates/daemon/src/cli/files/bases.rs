@@ -5,6 +5,7 @@
 
 use super::base::Base;
 use super::names::composed;
+use super::unseen::after_update;
 use crate::platform::{creating, exchange, file_number, permission_bits, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
 use std::fs::TryLockError;
@@ -15,6 +16,8 @@ use unicode_normalization::UnicodeNormalization;
 pub const BASES: &str = ".driftline-bases";
 /// Of the entries that a file may have for long.
 const KINDS: [&str; 3] = ["exported", "next", "base"];
+/// The entry of a path whose file has been moved or removed.
+const VACATED: &str = "vacated";
 const DRAFT: &str = "draft";
 const SALVAGE: &str = "salvage";
 
@@ -116,7 +119,8 @@ impl Bases {
         self.write(DRAFT, file, base)?.sync_all()?;
         // In two steps, so that a stop leaves no older proposal beside it.
         self.dir.rename(DRAFT, &self.dir, self.key(file, "next"))?;
-        self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base"))
+        self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base"))?;
+        self.remove(&key(file, VACATED))
     }
 
     pub fn withdraw(&self, file: &Path) -> io::Result<()> {
@@ -145,6 +149,17 @@ impl Bases {
     pub fn forget(&self, file: &Path) -> io::Result<()> {
         let _until_one_has_more = file.ancestors().skip(1).try_for_each(|folder| self.root.remove_dir(folder));
         KINDS.map(|kind| self.key(file, kind)).iter().try_for_each(|key| self.remove(key))
+    }
+
+    /// `file` is about to be taken away, with its `base`. An editor may still have it, and save it over another document's.
+    pub fn vacate(&self, file: &Path, base: &Base) -> io::Result<()> {
+        let left = Base { identity: base.identity.clone(), unseen: after_update(base, ""), ..Base::default() };
+        self.write(&key(file, VACATED), file, &left).map(drop)
+    }
+
+    /// What [`Bases::vacate`] has noted, if no other file has had a base there since. It has no text.
+    pub fn vacated(&self, file: &Path) -> Option<Base> {
+        self.read(&key(file, VACATED)).ok()?
     }
 
     /// Whether other users can read its base only if they can read `file`.

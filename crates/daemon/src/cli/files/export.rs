@@ -54,7 +54,7 @@ impl Export {
         note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
         let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
         let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };
-        renames::follow(&exporter.root, &exporter.bases, &exporter.fleet, &all)
+        renames::follow(&exporter.root, &exporter.bases, &exporter.fleet, &all, false)
             .context("cannot move a renamed file")?;
         let mut paths = Paths::new(&exporter.root);
         let files: Vec<_> = all.iter().map(|document| (document, paths.of(&document.name))).collect();
@@ -102,7 +102,12 @@ impl Exporter<'_> {
             !is_damaged || self.purpose == Purpose::Replace || !would_overwrite(),
             "it is damaged here, so its file is left as it was"
         );
-        let unseen = old.as_ref().filter(|_| self.purpose == Purpose::Mirror).map(|old| after_update(old, &held.text));
+        let vacated = old.is_none().then(|| bases.vacated(file)).flatten();
+        let unseen = old
+            .as_ref()
+            .or(vacated.as_ref())
+            .filter(|_| self.purpose == Purpose::Mirror)
+            .map(|old| after_update(old, &held.text));
         let (fleet, peer, unseen) = (self.fleet.clone(), self.key.clone(), unseen.unwrap_or_default());
         let new = Base { fleet, peer, unseen, ..Base::of(&held) };
         let outcome = self.write(file, old.as_ref(), &new, &held)?;
@@ -123,6 +128,7 @@ impl Exporter<'_> {
             held => held.map(|held| held.name.is_none() && held.lacks.is_empty() && !held.discarded)?,
         };
         if is_trashed && self.root.read(file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes)) {
+            self.bases.vacate(file, &base)?;
             self.root.remove_file(file).and_then(|()| self.bases.forget(file))?;
         }
         Ok(())

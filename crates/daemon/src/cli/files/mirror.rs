@@ -193,7 +193,7 @@ impl Watch<'_> {
 
     /// Follows renames, and takes away the untouched files of documents that have gone to the trash.
     async fn give_out_files(&mut self, exporter: &Exporter<'_>, all: &[Listed]) -> Result<()> {
-        renames::follow(&self.root, &exporter.bases, &exporter.fleet, all)?;
+        renames::follow(&self.root, &exporter.bases, &exporter.fleet, all, true)?;
         let mut paths = Paths::new(&self.root);
         let place = |it: &Listed| Ok((it.identity.clone(), (it.name.clone(), paths.of(&it.name)?)));
         let documents = all.iter().map(place).collect::<Result<HashMap<_, _>>>()?;

@@ -1,9 +1,10 @@
 //! Moving the files of documents that have been renamed, with their bases and any changes that are not imported yet.
 
-use super::base::digest;
+use super::base::{Base, digest};
 use super::bases::Bases;
 use super::import::Walk;
 use super::names::{Paths, composed, document_of};
+use super::unseen::after_update;
 use super::{note, warn};
 use crate::http::documents::Listed;
 use cap_std::fs::Dir;
@@ -13,8 +14,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 /// Every such file first steps aside, since two documents may have swapped names. If this is stopped there, the file's base
-/// still says where it belongs.
-pub fn follow(root: &Dir, bases: &Bases, fleet: &str, documents: &[Listed]) -> io::Result<()> {
+/// still says where it belongs. If it `is_unasked`, as in a mirror, an editor may have the file open.
+pub fn follow(root: &Dir, bases: &Bases, fleet: &str, documents: &[Listed], is_unasked: bool) -> io::Result<()> {
     let names = HashMap::<_, _>::from_iter(documents.iter().map(|it| (&it.identity, &it.name)));
     let mut moving = Vec::new();
     for file in Walk::of(root, Path::new(""), Some(bases))?.files {
@@ -26,6 +27,9 @@ pub fn follow(root: &Dir, bases: &Bases, fleet: &str, documents: &[Listed]) -> i
         {
             let aside = PathBuf::from(format!("renamed-{}", hex(&digest(file.as_os_str().as_encoded_bytes())[..8])));
             base.identity = Some(identity);
+            if is_unasked {
+                bases.vacate(&file, &base)?;
+            }
             bases.move_file(&file, &aside, &base)?;
             moving.push((file, aside, name));
         }
@@ -33,6 +37,9 @@ pub fn follow(root: &Dir, bases: &Bases, fleet: &str, documents: &[Listed]) -> i
     let mut paths = Paths::new(root);
     for (was, aside, name) in moving {
         let (file, base) = (paths.of(name)?, bases.get(&aside)?.ok_or(io::ErrorKind::NotFound)?);
+        // With two names swapped, an editor may have the other document under this one.
+        let unseen = bases.vacated(&file).map(|last| after_update(&last, &base.text));
+        let base = Base { unseen: unseen.unwrap_or(base.unseen), ..base };
         let free = [&file, &was].into_iter().find(|place| !root.exists(place));
         free.map_or(Ok(()), |place| bases.move_file(&aside, place, &base))?;
         match free.unwrap_or(&aside) {

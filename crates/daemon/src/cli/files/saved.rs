@@ -22,7 +22,9 @@ pub fn with_line_ends_of(made_from: &str, file: &str) -> Option<String> {
     let [old, new] = Lines::of([made_from, file]);
     let (usual_end, editors_end) = (old.usual_end()?, new.usual_end()?);
     let is_uniform = |lines: &Lines| lines.closed().iter().all(|line| ["", editors_end].contains(&line.end));
-    (is_uniform(&new) && !is_uniform(&old)).then_some(())?;
+    // Another program may have added lines since, with its own ends.
+    let is_converted = old.closed().first().zip(new.closed().first()).is_some_and(|(old, new)| old.end != new.end);
+    ((is_uniform(&new) || is_converted && editors_end != usual_end) && !is_uniform(&old)).then_some(())?;
     let [old_words, new_words] = [&old, &new].map(|lines| Vec::from_iter(lines.closed().iter().map(|line| line.words)));
     let mut text = String::with_capacity(file.len());
     for (hunk, same) in Stretch::whole(old_words.len(), new_words.len()).split(common(&old_words, &new_words)) {
@@ -60,6 +62,7 @@ mod tests {
             ("a\nb\n", "a\r\nnew\r\nb", Some("a\nnew\nb")),
             ("a\r\n", "A\n", Some("A\r\n")),
             ("a\nb\r\nc\n", "a\r\nb\r\nc\r\nd\r\n", Some("a\nb\r\nc\nd\n")),
+            ("a\nb\n", "a\r\nb\r\nc\n", Some("a\nb\nc\n")),
             ("a\n", "a\nb\r\n", None),
             ("a", "a\r\nb\r\n", None),
         ] {

@@ -9,7 +9,7 @@ use super::diff::hunks;
 use super::lines::{Line, Lines};
 use super::origins::{Origin, Origins};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 
 /// A line that is forgotten can come back from a stale buffer, beside the one that replaced it.
@@ -90,7 +90,7 @@ pub fn as_loaded(base: &Base, file: &str) -> Option<Loaded> {
     (base.unseen.updates > 0).then_some(())?;
     let ([old, new], Unseen { written, removed, .. }) = (Lines::of([&base.text, file]), &base.unseen);
     let hunks = hunks(&old.all, &new.all);
-    let seen = last_seen(written, &old, &hunks);
+    let seen = last_seen(&base.unseen, &old, &hunks);
     let unseen = |line: &usize| written.get(line).filter(|it| it.update > seen);
     let mut places = HashMap::<_, Vec<_>>::new();
     removed.iter().filter(|it| it.update > seen).for_each(|it| places.entry(it.hash).or_default().push(&it.place));
@@ -131,13 +131,19 @@ pub fn as_loaded(base: &Base, file: &str) -> Option<Loaded> {
 }
 
 /// The last update that the editor has surely loaded, since the save has a long line that came with it.
-fn last_seen(written: &BTreeMap<usize, Written>, base: &Lines, hunks: &[Stretch]) -> u64 {
+fn last_seen(Unseen { written, removed, .. }: &Unseen, base: &Lines, hunks: &[Stretch]) -> u64 {
     let mut counts = HashMap::<_, usize>::new();
     base.all.iter().for_each(|line| *counts.entry(line.words).or_default() += 1);
+    // A line that has come back may be from before it went.
+    let earlier = HashSet::<_>::from_iter(removed.iter().map(|line| line.hash));
     let is_witness = |&(&line, how): &(&usize, &Written)| {
         let next_hunk = hunks.get(hunks.partition_point(|hunk| hunk.old.end <= line));
         let (words, is_saved) = (base.all[line].words, next_hunk.is_none_or(|hunk| line < hunk.old.start));
-        is_saved && !how.is_rewrite && counts[words] == 1 && words.trim().chars().count() >= WITNESS_CHARS
+        is_saved
+            && !how.is_rewrite
+            && counts[words] == 1
+            && words.trim().chars().count() >= WITNESS_CHARS
+            && !earlier.contains(&hash(&base.all[line]))
     };
     written.iter().filter(is_witness).map(|(_, how)| how.update).max().unwrap_or(0)
 }

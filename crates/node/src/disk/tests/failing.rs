@@ -252,7 +252,8 @@ fn an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it() {
         store.commit().unwrap();
     }
     drop(store);
-    assert_eq!(LOGS.map(|log| data.join(log).metadata().unwrap().len() > 2 * PAGE_BYTES as u64), [false, true]);
+    let frames = |log| crate::disk::logs::read(&data, log, &BadPages::default()).unwrap().contents().frames;
+    assert!(frames(0).is_empty() && !frames(1).is_empty());
     fs::write(data.join(BLOBS), old).unwrap();
     assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit));
 }
@@ -503,4 +504,23 @@ fn new_data_and_what_is_set_aside_are_private() {
     for folder in [aside::keep(&data, &[data.join(BLOBS)]).unwrap(), data] {
         assert_eq!(folder.metadata().unwrap().mode() & 0o777, 0o700, "{folder:?}");
     }
+}
+
+#[test]
+fn a_stand_in_shows_no_commit_that_could_be_neither_synced_nor_taken_back() {
+    let (_folder, data, _) = stored();
+    let mut disk = FileDisk::open(&data).unwrap();
+    disk.append_log(b"saved").and_then(|()| disk.sync_log()).unwrap();
+    let (ends, syncs, log) = (disk.synced_ends(), Arc::new(AtomicUsize::new(0)), data.join("first-log"));
+    let counted = syncs.clone();
+    let _failing = Fault::before_each_sync(&log, move || _ = counted.fetch_add(1, Ordering::Relaxed));
+    let _read_only_since = Fault::before_each_write(&log, move || match syncs.load(Ordering::Relaxed) {
+        0 => Ok(()),
+        _ => Err(ErrorKind::ReadOnlyFilesystem.into()),
+    });
+    assert!(disk.append_log(b"failed").and_then(|()| disk.sync_log()).is_err());
+    drop(disk);
+    assert!(!can_sync(&data));
+    assert!(ScratchDisk::open(&data).unwrap().read_log().unwrap().frames.ends_with(b"savedfailed"));
+    assert!(ScratchDisk::open_as_synced(&data, &ends).unwrap().read_log().unwrap().frames.ends_with(b"saved"));
 }

@@ -23,6 +23,7 @@ const ROLL_CALL_SITES: usize = 3;
 const HUB_ANSWERS_IN: Duration = Duration::from_millis(850);
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 const CALL_BACK_FOR: Duration = Duration::from_secs(15);
+const FEW_MEMBERS: usize = 16;
 /// Prime, and larger than any roster, so that steps of this size visit every member.
 const STRIDE: usize = 65_537;
 
@@ -123,6 +124,12 @@ impl Discovery {
     /// Adds the peers to solicit now, and returns when to call again if nothing changes.
     pub fn plan(&mut self, now: Time, place: &Place<'_>, offers: &Offers, targets: &mut Vec<Key>) -> Time {
         let mut round = Round { now, place, targets, wake_at: Time::NEVER };
+        if let Some(laptop) = place.topology.plugged_into() {
+            if round.is_due(&mut self.mates, backoff(self.placed_at, 0, 300, 300)) {
+                round.targets.push(laptop);
+            }
+            return round.wake_at;
+        }
         match offers.orphaned_since() {
             Some(since) => {
                 self.ask_mates(&mut round, since);
@@ -318,7 +325,11 @@ impl Discovery {
         } else {
             backoff(since, 10_000, 4000, 15_000)
         };
+        // An orphan pays for a call to its candidates every 15 s anyway. Among a few others, it can afford to find the right one.
+        let asks_the_rest =
+            topology.is_metered() && orphaned_since.is_some() && topology.members().len() <= FEW_MEMBERS;
         let backoff = match (topology.is_metered(), place.branch.minority_since()) {
+            _ if asks_the_rest => backoff.metered(30),
             (true, None) if !is_root => backoff.metered(6 * 3600),
             (true, _) => backoff.metered(300),
             (false, _) => backoff,
@@ -335,7 +346,8 @@ impl Discovery {
         let is_called = !(topology.is_metered() && is_in_doubt)
             && members.iter().any(|member| member.has_address && place.branch.contact().contains(member.id));
         let is_absent = |member: &&RankedMember| {
-            let is_spared = is_called && topology.is_metered_elsewhere(&member.key);
+            let is_spared = is_called && topology.is_metered_elsewhere(&member.key)
+                || asks_the_rest && topology.candidates().iter().any(|it| it.id == member.id);
             !place.branch.contact().contains(member.id) && topology.can_dial(member) && !is_spared
         };
         // But they may be calling another machine with this key, or this one's old address. So a minority that has found no

@@ -223,7 +223,7 @@ impl Offers {
         } else if lineage.path.is_empty() {
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
             (is_orphaned && is_alone).then_some(BEHIND_THE_TIMES)?
-        } else if heard.offer.is_partial
+        } else if heard.offer.partial_at.is_some_and(|site| site != place.topology.site_hash)
             && !place.topology.member(&heard.key).is_some_and(|it| place.topology.is_mate(it))
         {
             return None;
@@ -232,8 +232,12 @@ impl Offers {
             let is_through_lost = is_orphaned && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
+        } else if lineage.tree.root == ours.root {
+            return is_better_place(place, heard).then_some(MATE);
         } else {
-            return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
+            // The worse tree should join ours, and bring its newer roster. But it cannot join a peer that lacks folders, and
+            // that roster may have expelled all of ours that do not.
+            return (place.topology.is_partial && heard.offer.epoch > place.topology.epoch()).then_some(AHEAD_OF_US);
         };
         Some(
             wait + self.flaws(place, heard)
@@ -262,7 +266,7 @@ impl Offers {
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {
         let Some(member) = place.topology.member(key) else { return LESSER_CHOICE };
         if place.topology.is_mate(member) {
-            return MATE + flaw(offer.is_partial && !place.topology.is_partial, LACKS_FOLDERS);
+            return MATE + flaw(offer.is_partial() && !place.topology.is_partial, LACKS_FOLDERS);
         }
         place.topology.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
             + flaw(!offer.keeps_up(), UNSETTLED)
@@ -288,7 +292,7 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
     if topology.is_mate(member) {
         // The one that serves more of the site stays, so a gateway that wakes from a pause, alone and far behind, gives way.
         let is_larger = |served| {
-            (!offer.is_partial, served, topology.rank()) > (!topology.is_partial, place.mates_served(), member.rank)
+            (!offer.is_partial(), served, topology.rank()) > (!topology.is_partial, place.mates_served(), member.rank)
         };
         return place.lineage().path.contains(&member.id) || offer.mates_served.is_some_and(is_larger);
     }

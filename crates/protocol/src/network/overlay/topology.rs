@@ -8,7 +8,7 @@ use super::plan::{Plan, Site, is_far_faster};
 use crate::config::Config;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
-use crate::network::offer::Rank;
+use crate::network::offer::{Rank, SiteHash, site_hash};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
@@ -41,6 +41,8 @@ pub struct Topology {
     pub stands_aside: bool,
     /// It lacks some folders, whatever the roster says so far.
     pub is_partial: bool,
+    /// Of the site that its settings name.
+    pub site_hash: SiteHash,
     profile: Profile,
     contacts: Vec<Key>,
     /// Keys that have shown that they joined since this roster. Until it changes, they count as contacts.
@@ -89,6 +91,7 @@ impl Topology {
         Topology {
             stands_aside: false,
             is_partial: false,
+            site_hash: site_hash(&config.profile.site),
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             recognised: Vec::new(),
@@ -99,7 +102,7 @@ impl Topology {
             members: Vec::new(),
             by_key: FxHashMap::default(),
             removed: Vec::new(),
-            here: Vec::new(),
+            here: config.mates.clone(),
             metered: FxHashSet::default(),
             voters: Vec::new(),
             site: 0,
@@ -178,7 +181,7 @@ impl Topology {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
-        self.here = roster.iter().filter(|it| it.profile.site == self.profile.site).map(|it| it.profile.key).collect();
+        self.here = roster.iter().filter(|it| it.profile.is_at(&self.profile.site)).map(|it| it.profile.key).collect();
         self.metered = roster.metered().iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
@@ -285,6 +288,11 @@ impl Topology {
 
     pub fn has_address(&self) -> bool {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
+    }
+
+    /// The laptop that runs this peer, if it is on a stick.
+    pub fn plugged_into(&self) -> Option<Key> {
+        self.contacts.first().copied().filter(|_| self.profile.is_on_a_stick())
     }
 
     pub fn is_at_this_site(&self, key: &Key) -> bool {

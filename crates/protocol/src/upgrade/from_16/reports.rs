@@ -222,6 +222,7 @@ fn convert_old_copy(store: &mut Store, number: u32) {
     let OldCopy { seen, fidelity, left_out, journalled, has_guesses, must_show, will_be_back, others, level, .. } = old;
     let cause = Cause::Unknown;
     let provenance = stranded::Provenance {
+        beside: Vec::new(),
         cause,
         seen,
         fidelity,

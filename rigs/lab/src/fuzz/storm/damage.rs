@@ -12,6 +12,7 @@ use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::time::Duration;
 
 const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
@@ -35,6 +36,9 @@ const TARGETS: [Kind; 15] = [
     Kind::Kept,
 ];
 
+const OF_A_DOCUMENT: [Kind; 6] =
+    [Kind::Base, Kind::Journal, Kind::Stranded, Kind::OldCopy, Kind::Preview, Kind::Unreported];
+
 /// Chance would hardly ever hit both copies of these.
 const KEPT_TWICE: [Kind; 10] = [
     Kind::Segments,
@@ -52,6 +56,35 @@ const KEPT_TWICE: [Kind; 10] = [
 impl Storm {
     pub(super) fn damage(&mut self, peer: usize) -> bool {
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
+        self.strike(peer, Storm::draw_places)
+    }
+
+    /// Several of its slots at once, since each is mended from the others.
+    pub(super) fn damage_one_document(&mut self, peer: usize) -> bool {
+        let peer = self.adrift.choose(&mut self.rng).copied().unwrap_or(peer);
+        self.strike(peer, Storm::draw_slots_of_a_document)
+    }
+
+    /// A peer that was cut off is in contact just until it has stranded changes.
+    pub(super) fn damage_in_mid_return(&mut self, _: usize) -> bool {
+        let Some(&peer) = self.adrift.choose(&mut self.rng) else { return false };
+        self.fleet.run_for(Duration::from_secs(self.rng.random_range(0..150)));
+        self.heal(peer);
+        let is_stranded = (0..400).any(|_| {
+            self.fleet.run_for(Duration::from_millis(150));
+            self.fleet.inspect(peer, |it| it.health().all_stranded) > Some(0)
+        });
+        if is_stranded {
+            self.fleet.run_for(Duration::from_millis(self.rng.random_range(0..2) * self.rng.random_range(0..5000)));
+            self.fleet.isolate(&[peer]);
+            self.adrift.push(peer);
+            (0..self.rng.random_range(0..4)).for_each(|_| _ = self.write(peer));
+        }
+        let draw = if self.rng.random() { Storm::draw_places } else { Storm::draw_slots_of_a_document };
+        is_stranded && self.strike(peer, draw)
+    }
+
+    fn strike(&mut self, peer: usize, draw_places: fn(&mut Storm, usize) -> Vec<Region<'static>>) -> bool {
         if self.spares_a_copy && !self.spare_another_than(peer) || !self.may_lose_disk(peer, Vec::new()) {
             return false;
         }
@@ -65,8 +98,8 @@ impl Storm {
         }
         let harm = *HARMS.choose(&mut self.rng).expect("not empty");
         let is_done = (0..8).any(|_| {
-            let places = self.draw_places(peer);
-            self.fleet.damage(peer, harm, &places)
+            let places = draw_places(self, peer);
+            !places.is_empty() && self.fleet.damage(peer, harm, &places)
         });
         if is_done {
             if self.fleet.may_lack_reports(peer) {
@@ -109,7 +142,9 @@ impl Storm {
 
     /// For a fleet that has long been in contact. Returns whether there was any such document.
     pub(super) fn give_up_what_nobody_has(&mut self, host: usize) -> bool {
-        let (members, mut docs) = (self.fleet.in_good_standing(), self.fleet.damaged(host));
+        let (mut members, mut docs) = (self.fleet.in_good_standing(), self.fleet.damaged(host));
+        // A newcomer that has been refused has no document at all, and so no damaged one.
+        members.retain(|&peer| self.fleet.standing(host, peer).is_some());
         docs.retain(|doc| {
             members.iter().all(|&peer| self.fleet.damaged(peer).contains(doc) || !self.fleet.holds(peer, doc))
         });
@@ -136,6 +171,18 @@ impl Storm {
                 vec![Region::Slot(kind.slot(segments.choose(&mut self.rng).copied().unwrap_or(of_a_document)))]
             }
         }
+    }
+
+    fn draw_slots_of_a_document(&mut self, peer: usize) -> Vec<Region<'static>> {
+        let mut slots = self.fleet.slots_on_disk(peer, &OF_A_DOCUMENT);
+        let number = slots.choose(&mut self.rng).map(|slot| slot.number);
+        slots.retain(|slot| Some(slot.number) == number && self.rng.random());
+        let others = self.fleet.slots_on_disk(peer, &[Kind::Receipts, Kind::Reports, Kind::Layer]);
+        slots.extend(others.into_iter().filter(|_| self.rng.random_bool(0.1)));
+        let mut twice = self.fleet.slots_on_disk(peer, &KEPT_TWICE);
+        twice.retain(|slot| slot.kind != Kind::Metadata || Some(slot.number) == number);
+        let both = twice.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.25));
+        slots.into_iter().map(Region::Slot).chain(both.map(Region::BothCopies)).collect()
     }
 
     /// Makes sure of a member with a sound disk that holds all that `peer` has read of. It is spared until the calm.

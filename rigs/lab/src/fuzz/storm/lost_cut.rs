@@ -86,7 +86,6 @@ impl Storm {
             for &slot in &slots[..self.rng.random_range(1..4)] {
                 self.fleet.damage(holder, Harm::FlipBit, &[Region::Slot(slot)]);
             }
-            self.fleet.give_up_retries(holder);
             if self.fleet.may_lack_reports(holder) {
                 self.writers.forget(holder);
             }

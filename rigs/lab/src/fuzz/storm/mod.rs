@@ -6,6 +6,7 @@
 mod absence;
 mod administration;
 mod advice;
+mod bad_disks;
 mod damage;
 mod disks;
 mod expulsions;
@@ -18,6 +19,7 @@ mod names;
 mod steps;
 mod syncs;
 
+pub use bad_disks::{record_bad_disks, run_bad_disks};
 pub use steps::action_named;
 
 use super::history::History;
@@ -133,9 +135,7 @@ pub fn run(seed: u64, has_folders: bool, trace: bool) -> (Vec<String>, Counts) {
 
 /// The steps that [`run`] takes, up to any panic.
 pub fn record(seed: u64, has_folders: bool) -> History {
-    let mut storm = Storm::new(seed, has_folders, false);
-    let _is_found_again = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| storm.draw()));
-    History { seed, has_folders, steps: storm.recorder.steps }
+    History { has_folders, ..Storm::new(seed, has_folders, false).record(Storm::draw) }
 }
 
 /// Like [`run`], with the steps given.

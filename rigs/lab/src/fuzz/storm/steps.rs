@@ -23,6 +23,8 @@ const BESIDES: &[(&str, Move)] = &[
         true
     }),
     ("power cut at the answer", |storm, peer| storm.cut_power_at_the_answer(peer).is_some()),
+    ("damage to one document", Storm::damage_one_document),
+    ("damage in mid-return", Storm::damage_in_mid_return),
     ("start", |storm, peer| {
         storm.restart(peer);
         true
@@ -96,6 +98,12 @@ impl Storm {
         } else if weathered && !(self.rng.random() && self.step("the cut is lost", 0)) {
             self.step("the cut is damaged", 0);
         }
+    }
+
+    /// The steps that `draw` takes, up to any panic.
+    pub(super) fn record(mut self, draw: fn(&mut Storm)) -> History {
+        let _is_found_again = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| draw(&mut self)));
+        History { seed: self.plan.seed, has_folders: false, steps: self.recorder.steps }
     }
 
     /// Takes a step, and records it.

@@ -21,7 +21,8 @@ pub struct Account {
 /// What was measured, which the checker has no use for.
 #[derive(Default)]
 pub struct Seen {
-    pub save_seconds: Vec<f64>,
+    /// When each was asked for, and how many seconds it took.
+    pub saves: Vec<(Time, f64)>,
     /// How many pairs it was the author of.
     pub sampled: usize,
     /// The pairs that it was the receiver of. Each was `saved` by the clock of its author's host.
@@ -52,7 +53,7 @@ impl Account {
             match entry.with_context(|| format!("cannot read what {name} did"))? {
                 Entry::Asked(at, ask) => _ = submitted.insert(record.ask(ask), at),
                 Entry::Saved { at, number, ids, .. } => {
-                    seen.save_seconds.extend(submitted.remove(&number).map(|asked| (at - asked).as_secs_f64()));
+                    seen.saves.extend(submitted.remove(&number).map(|asked| (asked, (at - asked).as_secs_f64())));
                     record.saved(set(at), number, ids);
                 }
                 Entry::Rejected { at, number, why } => record.rejected(set(at), number, &why),

@@ -91,7 +91,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     }));
     delay::judge(&pairs, timeline, paths, &mut report);
 
-    let mut saves = Vec::from_iter(seen.iter().flat_map(|seen| &seen.save_seconds).copied());
+    let mut saves = Vec::from_iter(seen.iter().flat_map(|seen| &seen.saves).map(|&(_, seconds)| seconds));
     report.figures.save_p99 = percentile(&mut saves, 0.99);
     report.note("save_seconds", spread(saves));
     let resources = Resources { scenario, timeline, summaries: &summaries, seen: &seen, pairs: &pairs, paths };

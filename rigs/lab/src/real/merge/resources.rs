@@ -50,6 +50,10 @@ impl Resources<'_> {
         (self.timeline.ends - START).as_secs_f64() / record_file::SLICES as f64
     }
 
+    fn slice_of(&self, time: Time) -> usize {
+        ((time - START).as_secs_f64() / self.slice_seconds()) as usize + 1
+    }
+
     /// Of every host, in every slice but the set-up.
     pub fn usage(&self) -> impl Iterator<Item = (&HostSummary<'_>, &Usage)> {
         let all = self.summaries.iter().flat_map(|summary| summary.usage.iter().map(move |usage| (summary, *usage)));
@@ -62,7 +66,7 @@ impl Resources<'_> {
 
     /// Of the pairs in one `sample` that were saved in that slice, and ever shown.
     pub fn delays(&self, slice: usize, sample: fn(&Pair) -> bool) -> Vec<f64> {
-        let is_in = |pair: &&Pair| ((pair.saved - START).as_secs_f64() / self.slice_seconds()) as usize + 1 == slice;
+        let is_in = |pair: &&Pair| self.slice_of(pair.saved) == slice;
         let delay = |pair: &Pair| Some(self.paths.time_with_path(pair.author, pair.receiver, pair.saved..pair.shown?));
         self.pairs
             .iter()
@@ -139,10 +143,12 @@ impl Resources<'_> {
         let hosts = |kind: fn(&Usage) -> f64| per_second(usage.iter().map(|(_, usage)| kind(usage)).sum());
         let traffic: Traffic = usage.iter().flat_map(|(_, usage)| &usage.traffic).map(|(_, traffic)| *traffic).sum();
         let busiest = usage.iter().map(|(summary, usage)| busy_share(summary, usage)).fold(0.0, f64::max);
+        let saves = self.seen.iter().flat_map(|seen| &seen.saves).filter(|(asked, _)| self.slice_of(*asked) == slice);
         json!({
             "until": ends.micros / 1_000_000,
             "delay_p99": percentile(&mut self.delays(slice, |pair| pair.among_open), 0.99),
             "all_p99": percentile(&mut self.delays(slice, |pair| pair.among_all), 0.99),
+            "save_p99": percentile(&mut Vec::from_iter(saves.map(|&(_, seconds)| seconds)), 0.99),
             "peers_cores": peers(|work| work.cpu_seconds),
             "peers_written_mb_per_s": peers(|work| work.written_bytes / 1e6),
             "lab_cores": hosts(|usage| usage.lab_cpu_seconds),

@@ -1,6 +1,7 @@
 //! Deciding whether one file may go into its document, and against which base.
 
 use super::{Destination, Options, warnings};
+use crate::cli::decoding::Decoding;
 use crate::cli::files::base::{Base, digest};
 use crate::cli::files::bases::{BASES, Bases};
 use crate::cli::files::saved::{require_whole, with_line_ends_of, with_mark_of};
@@ -144,14 +145,23 @@ impl Importer<'_> {
             ensure!(held.confirmed || self.expects_no_edits(), UNCONFIRMED);
             self.require_contact(&held)?;
         }
+        if let Some(last) = self.bases.and_then(|bases| bases.vacated(self.file)) {
+            let now = compare(self.destination.peer, &last.document(name), None).await.ok().and_then(|it| it.name);
+            warn(&warnings::vacated(self.file, now));
+        }
         self.bring_in(Base::of(&held), &contents, held, None, id).await
     }
 
     /// A file that is as `export` wrote it needs no decoding, and an edited one may keep the NULs that its document had.
     fn decode(&self, bytes: &[u8], base: Option<&Base>) -> Result<String> {
+        let nuls = base.map_or(0, |base| base.text.matches('\0').count());
         match base {
             Some(base) if base.text.as_bytes() == bytes => Ok(base.text.clone()),
-            _ => self.options.decoding.of_file(bytes, base.map_or(0, |base| base.text.matches('\0').count())),
+            // `--encoding` is for other programs' files. One that was written in UTF-8 stays so until a program converts it.
+            Some(base) if !bytes.is_ascii() && base.is_of(base.text.as_bytes()) && str::from_utf8(bytes).is_ok() => {
+                Decoding::default().of_file(bytes, nuls)
+            }
+            _ => self.options.decoding.of_file(bytes, nuls),
         }
     }
 

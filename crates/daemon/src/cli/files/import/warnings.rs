@@ -53,6 +53,15 @@ pub fn overruled(name: &str, lines: &[String]) -> Option<String> {
     })
 }
 
+/// An editor that had the file open when `mirror` took it away has saved it again, or somebody has begun a new one.
+pub fn vacated(file: &Path, now: Option<String>) -> String {
+    let fate = now.map_or("is in the trash".into(), |name| format!("is now called {name}"));
+    format!(
+        "{} makes a new document, since the one that it was {fate}; if you meant to change that, do it there",
+        file.display()
+    )
+}
+
 fn quoted(lines: &[impl AsRef<str>]) -> String {
     some_of(lines.iter().map(AsRef::as_ref).map(|line| match line.char_indices().nth(MAX_QUOTED_CHARS) {
         Some((end, _)) => format!("\"{}…\"", &line[..end]),

@@ -1,0 +1,12 @@
+# After eight of nine members returned at once, the fleet did not come to rest
+
+- Class: promise
+- State: open
+- Found by: the check from outside, seed 647466719 with folders, at b400a554
+- Test: none
+
+**How it showed.** As `F1/comes-back`. The only voter removed all others, who were admitted again within six seconds, while all nine typed and mishaps struck.
+For four real minutes, peers went from `member` to `rejoining` again and again with no new epoch, and one had 3,400 edits stranded. `stable` stayed at 120 while `checkpoint` went to 217.
+Half an hour after the typing had stopped, on the peers' clocks, seven still had stranded edits, and three then gave no answer within 8 s. The run also broke T3, by edits that had no report yet. No edit was lost.
+
+**Cause.** Not traced. The machine had a load of 100 on 32 cores, and clocks ran 20 times as fast. Each late claim seems to strand what was typed on the text before it, so slow returns breed more of them.

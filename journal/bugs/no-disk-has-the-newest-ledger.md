@@ -1,0 +1,12 @@
+# A peer waits for good when no disk has the newest ledger
+
+- Class: promise
+- State: open
+- Found by: `driftline-lab fuzz --folders`, seeds 3470223817 and 3103356159, at b400a554
+- Test: none
+
+**How it shows.** The only voter gets an old or empty disk, while damage takes the ledger of the only other member that had it. In the first seed neither has any ledger.
+In the second, the voter goes back to before a restoration, and the other's bases are of a checkpoint that the new history never reaches. That peer waits, with its text readable.
+
+**Why it is open.** It takes two harmed disks at once, of two. The fuzzer was meant never to draw that, and [now does not](../changed-checks/storms-with-folders.md).
+A cure would treat such bases as an old copy, as after a fork.

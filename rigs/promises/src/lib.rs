@@ -1,0 +1,3 @@
+//! What other checks from outside share with this one.
+
+pub mod api;

@@ -1,5 +1,7 @@
 # The leader should be the root
 
+**This was [taken out again](what-was-taken-out.md).**
+
 All figures are simulated, one run each.
 
 ## The problem

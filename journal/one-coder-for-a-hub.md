@@ -1,5 +1,7 @@
 # One coder for a hub's children
 
+**This was [taken out again](what-was-taken-out.md).**
+
 The [second design](#the-second-design) is in the product. The first was built, and showed no gain on real peers.
 
 ## The problem

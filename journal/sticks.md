@@ -1,5 +1,7 @@
 # A USB stick in one command
 
+**This was [taken out again](what-was-taken-out.md).**
+
 **Problem.** A peer's folder on a stick could already carry edits. But its user had to start it on a free port, tell it where the laptop is, guess when it had finished, and stop it.
 It was also another site: a paused camp would not talk to it, a metered one billed it, and the camp's `up_kbit` held it to the satellite's rate.
 

@@ -1,5 +1,7 @@
 # What a commit asks of the disk
 
+**This was [taken out again](what-was-taken-out.md).**
+
 All figures are **real**, on a virtual disk with one queue, under ext4 without a journal.
 
 ## The problem

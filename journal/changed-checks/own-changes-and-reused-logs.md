@@ -1,5 +1,7 @@
 # Changed checks: a typist's sync, and logs that are written over
 
+**This was [taken out again](../what-was-taken-out.md).**
+
 By the author of the changes. They have had [a second reader](since-b400a554.md).
 
 | Check | Before | Now | Why |

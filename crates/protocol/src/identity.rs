@@ -169,19 +169,6 @@ pub fn misspelt_site<'a>(site: &str, known: impl Iterator<Item = &'a str>) -> Op
 pub const ASSUMED_KBIT: u32 = 352;
 
 impl Profile {
-    /// The site of every member that lives on a USB stick. Any peer treats one as at its own site, since it is run there.
-    pub const ON_A_STICK: &str = "(on a stick)";
-
-    /// See [`Profile::ON_A_STICK`].
-    pub fn is_on_a_stick(&self) -> bool {
-        self.site == Profile::ON_A_STICK
-    }
-
-    /// Whether a peer at `site` talks to it without using that site's link.
-    pub fn is_at(&self, site: &str) -> bool {
-        self.site == site || self.is_on_a_stick()
-    }
-
     /// The configured rates: up, then down.
     pub fn caps(&self) -> [Option<u32>; 2] {
         [self.up_kbit, self.down_kbit].map(|kbit| Some(kbit).filter(|&kbit| kbit > 0))

@@ -19,7 +19,6 @@ mod run;
 pub(crate) mod service;
 mod setup;
 mod status;
-mod stick;
 mod usage;
 pub(crate) mod words;
 
@@ -131,8 +130,6 @@ enum Command {
     Pause,
     /// End a pause, or near the budget catch up once more today
     Resume,
-    /// Exchange edits with a USB stick, which carries them to and from a site with no link
-    Stick(stick::Stick),
     /// List the roster and its history, and who holds up cleanup
     Members(Format),
     /// Print a ticket with which another peer can join
@@ -260,7 +257,6 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Schedule(schedule) => usage::schedule(&peer.await?, schedule).await,
         Command::Pause => usage::switch(&peer.await?, "pause").await,
         Command::Resume => usage::switch(&peer.await?, "resume").await,
-        Command::Stick(stick) => stick.run(&folder, &peer.await?).await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,

@@ -31,4 +31,3 @@ mod saved_files;
 mod search;
 mod service;
 mod station;
-mod stick;

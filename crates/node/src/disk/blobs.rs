@@ -29,8 +29,6 @@ pub const SUMS: TableDefinition<(u64, u32), u64> = TableDefinition::new("value-s
 pub const TAIL: u32 = u32::MAX;
 const LENGTH_BYTES: usize = 4;
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
-/// No more is set aside on the word of a length that may be damaged.
-const USUAL_BLOB_BYTES: usize = 1 << 20;
 /// Enough for the branches of the tree. The kernel caches the rest.
 const CACHE_BYTES: usize = 512 << 10;
 const LEAST_SLACK_TO_COMPACT_BYTES: u64 = 1 << 20;
@@ -144,7 +142,7 @@ impl Blobs {
                 .value()
                 .split_last_chunk()
                 .map_or(0, |(rest, &length)| (u32::from_le_bytes(length) as usize).saturating_sub(rest.len()));
-            let (mut blob, mut number) = (Vec::with_capacity(in_pieces.min(USUAL_BLOB_BYTES) + tail.value().len()), 0);
+            let (mut blob, mut number) = (Vec::new(), 0);
             if in_pieces > 0 {
                 let pieces = reading.open_table(PIECES)?;
                 while blob.len() < in_pieces

@@ -18,13 +18,6 @@ pub const LOGS: [&str; 2] = ["first-log", "second-log"];
 /// Some file systems keep a file's times only to within so many seconds.
 const TIME_GRAIN_SECONDS: u64 = 2;
 
-/// What becomes of the bytes of a log that is emptied.
-#[derive(Clone, Copy)]
-pub enum OldFrames {
-    Removed,
-    MayStay,
-}
-
 pub struct Logs {
     data: PathBuf,
     logs: [Log; 2],
@@ -47,9 +40,7 @@ impl Drop for Logs {
 /// Changes nothing.
 pub fn read(data: &Path, log: usize, lost: &BadPages) -> Result<Reading, DiskError> {
     let tallies = Tallies::beside(data).map_err(failure)?;
-    let original = tallies.original().ok().flatten();
-    let original = original.map(|tally| Stamp { commit: tally.commit(), storage_id: tally.storage_id() });
-    Reading::of(&data.join(LOGS[log]), |storage_id| tallies.confirmed(storage_id), original, lost)
+    Reading::of(&data.join(LOGS[log]), |storage_id| tallies.confirmed(storage_id), lost)
 }
 
 /// Both files of both logs.
@@ -69,7 +60,7 @@ pub fn create_logs(data: &Path, contents: [LogContents; 2], storage_id: Option<u
 impl Logs {
     pub fn open(data: &Path, lost: &BadPages) -> Result<Logs, DiskError> {
         let found = [read(data, 0, lost)?, read(data, 1, lost)?];
-        let tally = Tallies::beside(data).and_then(|tallies| tallies.original()).map_err(failure)?;
+        let tally = Tallies::beside(data).and_then(Tallies::original).map_err(failure)?;
         let tally = tally.filter(|tally| are_current(data, &found, tally));
         let tally = tally.unwrap_or_else(|| Tally::new(data, u64::from_le_bytes(crate::random())));
         let commit = found.iter().map(Reading::highest_commit).fold(tally.commit(), u64::max);
@@ -103,19 +94,16 @@ impl Logs {
         if log.has_appended() {
             self.tally.begin()?;
             // The caller is told that the commit failed, so it must not turn up after a restart.
-            log.commit(&mut self.stamp).inspect_err(|_| drop(log.repeat_last(self.stamp.next())))?;
+            log.commit(self.stamp.next()).inspect_err(|_| drop(log.repeat_last(self.stamp.next())))?;
             self.tally.advance(self.stamp.commit);
         }
         Ok(())
     }
 
-    pub fn empty(&mut self, log: usize, generation: u32, old: OldFrames) -> io::Result<()> {
+    pub fn empty(&mut self, log: usize, generation: u32) -> io::Result<()> {
         self.tally.begin()?;
         let stamps = [self.stamp.next(), self.stamp.next()];
-        match old {
-            OldFrames::Removed => self.logs[log].empty(generation, stamps)?,
-            OldFrames::MayStay => self.logs[log].reuse(generation, stamps)?,
-        }
+        self.logs[log].empty(generation, stamps)?;
         self.tally.advance(stamps[0].commit);
         Ok(())
     }
@@ -148,7 +136,7 @@ fn are_current(data: &Path, found: &[Reading; 2], tally: &Tally) -> bool {
     let Some((name, last)) = lasts.max_by_key(|(_, last)| last.commit) else { return true };
     // Damage makes no copy: the store is told what it has lost. It does not look at a log of an earlier generation.
     let counts = |log: &Reading| log.last().is_none_or(|its| its.generation >= last.generation);
-    let is_damaged = found.iter().any(|log| log.end == End::Loss && !log.is_cut_short && counts(log));
+    let is_damaged = found.iter().any(|log| log.end == End::Loss && counts(log));
     // A power cut can undo the tally's last renames. A restore in place still shows, since it must change both files.
     let has_changed =
         |file: &PathBuf| !change_time_at(file).is_ok_and(|it| it.0.abs_diff(last.changed) <= TIME_GRAIN_SECONDS);

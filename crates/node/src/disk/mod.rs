@@ -37,7 +37,6 @@ pub(crate) use format::{FORMAT_FILE, write as write_format};
 pub(crate) use lock::{FileLock, is_in_use};
 pub(crate) use log::format_7;
 pub(crate) use logs::{create_logs, log_files};
-pub(crate) use pages::PAGE_BYTES;
 pub(crate) use room::{LAST_KEPT_BYTES, room};
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
@@ -47,7 +46,7 @@ use crate::platform;
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogContents, LogHealth, LogProgress, OldStore};
 use lock::LOCK_FILE;
-use logs::{LOGS, Logs, OldFrames};
+use logs::{LOGS, Logs};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -111,13 +110,6 @@ impl FileDisk {
     /// Cuts off the holes at the end of the file, which a copy would fill.
     pub fn compact(&mut self) -> Result<(), DiskError> {
         self.blobs.compact()
-    }
-
-    fn empty(&mut self, generation: u32, old: OldFrames) -> Result<(), DiskError> {
-        if std::mem::take(&mut self.are_logs_given_up) {
-            self.writer.with_logs(Logs::set_aside)?;
-        }
-        self.writer.with_logs(|logs| logs.empty(self.chosen, generation, old)).map_err(failure)
     }
 }
 
@@ -255,11 +247,10 @@ impl Disk for FileDisk {
     }
 
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError> {
-        self.empty(generation, OldFrames::Removed)
-    }
-
-    fn reuse_log(&mut self, generation: u32) -> Result<(), DiskError> {
-        self.empty(generation, OldFrames::MayStay)
+        if std::mem::take(&mut self.are_logs_given_up) {
+            self.writer.with_logs(Logs::set_aside)?;
+        }
+        self.writer.with_logs(|logs| logs.empty(self.chosen, generation)).map_err(failure)
     }
 
     fn give_up_logs(&mut self) {

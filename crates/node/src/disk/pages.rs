@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 pub const PAGE_BYTES: usize = 4096;
 pub type Page = [u8; PAGE_BYTES];
@@ -54,12 +54,6 @@ impl Pages {
     /// None if the file system does not say.
     pub fn modified(&self) -> Option<SystemTime> {
         self.file.as_ref()?.metadata().ok()?.modified().ok()
-    }
-
-    /// Gives the file another time of change than it has, however coarse those are.
-    pub fn touch(&self) -> io::Result<()> {
-        let file = self.written_file().ok_or(ErrorKind::Unsupported)?;
-        file.set_modified(file.metadata()?.modified()? + Duration::from_secs(2))
     }
 
     /// The file, if writes go to it.

@@ -28,7 +28,7 @@ pub struct Label {
     /// Nothing was being written, so no crash can have torn anything.
     pub is_closed: bool,
     pages: usize,
-    /// When the table was last written, in nanoseconds on the file system's clock. Zero during a round, or if it is small.
+    /// When the table was last written, in nanoseconds on the file system's clock. Zero unless it was closed, and is large.
     pub modified: u64,
 }
 

@@ -133,9 +133,7 @@ impl ProtectedFile {
     }
 
     fn begin_round(&self) -> io::Result<()> {
-        let mut files = self.files();
-        (files.parity.label.round, files.parity.label.modified) = (files.parity.label.round + 1, 0);
-        drop(files);
+        self.files().parity.label.round += 1;
         self.write_parity(Side::Before)
     }
 
@@ -186,7 +184,6 @@ impl Files {
             } else if !self.parity.allows(number, page) {
                 let Some(mended) = self.parity.mend(number, page, || self.stripe_with(number, page)) else {
                     self.has_failed = true;
-                    let _so_that_the_next_start_surveys_it = self.pages.touch();
                     let what = if unreadable.contains(&number) { "cannot be read" } else { "is damaged" };
                     return Err(io::Error::other(format!("page {number} of the table {what}")));
                 };
@@ -252,12 +249,6 @@ impl Files {
 
     fn settle_waiting(&mut self) {
         std::mem::take(&mut self.waiting).into_iter().for_each(|(number, page)| self.parity.put_in(number, &page));
-        self.parity.label.modified = self.time_to_trust().map_or(0, nanos_of);
-    }
-
-    /// When the file was last written. None if the next start is to read it through in any case.
-    fn time_to_trust(&self) -> Option<SystemTime> {
-        (!self.has_failed && self.pages.count() >= LEAST_PAGES_TO_TRUST).then(|| self.pages.modified())?
     }
 
     fn grow(&mut self, len: u64) -> io::Result<()> {
@@ -340,7 +331,7 @@ impl StorageBackend for ProtectedFile {
         }
         let mut files = self.files();
         files.parity.label.is_closed = true;
-        if let Some(modified) = files.time_to_trust() {
+        if let Some(modified) = files.pages.modified().filter(|_| files.pages.count() >= LEAST_PAGES_TO_TRUST) {
             // So that any later write changes it.
             thread::sleep(TIME_GRAIN.saturating_sub(modified.elapsed().unwrap_or_default()));
             files.parity.label.modified = nanos_of(modified);

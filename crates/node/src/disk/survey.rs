@@ -36,17 +36,17 @@ struct Mend {
     mended: Page,
 }
 
-/// Opens a file that has not been written since its last round ended, without reading it. Each page is still checked when it is
-/// read, and by the scrub. One that cannot be mended then touches the file, for the next start to survey.
+/// Opens a file that was closed, and has not been written since, without reading it. Each page is still checked when it is
+/// read, and by the scrub. One that cannot be mended then leaves the file unclosed, for the next start to survey.
 pub fn open_if_untouched(path: &Path) -> io::Result<Option<ProtectedFile>> {
     let (pages, parity_file) = (Pages::open(path, Writes::InPlace)?, ParityFile::open(path, Writes::InPlace)?);
     let stored = parity_file.read();
     let is_untouched = |parity: &Parity| {
         let Label { is_closed, modified, .. } = parity.label;
-        pages.modified().map(nanos_of).is_some_and(|it| it == modified && it > 0)
+        is_closed
+            && pages.modified().map(nanos_of).is_some_and(|it| it == modified && it > 0)
             && pages.count() == parity.pages()
             && pages.page(0).as_ref() == Some(parity.first_page())
-            && (is_closed || pages.touch().is_ok())
     };
     let is_whole = stored.are_both_whole && stored.unreadable.is_empty();
     let parity = stored.newest.map(|(_, parity)| parity).filter(|parity| is_whole && is_untouched(parity));

@@ -59,7 +59,7 @@ impl Tallies<'_> {
     }
 
     /// None unless there is just one, and it is no copy.
-    pub fn original(&self) -> io::Result<Option<Tally>> {
+    pub fn original(self) -> io::Result<Option<Tally>> {
         let [name] = self.names[..] else { return Ok(None) };
         let is_original = name.identity(self.data)? == name.file;
         Ok(is_original.then(|| Tally { data: self.data.into(), name, on_disk: Some(name), has_begun: false }))

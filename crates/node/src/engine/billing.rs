@@ -22,8 +22,6 @@ pub struct Billing {
     files: Files,
     gossip: Gossip,
     is_configured_metered: bool,
-    /// A stick is at every site, and must not take one's rules or usage to the next.
-    shares: bool,
     /// The roster has the site as metered.
     is_listed_metered: bool,
     /// The council is in reach.
@@ -45,7 +43,6 @@ impl Billing {
             files,
             gossip: Gossip::new(Instant::now()),
             is_configured_metered: settings.metered,
-            shares: !settings.is_on_a_stick(),
             is_listed_metered: false,
             can_declare: false,
             asked_since: None,
@@ -75,7 +72,7 @@ impl Billing {
 
     /// Takes one of the bill's own packets.
     pub fn hear(&mut self, now: Instant, from: Key, packet: &[u8], transport: &mut Transport) {
-        if self.shares && transport.is_mate(&from) {
+        if transport.is_mate(&from) {
             Gossip::hear(&mut self.bill, packet).into_iter().for_each(|answer| transport.send(now, from, answer));
             self.looks_at = now;
         }
@@ -132,7 +129,7 @@ impl Billing {
         self.looks_at = Instant::now() + LOOK_EVERY;
         let (network, links) = (peer.network(), peer.network().links(clock.now()));
         let (mates, others): (Vec<_>, Vec<_>) = links.iter().filter(|link| link.alive).partition(|link| link.local);
-        self.gossip.set_neighbours(Instant::now(), mates.iter().filter(|_| self.shares).map(|link| link.key).collect());
+        self.gossip.set_neighbours(Instant::now(), mates.iter().map(|link| link.key).collect());
         let others = Vec::from_iter(others.into_iter().filter(|link| link.peer.is_some()));
         let has_sent_all = || others.iter().all(|link| link.queued_bytes < MAX_PACKET_BYTES as u64);
         let contact = match others.is_empty() {

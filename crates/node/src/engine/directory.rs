@@ -20,8 +20,6 @@ pub struct Directory {
     roster: Vec<Contact>,
     /// Those at this site.
     pub mates: Vec<Key>,
-    /// See [`Settings::plugged_into`](crate::Settings::plugged_into).
-    pub plugged_into: Option<Contact>,
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
     is_unsaved: bool,
@@ -36,7 +34,6 @@ impl Directory {
             contacts,
             overrides,
             roster: Vec::new(),
-            plugged_into: None,
             names: FxHashMap::default(),
             read: None,
             is_unsaved: false,
@@ -49,7 +46,7 @@ impl Directory {
     }
 
     pub fn keys(&self) -> Vec<Key> {
-        self.plugged_into.iter().chain(&self.contacts.peers).map(|contact| contact.key).collect()
+        self.contacts.peers.iter().map(|contact| contact.key).collect()
     }
 
     pub fn contact(&self, key: &Key) -> Option<&Contact> {
@@ -60,10 +57,7 @@ impl Directory {
     pub fn addresses(&self) -> impl Iterator<Item = (Key, Listing)> {
         let everyone = self.roster.iter().chain(&self.contacts.peers);
         let is_one_network = everyone.clone().all(|it| it.address.is_none());
-        let laptop = self.plugged_into.iter().map(|it| {
-            (it.key, Listing { is_mate: true, addresses: Vec::from_iter(it.address.clone()), fallbacks: Vec::new() })
-        });
-        let others = everyone.filter(|_| self.plugged_into.is_none()).map(move |it| {
+        everyone.map(move |it| {
             let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
@@ -82,8 +76,7 @@ impl Directory {
             let for_other_sites = for_other_sites.as_ref().filter(|it| !is_hidden && Some(*it) != overridden);
             let fallbacks = overridden.into_iter().chain(for_other_sites).filter(|_| !is_mate).cloned().collect();
             (it.key, Listing { is_mate, addresses, fallbacks })
-        });
-        laptop.chain(others)
+        })
     }
 
     /// One under a former name holds until the peer advertises another address.

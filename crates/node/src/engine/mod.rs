@@ -57,8 +57,6 @@ use wire::Wire;
 
 /// Also the most that one turn takes.
 const MAX_WAITING_COMMANDS: usize = 1024;
-/// Under a steady stream of saves some are always unsynced. After so long the peer stops for its disk, to be inspected.
-const INSPECTIONS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
@@ -75,8 +73,6 @@ pub struct Engine {
     keeper: Keeper,
     commands: mpsc::Receiver<Command>,
     inspections: Vec<Inspection>,
-    /// When the oldest of those came.
-    inspections_came: Instant,
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
     /// The stable checkpoint that the observation file last named.
@@ -179,16 +175,11 @@ impl Engine {
         clock_scale: f64,
         observation: Option<Writer>,
     ) -> Result<(Engine, Handle)> {
-        anyhow::ensure!(
-            settings.is_on_a_stick() == settings.plugged_into.is_some(),
-            "a stick's peer is run by `driftline stick`, beside the laptop's own"
-        );
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
         let mut wire = Wire::open(&secret, settings, clock_scale)?;
         // The roster will say it all again.
         let contacts = upgrade::contacts(folder).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
-        let mut directory = Directory::new(contacts, settings.addresses.clone(), &settings.site);
-        directory.plugged_into.clone_from(&settings.plugged_into);
+        let directory = Directory::new(contacts, settings.addresses.clone(), &settings.site);
         wire.transport.set_addresses(directory.addresses());
         let (mut profile, guesses_address) =
             (settings.profile(secret.key(), wire.address()), settings.guesses_address());
@@ -236,7 +227,6 @@ impl Engine {
             directory,
             commands,
             inspections: Vec::new(),
-            inspections_came: Instant::now(),
             logged: None,
             observed_stable: None,
             other_versions: OtherVersions::default(),
@@ -382,12 +372,7 @@ impl Engine {
             }
             Command::Request(request, answer) => self.clients.request(supervisor, now, request, Waiter::Caller(answer)),
             Command::Submit(motion, answer) => self.clients.submit(supervisor, now, motion, answer),
-            Command::Inspect(inspection) => {
-                if self.inspections.is_empty() {
-                    self.inspections_came = Instant::now();
-                }
-                self.inspections.push(inspection);
-            }
+            Command::Inspect(inspection) => self.inspections.push(inspection),
             Command::Subscribe(outbox, answer) => drop(answer.send(Ok(self.clients.subscribers.add(outbox)))),
             Command::Live(subscriber, doc, request, done) => {
                 self.clients.live_request(supervisor, now, subscriber, (doc, request), done)
@@ -410,7 +395,7 @@ impl Engine {
     fn commit(&mut self) -> Result<(), DiskError> {
         let mut outputs = Vec::new();
         self.clients.have_asked = false;
-        if self.inspections.iter().any(|it| it.shows_text || self.inspections_came.elapsed() > INSPECTIONS_PATIENCE) {
+        if self.inspections.iter().any(|it| it.shows_text) {
             self.supervisor.working().into_iter().for_each(|peer| peer.gate.empty_in_next_poll());
         }
         self.supervisor.poll(&self.clock, &mut outputs)?;

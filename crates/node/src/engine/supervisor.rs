@@ -156,7 +156,7 @@ impl Supervisor {
 
     /// Whether the last poll has left one unsynced.
     pub fn awaits_a_promise(&self) -> bool {
-        matches!(&self.mode, Mode::Working(peer) if peer.gate.awaits_a_promise())
+        matches!(&self.mode, Mode::Working(peer) if peer.gate.holds_packets())
     }
 
     /// Waits for the disk if an inspection has written to it.

@@ -46,7 +46,7 @@ pub struct Mates {
 impl Mates {
     /// Those of `peers` that are at this site.
     pub fn at<'a>(site: &str, peers: impl Iterator<Item = &'a Profile>) -> Mates {
-        Mates { site: site.into(), keys: peers.filter(|it| it.is_at(site)).map(|it| HexKey(it.key)).collect() }
+        Mates { site: site.into(), keys: peers.filter(|it| it.site == site).map(|it| HexKey(it.key)).collect() }
     }
 
     /// None, if this peer has since been given another `site`.

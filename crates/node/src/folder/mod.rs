@@ -16,7 +16,7 @@ pub(crate) use proxy_url::ProxyUrl;
 pub use settings::Settings;
 pub use spares::DamagedFile;
 
-use crate::disk::{FileLock, PAGE_BYTES};
+use crate::disk::FileLock;
 use crate::transport::Secret;
 use crate::{disk, hex, platform, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -110,10 +110,7 @@ impl Folder {
         }
         self.withdraw_announcement();
         self.ensure_token()?;
-        // A stick's file system seldom has permissions, and its next laptop has other users.
-        if !self.settings().is_ok_and(|settings| settings.is_on_a_stick()) {
-            self.keep_secrets_private()?;
-        }
+        self.keep_secrets_private()?;
         self.restore_from_spares()?;
         Ok(lock)
     }
@@ -265,18 +262,9 @@ impl Folder {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Private, and all or nothing unless the power fails. Spaces may follow the text.
+    /// Private, and all or nothing unless the power fails.
     pub(crate) fn write_unsynced(&self, file: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
-        // No kill tears a write of one page. To replace the file would free a block, and that can wait for a busy disk.
-        let text = text.to_owned() + &" ".repeat(PAGE_BYTES.saturating_sub(text.len()));
-        if text.len() == PAGE_BYTES
-            && let Ok(mut file) = fs::File::options().write(true).open(&path)
-            && file.metadata().is_ok_and(|it| it.len() == PAGE_BYTES as u64)
-            && file.write_all(text.as_bytes()).is_ok()
-        {
-            return Ok(());
-        }
         let written = platform::create_private_file(&draft).and_then(|mut file| file.write_all(text.as_bytes()));
         written.and_then(|()| fs::rename(&draft, &path)).with_context(|| format!("cannot write {}", path.display()))
     }

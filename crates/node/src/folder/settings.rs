@@ -59,9 +59,6 @@ pub struct Settings {
     pub allowed_origins: Vec<String>,
     /// Where to dial a member instead of what it advertises, by its name.
     pub addresses: BTreeMap<String, String>,
-    /// For a peer on a stick, the laptop that runs it now. It talks to no other. This is never in the file.
-    #[serde(skip)]
-    pub plugged_into: Option<super::Contact>,
 }
 
 impl Default for Settings {
@@ -84,7 +81,6 @@ impl Default for Settings {
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
             addresses: BTreeMap::new(),
-            plugged_into: None,
         }
     }
 }
@@ -92,9 +88,6 @@ impl Default for Settings {
 impl Settings {
     /// The `advertise` of a peer that only dials out, and the `proxy` of one that ignores its environment's.
     pub const NONE: &str = "none";
-
-    /// Where a peer on a stick calls from, so that a laptop at a silent site knows to answer.
-    pub const STICK_PORT: u16 = 7699;
 
     /// With the defaults for all else.
     pub fn new(name: impl Into<String>, site: impl Into<String>) -> Settings {
@@ -135,11 +128,6 @@ impl Settings {
     /// What [`Settings::folders`] selects.
     pub fn selection(&self) -> Selection {
         self.folders.as_ref().map_or(Selection::ALL, Selection::of_folders)
-    }
-
-    /// See [`Profile::ON_A_STICK`].
-    pub fn is_on_a_stick(&self) -> bool {
-        self.site == Profile::ON_A_STICK
     }
 
     /// Whether the peer has to find out for itself what others should dial.

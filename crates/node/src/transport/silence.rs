@@ -3,7 +3,7 @@
 //! Its connections stay, since a new handshake costs as much as ten minutes of keepalives. Its tunnels are closed.
 
 use super::{Outcome, Transport};
-use crate::folder::{Settings, is_local};
+use crate::folder::is_local;
 use driftline_protocol::identity::Key;
 use std::net::SocketAddr;
 use std::time::Instant;
@@ -40,7 +40,6 @@ impl Transport {
         let connected = self.connections.values().filter(|connection| connection.quic.remote_address() == address);
         let keys = connected.filter_map(|connection| connection.key).chain(self.dialler.book.keys_at(address));
         let has_a_mate = keys.map(|key| self.is_mate(&key)).max();
-        let is_a_stick = address.ip().to_canonical().is_loopback() && address.port() == Settings::STICK_PORT;
-        !has_a_mate.unwrap_or(is_local(address.ip()) || is_a_stick)
+        !has_a_mate.unwrap_or(is_local(address.ip()))
     }
 }

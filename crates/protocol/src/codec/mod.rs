@@ -8,7 +8,6 @@ mod bits;
 mod bytes;
 mod coded;
 mod journal;
-mod predictor;
 mod ranges;
 mod record;
 mod version;
@@ -18,7 +17,6 @@ mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
 pub use journal::{JournalReader, JournalWriter};
-pub use predictor::{Prediction, Predictions};
 pub use record::{EncodedChange, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};
 

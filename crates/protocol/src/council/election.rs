@@ -3,8 +3,6 @@
 //! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard
 //! from its leader asks after it. One that no longer leads says so. Silence is the weakest evidence, since an answer
 //! waits behind whatever else is on its links.
-//!
-//! The root of the tree also stands against a leader that answers, if that sits behind a thin link.
 
 use super::message::Message;
 use super::turn::Turn;
@@ -38,12 +36,6 @@ const MAX_DOUBLINGS: u32 = 2;
 const FAILURES_PER_LATE_DOUBLING: u32 = 8;
 const MAX_LATE_DOUBLINGS: u32 = 4;
 
-/// The root stands against a leader only if it has been better placed for this long, and gives up after so long again.
-const BETTER_PLACED_FOR: Duration = Duration::from_secs(900);
-const CHALLENGE: Duration = Duration::from_secs(30);
-/// An uplink of this rate or more is taken to be short too.
-const FAST_KBIT: u32 = 4_000;
-
 #[derive(Default)]
 pub(super) struct Election {
     /// The leader, and its term.
@@ -55,8 +47,6 @@ pub(super) struct Election {
     stand_at: Option<Time>,
     /// How many campaigns have come to nothing since it last had a leader.
     failures: u32,
-    /// Since when this voter has been better placed than its leader, or last gave up standing against it.
-    better_placed_since: Option<Time>,
 }
 
 impl Election {
@@ -94,8 +84,7 @@ impl Election {
     pub fn advance(&mut self, turn: &mut Turn, term: u64) -> bool {
         let is_there = |&leader: &PeerId| leader != turn.me && turn.reaches(leader);
         let leader = self.leader(term).filter(is_there).filter(|leader| turn.ledger.voters().contains(leader));
-        let challenges = self.challenges(turn, leader);
-        if leader.is_some_and(|leader| self.answers(turn, leader)) && !challenges || !turn.has_quorum() {
+        if leader.is_some_and(|leader| self.answers(turn, leader)) || !turn.has_quorum() {
             (self.stand_at, self.failures) = (None, 0);
             return false;
         }
@@ -108,13 +97,6 @@ impl Election {
         self.failures += 1;
         turn.wake(turn.now);
         true
-    }
-
-    fn challenges(&mut self, turn: &Turn, leader: Option<PeerId>) -> bool {
-        let since = self.better_placed_since.filter(|&since| turn.now < since + BETTER_PLACED_FOR + CHALLENGE);
-        let is_better_placed = leader.is_some_and(|leader| is_better_placed(turn, leader));
-        self.better_placed_since = is_better_placed.then(|| since.unwrap_or(turn.now));
-        self.better_placed_since.is_some_and(|since| turn.now >= since + BETTER_PLACED_FOR)
     }
 
     fn answers(&mut self, turn: &mut Turn, leader: PeerId) -> bool {
@@ -140,15 +122,4 @@ impl Election {
         let gap = RANK_GAP * (1 << self.failures.min(MAX_DOUBLINGS));
         turn.now + (gap + turn.cx.lag + turn.detour() / 2) * rank + Duration::from_millis(jitter)
     }
-}
-
-/// A leader beneath the root reaches most voters, and most members, by way of it. So each decision crosses its link four times
-/// more. Of three voters, the root alone makes its majority.
-fn is_better_placed(turn: &Turn, leader: PeerId) -> bool {
-    let [Some(me), Some(leader)] = [turn.me, leader].map(|peer| turn.ledger.roster().get(peer)) else { return false };
-    let ([ours, _], [theirs, _]) = (me.profile.planned_kbit(), leader.profile.planned_kbit());
-    let is_sound = turn.cx.holds_all && !turn.cx.is_damaged && !turn.cx.lacks_in_vain && !turn.has_forgotten();
-    let is_root = turn.cx.parent.is_none() && turn.has_quorum();
-    let is_far = me.profile.site != leader.profile.site && theirs < FAST_KBIT && theirs <= ours;
-    is_root && is_sound && is_far && turn.majority() > 2 && !me.profile.metered
 }

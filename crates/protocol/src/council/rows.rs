@@ -120,26 +120,15 @@ impl Rows {
             return;
         }
         let wait = match route.0 {
-            Route::Share if self.send_at.is_none() && turn.cx.contact.iter().any(|peer| is_stick(turn, peer)) => GATHER,
             Route::Share => SHARE_AFTER,
             Route::To(_) if self.relays => GATHER,
             _ => Duration::ZERO,
         };
         if turn.is_due(*self.send_at.get_or_insert(turn.now + wait)) {
-            // Somebody is waiting to take the stick away, and the first sending on a new link can be lost.
-            let is_awaited =
-                !turn.has_quorum() && turn.cx.contact.iter().any(|peer| peer != turn.me && is_stick(turn, peer));
-            let first = if is_awaited { GATHER } else { FIRST_REPEAT };
-            (self.send_at, self.repeat_at) = (None, turn.now + first * (1 << self.repeats.min(MAX_DOUBLINGS)));
+            (self.send_at, self.repeat_at) = (None, turn.now + FIRST_REPEAT * (1 << self.repeats.min(MAX_DOUBLINGS)));
             turn.wake(self.repeat_at);
             self.send(turn, leader);
         }
-    }
-
-    /// The checkpoint that a member's held row acknowledges. None while any row is yet to be sent, and so to be stored.
-    pub fn passed_on(&self, member: PeerId) -> Option<Index> {
-        let acknowledged = self.held.get(&member).map_or(Index(0), |(row, _)| row.acknowledged);
-        self.held.values().all(|held| held.1).then_some(acknowledged)
     }
 
     pub fn check_invariants(&self) {
@@ -175,8 +164,4 @@ fn route(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Route {
         None if turn.has_quorum() => leader.map_or(Route::Unknown, Route::To),
         None => Route::Share,
     }
-}
-
-fn is_stick(turn: &Turn, peer: PeerId) -> bool {
-    turn.ledger.roster().get(peer).is_some_and(|it| it.profile.is_on_a_stick())
 }

@@ -9,7 +9,7 @@
 use super::event::LinkId;
 use super::guests::Guests;
 use super::neighbours::{Neighbours, Role};
-use super::offer::{Offer, SiteHash, site_hash};
+use super::offer::{Offer, site_hash};
 use super::session::Terms;
 use super::twins::Twins;
 use super::wire::{Control, EarlyJoin, End, Join, SessionId, Welcome};
@@ -46,19 +46,16 @@ pub struct Handshake {
     joining: Option<Joining>,
     /// Who has been sent an early join, and its nonce.
     early: Option<(Key, u32)>,
-    /// What a stick gives as its site.
-    stick: SiteHash,
     pub twins: Twins,
     pub guests: Guests,
 }
 
 impl Handshake {
     pub fn new(profile: &Profile, rng: &mut SmallRng) -> Handshake {
-        let [site, stick] = [&profile.site, Profile::ON_A_STICK].map(site_hash);
+        let site = site_hash(&profile.site);
         let [up_kbit, down_kbit] = profile.caps();
         Handshake {
             end: End { site, down_kbit },
-            stick,
             up_kbit,
             joining: None,
             early: None,
@@ -82,7 +79,7 @@ impl Handshake {
 
     /// Whether that end of a link is at another site, by its own word.
     pub fn is_elsewhere(&self, end: End) -> bool {
-        end.site != self.end.site && ![end.site, self.end.site].contains(&self.stick)
+        end.site != self.end.site
     }
 
     pub fn joining(&self) -> Option<&Joining> {
@@ -131,11 +128,11 @@ impl Handshake {
         let has_priority =
             self.joining.as_ref().is_some_and(|joining| joining.key == from && *neighbours.topology.key() > from);
         let makes_cycle = neighbours.place().lineage().is_cycle_for(peer) || has_priority;
-        let takes_turns = self.is_elsewhere(end)
+        let takes_turns = end.site != self.end.site
             && neighbours.topology.me().is_some()
             && neighbours.topology.removed().contains(&from);
         let is_one_too_many = match peer {
-            Some(_) => self.is_elsewhere(end) && !insists && neighbours.is_full_for(&from),
+            Some(_) => end.site != self.end.site && !insists && neighbours.is_full_for(&from),
             None if takes_turns && self.guests.hold_back(now, neighbours, from, end.site) => true,
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
@@ -259,7 +256,7 @@ impl Handshake {
         theirs: End,
         rtt: Duration,
     ) -> Terms {
-        let local = !self.is_elsewhere(theirs);
+        let local = theirs.site == self.end.site;
         let caps_kbit = if local { [Some(LOCAL_KBIT); 2] } else { [self.up_kbit, theirs.down_kbit] };
         let ends = [neighbours.topology.key(), &key].map(|key| neighbours.topology.member(key).filter(|_| !local));
         let found_kbit = ends.into_iter().filter_map(|end| end?.found_kbit).min();

@@ -331,11 +331,6 @@ impl Network {
         })
     }
 
-    /// Whether either end's site is metered.
-    pub fn is_metered_link(&self, link: LinkId) -> bool {
-        self.neighbours.links.get(link).is_some_and(|link| link.session.is_metered())
-    }
-
     /// Whether the roster has this peer's site as metered.
     pub fn is_metered(&self) -> bool {
         self.neighbours.topology.is_metered()

@@ -20,7 +20,6 @@ mod inspector;
 mod inviting;
 mod lookup;
 mod mail;
-mod own_changes;
 mod own_tickets;
 mod poll;
 mod profile;
@@ -82,7 +81,6 @@ pub struct Peer {
     network: Network,
     links: Replication,
     submissions: Submissions,
-    own_changes: own_changes::OwnChanges,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,
 
@@ -144,7 +142,7 @@ impl Peer {
         if let Some(deadline) = self.gate.deadline(&self.env.store.syncs) {
             return deadline;
         }
-        if self.own_changes.are_due(&self.env.store.syncs) || self.links.iter().any(|link| link.intake.can_resume()) {
+        if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
         let seals = self
@@ -190,14 +188,15 @@ impl Peer {
     /// Tells every link what has happened to the documents.
     fn spread_events(&mut self) {
         self.replica.reports.listen(&mut self.env, &self.replica.documents);
-        offer_own_changes(self);
         if !self.env.effects.has_events() {
             return;
         }
         let events = self.env.effects.take_events();
         events.iter().for_each(|event| self.replica.seals.note(&self.replica.documents, self.env.now, event));
         let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
-        self.links.pass_on(&events, &mut cx);
+        for link in self.links.iter_mut() {
+            events.iter().for_each(|event| link.pass_on(event, &mut cx));
+        }
         self.env.effects.reuse(events);
     }
 
@@ -237,19 +236,6 @@ impl Peer {
             && members.next().is_none()
             && self.council.status().confirmed
     }
-}
-
-/// Runs `work`, which must use no link and spread no event. The changes that it makes then hold up no packet.
-fn make_own_changes(peer: &mut Peer, work: impl FnOnce(&mut Peer)) {
-    peer.spread_events();
-    let earlier = peer.env.store.syncs.packets_wait_for();
-    work(peer);
-    peer.own_changes.take_new(&mut peer.env, &mut peer.replica, earlier);
-    peer.spread_events();
-}
-
-fn offer_own_changes(Peer { own_changes, env, replica, links, network, .. }: &mut Peer) {
-    own_changes.offer_due(env, replica, links, network);
 }
 
 /// A newcomer that was [vouched for](vouching) has no number to write under until it is admitted. Cleanup may have passed

@@ -12,7 +12,6 @@ use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use super::overlap::Overlap;
 use super::their_parts::BasesInFlight;
-use super::tips::Tips;
 use super::withheld::Withheld;
 use super::witness::Witness;
 use crate::catch_up::{Form, NetChange, Remnant, Remnants, cost};
@@ -35,7 +34,6 @@ pub struct Holdings {
     pub folders: Selection,
     pub held: Checkpoint,
     pub have: Version,
-    pub tips: Tips,
     /// Documents whose bases, or previews, are ahead of `held`.
     pub ahead: FxHashMap<DocId, Checkpoint>,
     pub previews: BTreeMap<DocId, TheirPreview>,
@@ -185,28 +183,18 @@ impl Feed {
     }
 
     /// Whether the neighbour is yet to get this change, of a document that is live.
-    pub fn lacks(&self, doc: DocId, span: Span) -> bool {
+    pub fn is_due(&self, doc: DocId, span: Span) -> bool {
         let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
-        !self.has(doc, span) && !ahead()
+        !self.owed.contains_key(&doc) && !self.has(span) && !ahead()
     }
 
-    pub fn has(&self, doc: DocId, ids: Span) -> bool {
-        self.theirs.have.covers(ids) || self.theirs.tips.cover(doc, ids)
+    pub fn has(&self, ids: Span) -> bool {
+        self.theirs.have.covers(ids)
     }
 
     /// The neighbour has this change, or is about to be sent it.
     pub fn note_change(&mut self, span: Span) {
         self.theirs.have.insert(span);
-    }
-
-    /// The same for the ids of many changes to live documents, if the neighbour has named none of them. Those
-    /// that only its tips cover go again, which does no harm.
-    pub fn note_if_all_new(&mut self, ids: Span) -> bool {
-        let is_all_new = self.theirs.ahead.is_empty() && !self.theirs.have.touches(ids);
-        if is_all_new {
-            self.note_change(ids);
-        }
-        is_all_new
     }
 
     /// The neighbour has this base, or has been sent it.
@@ -358,7 +346,7 @@ impl Feed {
 
     pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {
         let level = self.level(doc);
-        let known = |id: Id| self.has(doc, id.into()) || level.cut.contains(id);
+        let known = |id: Id| self.theirs.have.contains(id) || level.cut.contains(id);
         self.owes_whole(doc, documents)
             || cost::needs_base(documents, doc, level.index)
             || documents.catalog[doc].journal.goes_beyond(known)

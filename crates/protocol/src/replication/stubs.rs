@@ -32,9 +32,9 @@ pub struct StubWriter {
 
 impl StubWriter {
     /// For each change.
-    pub fn push(&mut self, stub: Option<RequestHash>) {
+    pub fn push(&mut self, stub: Option<Stub>) {
         match stub {
-            Some(request) => self.ahead.0.push_back((std::mem::take(&mut self.skipped), request)),
+            Some(stub) => self.ahead.0.push_back((std::mem::take(&mut self.skipped), stub.request)),
             None => self.skipped += 1,
         }
     }

@@ -87,7 +87,7 @@ impl Store {
             // No layer can be read without a head, so the other log must stay until there is a new one.
             return self.flush_and_wait();
         }
-        self.wal.reuse_other_log(&mut *self.contents.disk)?;
+        self.wal.empty_log(&mut *self.contents.disk, 1 - self.wal.log, self.wal.generation.wrapping_add(1))?;
         self.keeps_older_log = true;
         self.write_blobs()
     }

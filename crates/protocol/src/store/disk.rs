@@ -102,11 +102,6 @@ pub trait Disk: Send {
     /// Empties the log, durably, for frames of this generation.
     fn empty_log(&mut self, generation: u32) -> Result<(), DiskError>;
 
-    /// The same, for a log that will soon be as long again. Its old bytes may stay on the disk until they are written over.
-    fn reuse_log(&mut self, generation: u32) -> Result<(), DiskError> {
-        self.empty_log(generation)
-    }
-
     /// A start has found a loss, and its first flush will empty both logs.
     fn give_up_logs(&mut self) {}
 

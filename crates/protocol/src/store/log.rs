@@ -53,19 +53,9 @@ impl Wal {
 
     /// Empties a log for frames of this generation, and makes it the one in use.
     pub fn empty_log(&mut self, disk: &mut dyn Disk, log: usize, generation: u32) -> Result<(), DiskError> {
-        self.turn_to(disk, log);
-        disk.empty_log(generation)
-    }
-
-    /// Goes on in the other log, with the next generation. See [`Disk::reuse_log`].
-    pub fn reuse_other_log(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
-        self.turn_to(disk, 1 - self.log);
-        disk.reuse_log(self.generation.wrapping_add(1))
-    }
-
-    fn turn_to(&mut self, disk: &mut dyn Disk, log: usize) {
         (self.log, self.bytes_before) = (log, std::mem::take(&mut self.bytes));
         disk.choose_log(log);
+        disk.empty_log(generation)
     }
 }
 

@@ -147,9 +147,6 @@ impl Sequence {
     /// So many characters of the live run at `place`.
     pub fn text_at(&self, place: Place, len: u64) -> &str {
         let mut text = self.leaves[place.leaf].text.as_str();
-        if text.len() == self.tree.summary(place.leaf).live as usize {
-            return &text[place.before + place.offset as usize..][..len as usize];
-        }
         utf8::take(&mut text, place.before as u64 + place.offset);
         utf8::take(&mut text, len)
     }

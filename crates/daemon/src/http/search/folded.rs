@@ -1,7 +1,6 @@
 //! Text without the differences that a reader does not see or cannot type, and the way back from an offset in it to the
 //! text as it was written.
 
-use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use unicode_normalization::char::{compose, decompose_compatible, is_combining_mark};
@@ -21,17 +20,14 @@ static COMMON: LazyLock<Vec<Option<char>>> = LazyLock::new(|| {
     ('\0'..'\u{500}').map(fold).collect()
 });
 
-pub struct Folded<'a> {
-    text: Cow<'a, str>,
+pub struct Folded {
+    text: String,
     /// After each character that changed its length: the offset in `text`, and that in the original.
     shifts: Vec<(usize, usize)>,
 }
 
-impl Folded<'_> {
-    pub fn new(original: &str) -> Folded<'_> {
-        if plain_bytes(original) == original.len() {
-            return Folded { text: original.into(), shifts: Vec::new() };
-        }
+impl Folded {
+    pub fn new(original: &str) -> Folded {
         let (mut text, mut shifts, mut rest) = (String::with_capacity(original.len()), Vec::new(), original);
         while let Some(written) = rest.chars().next() {
             let (before, mut taken) = (text.len(), written.len_utf8());
@@ -50,7 +46,7 @@ impl Folded<'_> {
                 shifts.push((text.len(), original.len() - rest.len()));
             }
         }
-        Folded { text: text.into(), shifts }
+        Folded { text, shifts }
     }
 
     pub fn text(&self) -> &str {

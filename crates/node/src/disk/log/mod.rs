@@ -4,22 +4,15 @@
 //! A power cut may spoil any page that is being written, so a commit never writes over a page that an earlier one needs.
 //! A full page is written once, to its place. The unfinished page, the **tail**, goes to one of two slots by turns, and
 //! says how long the log is. That is why both files can be written and synced together.
-//!
-//! A full page and a slot are two requests to the drive, in each file. So a commit that fills a page, and is large, is
-//! **padded** to the end of its last page instead. It has no tail, and its own pages say how long the log is.
-//!
-//! Beyond the last full page there may be pages of an earlier generation. A reader knows them by their headers.
 
 pub mod format_7;
 mod page;
 mod reading;
-mod stamp;
 #[cfg(test)]
 mod tests;
 mod twins;
 
 pub use reading::{End, Reading};
-pub use stamp::Stamp;
 pub use twins::sync_inherited;
 #[cfg(test)]
 pub use twins::write_again;
@@ -36,22 +29,30 @@ use twins::{Twins, write_page};
 
 /// The files grow by so many pages of zeros at a time, which spares most syncs the writing of a new length and blocks.
 const STRETCH_PAGES: usize = 64;
-/// Padding at most doubles a commit.
-const LEAST_BYTES_TO_PAD: usize = BODY_BYTES / 2;
+
+/// What marks one commit's pages.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    pub commit: u64,
+    pub storage_id: u64,
+}
+
+impl Stamp {
+    pub fn next(&mut self) -> Stamp {
+        self.commit = self.commit.saturating_add(1);
+        *self
+    }
+}
 
 pub struct Log {
     twins: Twins,
     /// The last commit, and the slot that has it.
     last: Header,
     slot: usize,
-    /// That of all commits together, in bytes.
-    padding: usize,
     /// The bytes after the last full page, and then the frames that have been appended since the last commit.
     tail: Vec<u8>,
     /// The length of the files, in pages.
     room: usize,
-    /// No page beyond the last commit is of its generation, or of a later one.
-    is_tidy: bool,
     /// The page at which the scrub goes on.
     scrubbed: usize,
 }
@@ -59,7 +60,7 @@ pub struct Log {
 impl Log {
     /// Puts new files with these frames in the place of any old ones, which are left as they are.
     pub fn create(log: &Path, generation: u32, frames: &[u8], Stamp { commit, storage_id }: Stamp) -> io::Result<()> {
-        let mut header = Header { generation, commit, len: frames.len() as u64, storage_id, ..Header::default() };
+        let mut header = Header { generation, commit, len: frames.len() as u64, storage_id, changed: 0 };
         let ((full, tail), draft) = (frames.as_chunks::<BODY_BYTES>(), log.with_extension("new"));
         files_of(log).iter().try_for_each(|path| {
             let file = File::create(&draft)?;
@@ -78,16 +79,7 @@ impl Log {
         let (twins, (slot, last)) = (Twins::open(log)?, found.tail.unwrap_or_default());
         let tail = found.sound(slot).unwrap_or(&ZEROS)[HEADER_BYTES..][..last.len as usize % BODY_BYTES].to_vec();
         let room = found.files[0].len().min(found.files[1].len());
-        let mut log = Log {
-            twins,
-            last,
-            slot,
-            padding: found.padding(),
-            tail,
-            room,
-            is_tidy: found.end == End::Nothing,
-            scrubbed: 0,
-        };
+        let mut log = Log { twins, last, slot, tail, room, scrubbed: 0 };
         let is_as_it_should_be = |at| match found.both(at) {
             pages if at >= last.pages() => pages == [&ZEROS; 2],
             [first, second] => first == second,
@@ -107,11 +99,11 @@ impl Log {
 
     /// The generation and the length of the frames that the last commit made durable.
     pub fn synced_end(&self) -> (u32, u64) {
-        (self.last.generation, self.last.len - self.padding as u64)
+        (self.last.generation, self.last.len)
     }
 
     pub fn used_bytes(&self) -> u64 {
-        2 * self.last.len.max((self.room.saturating_sub(SLOTS + STRETCH_PAGES) * BODY_BYTES) as u64)
+        2 * self.last.len
     }
 
     /// Nothing is written until the next commit.
@@ -124,42 +116,26 @@ impl Log {
     }
 
     /// Returns once all that was appended is durable. If it fails, call [`Log::repeat_last`].
-    pub fn commit(&mut self, stamp: &mut Stamp) -> io::Result<()> {
-        let padding = self.tail.len().next_multiple_of(BODY_BYTES) - self.tail.len();
-        let is_large = self.tail.len() > BODY_BYTES.max(self.committed_tail_bytes() + LEAST_BYTES_TO_PAD);
-        match (is_large && padding > 0).then(|| stamp.next_padded(self.last.commit)).flatten() {
-            Some(padded) => self.write(padded, padding),
-            None => self.write(stamp.next(), 0),
-        }
-    }
-
-    fn write(&mut self, Stamp { commit, storage_id }: Stamp, padding: usize) -> io::Result<()> {
-        self.tail.resize(self.tail.len() + padding, 0);
+    pub fn commit(&mut self, Stamp { commit, storage_id }: Stamp) -> io::Result<()> {
         let len = self.last.len + (self.tail.len() - self.committed_tail_bytes()) as u64;
-        let mut header = Header { commit, len, padding, storage_id, ..self.last };
-        let (full, tail) = self.tail.as_chunks::<BODY_BYTES>();
-        let (full, (end, body), slot) = match full.split_last().filter(|_| padding > 0) {
-            Some((last, others)) => (others, (header.pages() - 1, &last[..]), self.slot),
-            None => (full, (1 - self.slot, tail), 1 - self.slot),
-        };
+        let mut header = Header { commit, len, storage_id, ..self.last };
+        let ((full, tail), slot) = (self.tail.as_chunks::<BODY_BYTES>(), 1 - self.slot);
         (self.last.pages()..).zip(full).try_for_each(|(at, body)| self.twins.write(at, &header.page(at, body)))?;
         if header.pages() > self.room.max(SLOTS) {
-            // All peers log the same edits, and those that share a disk should not all write their zeros at once.
-            self.room = header.pages() + STRETCH_PAGES / 2 + storage_id as usize % (STRETCH_PAGES / 2);
+            self.room = header.pages().next_multiple_of(STRETCH_PAGES);
             (header.pages()..self.room).try_for_each(|at| self.twins.write(at, &ZEROS))?;
         }
         // Only the file system knows which time it gives a write: on NFS, that is another machine's.
         let [first, second] = &self.twins.files;
-        write_page(first, end, &header.page(end, body))?;
+        write_page(first, slot, &header.page(slot, tail))?;
         header.changed = change_time(first)?.0;
-        let page = header.page(end, body);
+        let page = header.page(slot, tail);
         if header.changed != self.last.changed {
-            write_page(first, end, &page)?;
+            write_page(first, slot, &page)?;
         }
-        write_page(second, end, &page)?;
+        write_page(second, slot, &page)?;
         self.twins.sync()?;
         (self.tail, self.last, self.slot) = (tail.to_vec(), header, slot);
-        self.padding += padding;
         Ok(())
     }
 
@@ -167,32 +143,17 @@ impl Log {
     /// that was torn or has failed.
     pub fn repeat_last(&mut self, stamp: Stamp) -> io::Result<()> {
         self.tail.truncate(self.committed_tail_bytes());
-        (self.room, self.is_tidy) = (self.last.pages(), true);
-        self.twins.cut_to(self.room).and_then(|()| self.write(stamp, 0))
+        self.room = self.last.pages();
+        self.twins.cut_to(self.room).and_then(|()| self.commit(stamp))
     }
 
     /// The pages are cut off only once a commit says that they are not needed.
     pub fn empty(&mut self, generation: u32, [first, second]: [Stamp; 2]) -> io::Result<()> {
         let was_blank = self.last.len == 0 && self.room == SLOTS && self.scrub(SLOTS * PAGE_BYTES);
-        self.begin(generation, first)?;
-        if was_blank { Ok(()) } else { self.repeat_last(second) }
-    }
-
-    /// Like [`Log::empty`], but the old pages stay to be written over. That spares the file system freeing them, and each
-    /// later sync a new length and new blocks.
-    pub fn reuse(&mut self, generation: u32, stamps: [Stamp; 2]) -> io::Result<()> {
-        let is_worth_keeping = self.room <= 2 * self.last.pages() + STRETCH_PAGES && generation > self.last.generation;
-        if is_worth_keeping && self.is_tidy {
-            self.begin(generation, stamps[0])
-        } else {
-            self.empty(generation, stamps)
-        }
-    }
-
-    fn begin(&mut self, generation: u32, stamp: Stamp) -> io::Result<()> {
         self.tail.clear();
-        (self.last.generation, self.last.len, self.padding) = (generation, 0, 0);
-        self.write(stamp, 0)
+        (self.last.generation, self.last.len) = (generation, 0);
+        self.commit(first)?;
+        if was_blank { Ok(()) } else { self.repeat_last(second) }
     }
 
     /// Reads about so many more bytes of both files, from the disk itself. False if either is damaged.

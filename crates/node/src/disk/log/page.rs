@@ -5,8 +5,6 @@ use crate::disk::pages::{PAGE_BYTES, Page, ZEROS};
 pub const SLOTS: usize = 2;
 pub const HEADER_BYTES: usize = 40;
 pub const BODY_BYTES: usize = PAGE_BYTES - HEADER_BYTES;
-/// The length and the padding share a word, of which the length has so many bits.
-const LENGTH_BITS: u32 = 52;
 
 /// What a commit writes at the top of each of its pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,10 +13,8 @@ pub struct Header {
     pub generation: u32,
     /// Counts the commits to both logs. No number is used twice, not even that of a torn commit.
     pub commit: u64,
-    /// How many bytes the log has after this commit, with all padding.
+    /// How many bytes of frames the log has after this commit.
     pub len: u64,
-    /// How many zeros follow this commit's frames, to the end of a page. If there are any, it has no slot.
-    pub padding: usize,
     pub storage_id: u64,
     /// When the file's inode last changed, in seconds on the file system's clock.
     pub changed: i64,
@@ -32,8 +28,7 @@ impl Header {
 
     /// The page that is to be written as number `at` of the file.
     pub fn page(&self, at: usize, body: &[u8]) -> Page {
-        let len = self.len | (self.padding as u64) << LENGTH_BITS;
-        let numbers = [self.commit, len, self.storage_id, self.changed as u64].map(u64::to_le_bytes);
+        let numbers = [self.commit, self.len, self.storage_id, self.changed as u64].map(u64::to_le_bytes);
         let mut page = ZEROS;
         page[4..8].copy_from_slice(&self.generation.to_le_bytes());
         page[8..HEADER_BYTES].copy_from_slice(numbers.as_flattened());
@@ -51,15 +46,8 @@ impl Header {
     pub fn unchecked(page: &Page) -> Header {
         let (words, _) = page.as_chunks();
         let [first, commit, len, storage_id, changed] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
-        let (len, padding) = (len % (1 << LENGTH_BITS), BODY_BYTES.min((len >> LENGTH_BITS) as usize));
-        Header { generation: (first >> u32::BITS) as u32, commit, len, padding, storage_id, changed: changed as i64 }
+        Header { generation: (first >> u32::BITS) as u32, commit, len, storage_id, changed: changed as i64 }
     }
-}
-
-/// What full page number `at` has of the frames. It may be damaged.
-pub fn frames_in(at: usize, page: &Page) -> &[u8] {
-    let header = Header::unchecked(page);
-    &page[HEADER_BYTES..PAGE_BYTES - if header.pages() == at + 1 { header.padding } else { 0 }]
 }
 
 fn checksum(at: usize, page: &Page) -> [u8; 4] {

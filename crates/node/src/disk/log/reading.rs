@@ -5,8 +5,7 @@
 //! both, as when the same page is spoilt in both files, it counts as damage.
 
 use super::files_of;
-use super::page::{BODY_BYTES, HEADER_BYTES, Header, SLOTS, frames_in};
-use super::stamp::{Stamp, is_padded_after};
+use super::page::{BODY_BYTES, HEADER_BYTES, Header, SLOTS};
 use crate::disk::bad_pages::BadPages;
 use crate::disk::failure;
 use crate::disk::pages::{PAGE_BYTES, Page, ZEROS};
@@ -19,11 +18,9 @@ use std::path::Path;
 /// Both files of a log, as they were found.
 pub struct Reading {
     pub(super) files: [Vec<Page>; 2],
-    /// The header of the last commit that is whole, after the slot of the last such that has one.
+    /// The slot and the header of the last commit that is whole.
     pub(super) tail: Option<(usize, Header)>,
     pub end: End,
-    /// Only the tally shows that commits are missing. Both files may have lost their ends, or have been put back.
-    pub is_cut_short: bool,
     /// The pages from here on belong to a commit that a crash may have left in only one file.
     settled_pages: usize,
 }
@@ -40,14 +37,7 @@ pub enum End {
 impl Reading {
     /// Changes nothing. `confirmed` gives the newest commit under a storage id that is known to have been synced. Fails if
     /// something is missing that may yet be read.
-    ///
-    /// `original` is what the tally says, unless that is a copy: in a backup of a running peer it may be ahead of the logs.
-    pub fn of(
-        log: &Path,
-        confirmed: impl Fn(u64) -> u64,
-        original: Option<Stamp>,
-        lost: &BadPages,
-    ) -> Result<Reading, DiskError> {
+    pub fn of(log: &Path, confirmed: impl Fn(u64) -> u64, lost: &BadPages) -> Result<Reading, DiskError> {
         let mut unreadable_file = None;
         let [first, second] = files_of(log).map(|path| {
             let file = match File::open(&path) {
@@ -60,8 +50,7 @@ impl Reading {
             }
             Ok::<_, DiskError>(pages)
         });
-        let mut reading = Reading::from_pages([first?, second?], confirmed);
-        original.into_iter().for_each(|tally| reading.check_end(tally));
+        let reading = Reading::from_pages([first?, second?], confirmed);
         match unreadable_file {
             Some(file) if reading.end != End::Nothing => Err(DiskError::Unreadable(file)),
             _ => Ok(reading),
@@ -69,52 +58,28 @@ impl Reading {
     }
 
     pub(super) fn from_pages(files: [Vec<Page>; 2], confirmed: impl Fn(u64) -> u64) -> Reading {
-        let mut it = Reading { files, tail: None, end: End::Loss, is_cut_short: false, settled_pages: usize::MAX };
+        let mut it = Reading { files, tail: None, end: End::Loss, settled_pages: usize::MAX };
         let in_slot = |slot| Some((slot, it.newest(slot, |_| true)?.0));
-        let mut commits = Vec::from_iter((0..SLOTS).filter_map(in_slot));
-        commits.sort_by_key(|(_, header)| header.commit);
+        let mut tails = Vec::from_iter((0..SLOTS).filter_map(in_slot));
+        tails.sort_by_key(|(_, header)| header.commit);
+        it.tail = tails.last().copied();
         // Both slots are always written, so one that neither file has may have held a later commit.
-        let has_both_slots = commits.len() == SLOTS;
-        it.add_padded(&mut commits);
-        it.tail = commits.last().copied();
-        let (true, &[.., (earlier_slot, earlier), (_, last)]) = (has_both_slots, &commits[..]) else { return it };
+        let [(earlier_slot, earlier), (_, last)] = tails[..] else { return it };
         it.end = End::Nothing;
-        let has_gap = last.padding > 0 && last.commit - earlier.commit > 1;
-        if last.commit > confirmed(last.storage_id) && !has_gap {
+        if last.commit > confirmed(last.storage_id) {
             it.settled_pages = if earlier.generation == last.generation { earlier.pages() } else { last.pages() };
-            let is_spoilt = |at| it.both(at).into_iter().all(|page| *page != ZEROS && Header::of(at, page).is_none());
-            let is_unwritten = |at| it.newest(at, |page| page.commit == last.commit).is_none() && !is_spoilt(at);
+            let is_unwritten = |at| {
+                let is_as_before = |page: &Page| *page == ZEROS || Header::of(at, page).is_some();
+                it.newest(at, |page| page.commit == last.commit).is_none() && it.both(at).into_iter().any(is_as_before)
+            };
             if (it.settled_pages..last.pages()).any(is_unwritten) {
                 (it.tail, it.end) = (Some((earlier_slot, earlier)), End::TornCommit);
-            } else if is_spoilt(last.pages()) {
-                it.end = End::Loss;
             }
         }
         if it.last().is_some_and(|tail| (SLOTS..tail.pages()).any(|at| it.sound(at).is_none())) {
             it.end = End::Loss;
         }
         it
-    }
-
-    /// Adds the padded commits that follow any of these, which are those of the slots, in order.
-    fn add_padded(&self, commits: &mut Vec<(usize, Header)>) {
-        let first = commits.iter().map(|(_, header)| header.pages()).min().unwrap_or(usize::MAX);
-        let is_padded = |page: &&Page| Header::unchecked(page).padding > 0;
-        let in_page = |at| self.both(at).into_iter().filter(is_padded).filter_map(move |page| Header::of(at, page));
-        for padded in (first..self.file_pages()).flat_map(in_page) {
-            if let Err(place @ 1..) = commits.binary_search_by_key(&padded.commit, |(_, header)| header.commit)
-                && let (slot, before) = commits[place - 1]
-                && before.generation == padded.generation
-            {
-                commits.insert(place, (slot, padded));
-            }
-        }
-    }
-
-    pub(super) fn check_end(&mut self, Stamp { commit, storage_id }: Stamp) {
-        if self.last().is_some_and(|last| last.storage_id == storage_id && is_padded_after(last.commit, commit)) {
-            (self.end, self.is_cut_short) = (End::Loss, true);
-        }
     }
 
     /// The header of the last whole commit.
@@ -130,12 +95,12 @@ impl Reading {
     pub fn contents(&self) -> LogContents {
         let generation = self.generation();
         let (mut frames, tail) = (Vec::new(), self.best_tail());
-        for at in SLOTS..tail.map_or(usize::MAX, |(header, _)| header.pages()).min(self.file_pages()) {
+        for at in SLOTS..tail.map_or(usize::MAX, |page| Header::unchecked(page).pages()).min(self.file_pages()) {
             let sound = self.newest(at, |page| page.generation == generation).map(|(_, page)| *page);
-            frames.extend_from_slice(frames_in(at, &sound.unwrap_or_else(|| self.remains(at, generation))));
+            frames.extend_from_slice(&sound.unwrap_or_else(|| self.remains(at, generation))[HEADER_BYTES..]);
         }
-        if let Some((header, page)) = tail {
-            frames.extend_from_slice(&page[HEADER_BYTES..][..header.len as usize % BODY_BYTES]);
+        if let Some(page) = tail {
+            frames.extend_from_slice(&page[HEADER_BYTES..][..Header::unchecked(page).len as usize % BODY_BYTES]);
         }
         frames.extend((self.end == End::Loss).then_some(LogContents::LOST));
         LogContents { generation: (generation > 0).then_some(generation), frames }
@@ -149,12 +114,6 @@ impl Reading {
         self.end == End::Loss
             || (0..SLOTS).any(|slot| is_spoilt(slot) || self.both(slot).contains(&&ZEROS))
             || self.needed().any(|at| is_spoilt(at) || !is_in_both(at) && !may_be_torn(at))
-    }
-
-    /// How many bytes of the log [`Reading::contents`] leaves out.
-    pub(super) fn padding(&self) -> usize {
-        let full = self.needed().filter(|&at| at >= SLOTS);
-        full.filter_map(|at| Some(BODY_BYTES - frames_in(at, self.sound(at)?).len())).sum()
     }
 
     /// The pages that hold the whole commits.
@@ -178,11 +137,10 @@ impl Reading {
     }
 
     /// If no tail is sound, one that is damaged may still have sound frames.
-    fn best_tail(&self) -> Option<(Header, &Page)> {
+    fn best_tail(&self) -> Option<&Page> {
         let is_plausible = |page: &&Page| **page != ZEROS && Header::unchecked(page).pages() <= self.file_pages();
         let damaged = (0..SLOTS).flat_map(|slot| self.both(slot)).filter(is_plausible);
-        let longest = || damaged.map(|page| (Header::unchecked(page), page)).max_by_key(|(header, _)| header.len);
-        self.tail.and_then(|(slot, header)| Some((header, self.sound(slot)?))).or_else(longest)
+        self.tail.and_then(|(slot, _)| self.sound(slot)).or_else(|| damaged.max_by_key(|it| Header::unchecked(it).len))
     }
 
     fn generation(&self) -> u32 {
@@ -202,9 +160,7 @@ impl Reading {
     fn remains(&self, at: usize, generation: u32) -> Page {
         let is_of_this_log = |page: &&Page| Header::unchecked(page).generation == generation;
         let has_more = |page: &&Page| page[SECTOR_BYTES..] != ZEROS[SECTOR_BYTES..];
-        // A sound page is of an earlier generation, and text that was typed then may have been made to look like a frame.
-        let damaged = self.both(at).into_iter().filter(|page| Header::of(at, page).is_none());
-        let best = damaged.max_by_key(|page| (is_of_this_log(page), has_more(page)));
+        let best = self.both(at).into_iter().max_by_key(|page| (is_of_this_log(page), has_more(page)));
         let mut page = *best.unwrap_or(&ZEROS);
         // If the last commit filled it, the tail before that still has its beginning.
         let is_its_start = |tail: &Header| tail.generation == generation && tail.pages() == at;
@@ -212,7 +168,7 @@ impl Reading {
             (0..SLOTS).filter_map(|slot| self.newest(slot, is_its_start)).max_by_key(|it| it.0.len)
         {
             let end = HEADER_BYTES + tail.len as usize % BODY_BYTES;
-            page[HEADER_BYTES..end].copy_from_slice(&start[HEADER_BYTES..end]);
+            page[..end].copy_from_slice(&start[..end]);
         }
         page
     }

@@ -82,7 +82,7 @@ fn a_power_cut_and_then_any_harm_to_one_file_loses_no_commit() {
     Log::create(&path, 1, &[], stamp).unwrap();
     let (mut confirmed, mut past) = (LogContents { generation: Some(1), frames: Vec::new() }, vec![files(&path)]);
     for round in 2..80 {
-        let found = Reading::of(&path, |_| 0, None, &BadPages::default()).unwrap();
+        let found = Reading::of(&path, |_| 0, &BadPages::default()).unwrap();
         let (shown, mut log) = (found.contents(), None);
         let mut syncs = synced_during(&path, || log = Some(Log::open(&path, &found, stamp.next()).unwrap()));
         let (mut log, mut attempted) = (log.unwrap(), shown.clone());
@@ -92,29 +92,15 @@ fn a_power_cut_and_then_any_harm_to_one_file_loses_no_commit() {
                 assert!(read(&harmed).contents() == shown, "seed {seed}, round {round}");
             }
             confirmed = shown;
-            let blank = LogContents { generation: Some(round), frames: Vec::new() };
-            if confirmed.frames.len() > 2 * BODY_BYTES && rng.random_ratio(1, 4) {
-                // The commit below then writes over pages of an earlier generation.
-                log.reuse(round, [stamp.next(), stamp.next()]).unwrap();
-                (confirmed, attempted) = (blank.clone(), blank.clone());
-            }
-            // The first commit after a start is never padded, and these let the next one be.
-            for _ in 0..rng.random_range(0..3) {
-                let frame = vec![!(round as u8); *[1, 2500].choose(rng).unwrap()];
-                [&mut confirmed, &mut attempted].into_iter().for_each(|it| it.frames.extend(&frame));
-                log.append(&frame);
-                log.commit(&mut stamp).unwrap();
-            }
             syncs = if confirmed.frames.len() > 4 * BODY_BYTES {
-                let empty = if rng.random() { Log::empty } else { Log::reuse };
-                attempted = blank;
-                synced_during(&path, || empty(&mut log, round, [stamp.next(), stamp.next()]).unwrap())
+                attempted = LogContents { generation: Some(round), frames: Vec::new() };
+                synced_during(&path, || log.empty(round, [stamp.next(), stamp.next()]).unwrap())
             } else {
                 let to_the_end = BODY_BYTES - confirmed.frames.len() % BODY_BYTES;
                 let frame = vec![round as u8; *[1, 700, to_the_end, 5000, 9000].choose(rng).unwrap()];
                 attempted.frames.extend(&frame);
                 log.append(&frame);
-                synced_during(&path, || log.commit(&mut stamp).unwrap())
+                synced_during(&path, || log.commit(stamp.next()).unwrap())
             };
         }
         let mut next = files(&path);
@@ -148,60 +134,11 @@ fn the_same_harm_to_both_files_is_never_taken_for_a_torn_commit() {
     Log::create(&path, 1, &[1; 5000], stamp).unwrap();
     let mut log = Log::open(&path, &read(&files(&path)), stamp.next()).unwrap();
     log.append(&[2; 5000]);
-    log.commit(&mut stamp).unwrap();
+    log.commit(stamp.next()).unwrap();
     for (at, page) in (0..4).flat_map(|at| [(at, ZEROS), (at, GARBAGE)]) {
         let mut harmed = files(&path);
         harmed.iter_mut().for_each(|file| file[at] = page);
         let found = Reading::from_pages(harmed, |_| stamp.commit);
         assert!(found.is_damaged() && found.contents().frames.iter().any(|byte| ![1, 2].contains(byte)), "page {at}");
-    }
-}
-
-#[test]
-fn the_pages_that_a_reused_log_keeps_are_never_read_and_go_when_it_is_emptied() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, mut stamp) = (folder.path().join("log"), Stamp::default());
-    Log::create(&path, 1, &[1; 5 * BODY_BYTES], stamp).unwrap();
-    let mut log = Log::open(&path, &read(&files(&path)), stamp.next()).unwrap();
-    log.reuse(3, [stamp.next(), stamp.next()]).unwrap();
-    log.append(&[3; 5000]);
-    log.commit(&mut stamp).unwrap();
-    let mut reused = files(&path);
-    assert_eq!(reused[0].len(), SLOTS + 5);
-    assert!(!read(&reused).is_damaged() && read(&reused).contents().frames == [3; 5000]);
-
-    // Without its slots, nothing says where the log ends.
-    reused.iter_mut().for_each(|file| file[..SLOTS].fill(ZEROS));
-    let rescued = read(&reused).contents().frames;
-    assert!(rescued.starts_with(&[3; BODY_BYTES]) && !rescued.contains(&1));
-
-    log.empty(4, [stamp.next(), stamp.next()]).unwrap();
-    assert_eq!(files(&path).map(|file| file.len()), [SLOTS; 2]);
-}
-
-#[test]
-fn a_large_commit_is_one_run_of_pages_and_its_loss_from_both_files_is_reported() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, mut stamp) = (folder.path().join("log"), Stamp::default());
-    Log::create(&path, 1, &[], stamp).unwrap();
-    let mut log = Log::open(&path, &read(&files(&path)), stamp.next()).unwrap();
-    let frames = [vec![1; 100], vec![2; 5000], vec![3; 9000]];
-    let after = frames.each_ref().map(|frame| {
-        log.append(frame);
-        log.commit(&mut stamp).map(|()| files(&path)).unwrap()
-    });
-    assert!(after[2][0][..SLOTS] == after[0][0][..SLOTS], "a slot was written");
-    let reopened = Log::open(&path, &read(&after[2]), { stamp }.next()).unwrap();
-    assert_eq!([log.synced_end(), reopened.synced_end()], [(1, frames.concat().len() as u64); 2]);
-    assert!(!read(&after[2]).is_damaged() && read(&after[2]).contents().frames == frames.concat());
-    for (from, page) in (SLOTS..after[2][0].len()).flat_map(|at| [(at, ZEROS), (at, GARBAGE)]) {
-        for to in from..after[2][0].len() {
-            let mut harmed = after[2].clone();
-            harmed.iter_mut().for_each(|file| file[from..=to].fill(page));
-            let mut found = Reading::from_pages(harmed.clone(), |_| stamp.commit);
-            found.check_end(stamp);
-            assert_eq!(found.end, End::Loss, "pages {from} to {to}");
-            assert!(page == ZEROS || read(&harmed).end == End::Loss, "pages {from} to {to}, without the tally");
-        }
     }
 }

@@ -252,8 +252,7 @@ fn an_old_table_is_a_loss_also_if_the_other_log_seems_to_follow_on_from_it() {
         store.commit().unwrap();
     }
     drop(store);
-    let frames = |log| crate::disk::logs::read(&data, log, &BadPages::default()).unwrap().contents().frames;
-    assert!(frames(0).is_empty() && !frames(1).is_empty());
+    assert_eq!(LOGS.map(|log| data.join(log).metadata().unwrap().len() > 2 * PAGE_BYTES as u64), [false, true]);
     fs::write(data.join(BLOBS), old).unwrap();
     assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit));
 }

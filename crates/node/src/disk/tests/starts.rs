@@ -70,37 +70,3 @@ fn rot_beyond_the_parity_fails_a_read_and_the_next_start_keeps_the_rest() {
     let whole = model.iter().filter(|(key, blob)| found.get(key) == Some(blob)).count();
     assert!((model.len() / 2..model.len()).contains(&whole), "{whole} of {} are whole", model.len());
 }
-
-/// Leaves the table and its parity as a kill would have, after the `work`.
-fn kill_after(data: &Path, work: impl FnOnce(&mut FileDisk)) {
-    let mut disk = FileDisk::open(data).unwrap();
-    work(&mut disk);
-    let paths = [BLOBS, "blobs.parity"].map(|name| data.join(name));
-    let then = paths.each_ref().map(|path| (fs::read(path).unwrap(), path.metadata().unwrap().modified().unwrap()));
-    drop(disk);
-    for (path, (bytes, modified)) in paths.iter().zip(then) {
-        fs::write(path, bytes).unwrap();
-        File::options().write(true).open(path).unwrap().set_modified(modified).unwrap();
-    }
-}
-
-#[test]
-fn a_kill_between_two_flushes_leaves_a_table_that_need_not_be_read() {
-    let (_folder, data, model) = large();
-    kill_after(&data, |disk| disk.write_blobs(Vec::new()).and_then(|()| disk.sync_blobs()).unwrap());
-    rot(&data, 1);
-    let mut disk = FileDisk::open(&data).unwrap();
-    assert_eq!(spoilt_pages(&data), 1, "the start has read it");
-    assert_eq!(contents(&mut disk).unwrap(), model);
-}
-
-#[test]
-fn a_read_that_has_failed_is_not_forgotten_in_a_flush_and_a_kill() {
-    let (_folder, data, _) = large();
-    rot(&data, 200);
-    kill_after(&data, |disk| {
-        assert!(contents(disk).is_err());
-        let _ = disk.write_blobs(Vec::new()).and_then(|()| disk.sync_blobs());
-    });
-    assert!(contents(&mut FileDisk::open(&data).unwrap()).is_ok());
-}

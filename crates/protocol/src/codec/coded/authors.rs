@@ -15,9 +15,6 @@ use rustc_hash::FxHashMap;
 /// An author may be forgotten once this many changes have come from others, so no more than that are ever kept.
 const PATIENCE: u16 = 4096;
 
-/// The move that is no edit: the author is new in this document.
-pub const ARRIVED: u8 = 7;
-
 /// What one stream did last in one document.
 #[derive(Clone, Copy)]
 pub struct Author {
@@ -48,7 +45,7 @@ pub struct Authors {
     order: Vec<u16>,
     depth: usize,
     last_how: usize,
-    how: [Table<3>; 4],
+    how: [Table<4>; 5],
     elsewhere: [Offsets; 2],
 }
 
@@ -56,18 +53,21 @@ const IN_TURN: usize = 0;
 const AGAIN: usize = 1;
 const ELSEWHERE: usize = 2;
 const NEWCOMER: usize = 3;
+const END: usize = 4;
 
 pub enum NextAuthor {
     Known { depth: usize, author: Author },
     Newcomer,
+    EndOfBatch,
 }
 
 impl Authors {
-    /// `known` is a stream and a document.
+    /// `known` is a stream and a document, or else the end of the batch.
     #[inline]
     pub fn next(&mut self, coder: &mut impl Coder, known: Option<(StreamId, u32)>) -> Result<NextAuthor, Malformed> {
         let depth = known.and_then(|key| self.depth_of(key));
         let how = match depth {
+            None if known.is_none() => END,
             None => NEWCOMER,
             Some(0) => AGAIN,
             Some(depth) if depth == self.depth => IN_TURN,
@@ -79,7 +79,8 @@ impl Authors {
             IN_TURN => self.depth,
             AGAIN => 0,
             ELSEWHERE => odds.offset(coder, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
-            _ => return Ok(NextAuthor::Newcomer),
+            NEWCOMER => return Ok(NextAuthor::Newcomer),
+            _ => return Ok(NextAuthor::EndOfBatch),
         };
         Ok(NextAuthor::Known { depth, author: *self.at(depth).ok_or(Malformed)? })
     }

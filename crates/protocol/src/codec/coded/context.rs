@@ -1,7 +1,6 @@
 //! All that one end of a link remembers of the changes that have crossed it.
 
 use super::authors::Authors;
-use super::left_carets::LeftCarets;
 use super::letters::Letters;
 use super::odds::{Magnitudes, Odds, Offsets, Table};
 use super::places::{Landmarks, Places};
@@ -20,20 +19,12 @@ pub struct CodingContext {
     pub(super) last_doc: u32,
     pub(super) last_basis: u64,
     pub(super) places: Places,
-    pub(super) left_carets: LeftCarets,
     pub(super) letters: Letters,
     /// None until the link has carried a seal.
     pub(super) seals: Option<Box<SealOdds>>,
     pub(super) odds: ChangeOdds,
     pub(super) edit_odds: EditOdds,
     pub(super) scratch: Vec<u8>,
-}
-
-impl CodingContext {
-    /// Forgets everything but its allowance.
-    pub fn restart(&mut self) {
-        *self = CodingContext { allowance: self.allowance, ..CodingContext::default() };
-    }
 }
 
 #[derive(Clone, Copy, Default)]

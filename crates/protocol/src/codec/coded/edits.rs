@@ -1,6 +1,6 @@
 //! One edit: what kind of move it is, and then whatever that leaves open. A backspace leaves nothing.
 
-use super::authors::{ARRIVED, Author};
+use super::authors::Author;
 use super::caret::NOWHERE;
 use super::context::CodingContext;
 use super::letters::{self, LONG_TEXT_BYTES, Typed};
@@ -22,6 +22,8 @@ const RANGE: u8 = 3;
 const PASSAGE: u8 = 4;
 const ERASE_ELSEWHERE: u8 = 5;
 const LONG_TEXT: u8 = 6;
+/// Not an edit: the author is new in this document.
+pub const ARRIVED: u8 = 7;
 
 impl CodingContext {
     #[inline]
@@ -56,9 +58,6 @@ impl CodingContext {
         known: &[Span],
     ) -> Result<SmallVec<[Span; 1]>, Malformed> {
         let id = author.next;
-        let first = known.first().map(|target| target.start);
-        let is_back = kind == ERASE_ELSEWHERE && self.left_carets.go_back(coder, author, true, first);
-        let kind = if is_back { BACKSPACE } else { kind };
         let count = if kind == RANGE { coder.number(&mut self.edit_odds.targets, known.len() as u64) } else { 1 };
         self.allowance.spend(count, TARGET_BYTES)?;
         let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
@@ -66,14 +65,17 @@ impl CodingContext {
         let targets: SmallVec<_> = match kind {
             BACKSPACE => SmallVec::from_buf([author.caret.at(id.stream).into()]),
             RANGE => self.places.targets(coder, origins, situation, count, known)?,
-            _ => smallvec![self.places.place(coder, origins, (PlaceKind::Erase, situation), first)?.into()],
+            _ => smallvec![
+                self.places
+                    .place(coder, origins, (PlaceKind::Erase, situation), known.first().map(|t| t.start))?
+                    .into()
+            ],
         };
         if let Some(first) = targets.first() {
             require(first.start.counter < u64::MAX || first.len == 0)?;
             if kind == BACKSPACE {
                 author.typed.backspace();
             } else {
-                self.left_carets.leave(author);
                 author.caret.jump(id.stream, first.start);
             }
             author.caret.backspace();
@@ -95,9 +97,8 @@ impl CodingContext {
             Some(Edit::Insert { anchor, clock, text, .. }) => (*anchor, *clock, text.as_str()),
             _ => (None, 0, ""),
         };
-        let is_at_a_caret = kind == TYPE || self.left_carets.go_back(coder, author, kind == TYPE_ELSEWHERE, anchor);
         let (doc, caret) = (author.doc as usize - 1, author.caret.at(id.stream));
-        let anchor = if is_at_a_caret {
+        let anchor = if kind == TYPE {
             Some(caret)
         } else if coder.flag(&mut self.edit_odds.anchored, anchor.is_some()) {
             let purpose =
@@ -107,9 +108,6 @@ impl CodingContext {
         } else {
             None
         };
-        if anchor != Some(caret) {
-            self.left_carets.leave(author);
-        }
         let clock = self.clock(coder, author, clock);
         let (text, count) = match kind {
             LONG_TEXT => self.long_text(coder, text)?,

@@ -8,31 +8,26 @@ mod authors;
 mod caret;
 mod context;
 mod edits;
-mod left_carets;
 mod letters;
 mod odds;
 mod places;
 mod seal_lines;
 mod seals;
-mod sequence;
 mod sparse;
 mod streams;
-mod tape;
 
 pub use context::CodingContext;
 pub use driftline_text::coding::{Coder, Reader, Writer};
-pub use sequence::{Next, Sequence};
-pub use tape::Tape;
 
 use super::{Malformed, require};
 use crate::change::{Change, EDIT_BYTES, Index};
 use crate::naming::MAX_IDENTITY_BYTES;
-use authors::{ARRIVED, Author, NextAuthor};
+use authors::{Author, NextAuthor};
 use caret::Caret;
 use compact_str::CompactString;
 use context::{AS_EXPECTED, Doc, NEAR_EXPECTED, NEAR_OWN, SHORT_GAPS};
 use driftline_text::Id;
-use edits::TYPE_ELSEWHERE;
+use edits::{ARRIVED, TYPE_ELSEWHERE};
 use letters::Typed;
 use smallvec::SmallVec;
 use streams::push_sparingly;
@@ -54,13 +49,14 @@ pub struct Coded {
 }
 
 impl CodingContext {
-    /// One change.
-    pub fn code(&mut self, coder: &mut impl Coder, known: Option<Known>) -> Result<Coded, Malformed> {
+    /// One change, or `None` for the end of the batch.
+    pub fn code(&mut self, coder: &mut impl Coder, known: Option<Known>) -> Result<Option<Coded>, Malformed> {
         let (first, change) = (known.map(|known| known.change.edits[0].id()), known.map(|known| known.change));
         let (depth, (mut author, name)) =
             match self.authors.next(coder, first.zip(known).map(|(id, known)| (id.stream, known.doc)))? {
                 NextAuthor::Known { depth, author } => (Some(depth), (author, None)),
                 NextAuthor::Newcomer => (None, self.newcomer(coder, known)?),
+                NextAuthor::EndOfBatch => return Ok(None),
             };
         let count = self.heading(coder, &mut author, change);
         self.allowance.spend(count, EDIT_BYTES)?;
@@ -79,7 +75,7 @@ impl CodingContext {
             None if known.is_some() => self.authors.add_and_index(author),
             None => self.authors.add(author),
         }
-        Ok(Coded { doc: author.doc, name, change: Change { basis: Index(author.basis), edits } })
+        Ok(Some(Coded { doc: author.doc, name, change: Change { basis: Index(author.basis), edits } }))
     }
 
     /// An author who is new in this document, and its document's name if that is new too.

@@ -17,9 +17,6 @@ const PASSAGE: usize = 1;
 const NEIGHBOUR: usize = RUN_KINDS;
 const CONTEXT: usize = RUN_KINDS + 1;
 
-/// Among the origins.
-const PASTED: usize = 2;
-
 /// What a link has learnt of seals.
 #[derive(Clone, Default)]
 pub struct SealOdds {
@@ -46,11 +43,6 @@ pub struct SealOdds {
     /// By whether the last such guess was right.
     is_successor: [Odds; 3],
     is_as_long: [Odds; RUN_KINDS + 2],
-    /// Whether a pasted run ends with the line's edit, by the run's place.
-    is_the_edit: [Odds; SECTIONS + 3],
-    /// These two by the origin of the run before it.
-    goes_on: [Odds; 3],
-    edit_length: [Magnitudes; 3],
     /// At the last id that was far from any other of its line. The next seal is often beside it.
     caret: Caret,
 }
@@ -123,8 +115,6 @@ struct LineState {
     /// A number can cost far less than a bit, so garbage could ask for any amount.
     numbers: usize,
     is_answer: bool,
-    /// The id after its edit, until a run has ended there.
-    edit_end: Option<Id>,
     last_kind: usize,
     /// The place of the stream before the last.
     earlier: usize,
@@ -150,9 +140,7 @@ impl<C: Coder> Source for Line<'_, '_, C> {
 
     fn edit(&mut self) -> Option<Id> {
         let known = self.known.edit();
-        let edit = self.far_id(PlaceKind::Keystroke, 0, known)?;
-        self.state.edit_end = edit.counter.checked_add(1).map(|counter| Id { counter, ..edit });
-        Some(edit)
+        self.far_id(PlaceKind::Keystroke, 0, known)
     }
 
     fn run(&mut self, ends: &Ends, place: RunPlace) -> Option<Run> {
@@ -162,14 +150,6 @@ impl<C: Coder> Source for Line<'_, '_, C> {
         let at = if section == PASSAGE && edge > 0 { SECTIONS - 1 + edge } else { section };
         let kind = self.odds.kind[at][last_kind].symbol(self.coder, known.map_or(0, |run| run.kind));
         let kind = Some(kind).filter(|&kind| kind < RUN_KINDS)?;
-        let ends_at = |end: Id| {
-            known.is_some_and(|run| Id { counter: run.start.counter.wrapping_add(run.len), ..run.start } == end)
-        };
-        let is_the_edit =
-            |end: &mut Id| kind / 2 == PASTED && self.coder.flag(&mut self.odds.is_the_edit[at], ends_at(*end));
-        if let Some(end) = self.state.edit_end.take_if(is_the_edit) {
-            return self.last_edit(ends, kind, end, known.map_or(0, |run| run.len));
-        }
 
         let (entry, check) = self.odds.successors.entry(ends.ids[ends.last]);
         let guess = Some(*entry).filter(|entry| entry.check == check);
@@ -201,21 +181,6 @@ impl<C: Coder> Line<'_, '_, C> {
     fn count(&mut self) -> Option<()> {
         self.state.numbers += 1;
         (self.state.numbers <= LONG_TEXT_BYTES).then_some(())
-    }
-
-    /// The run that ends with the line's edit, whose stream is the first that a line names.
-    fn last_edit(&mut self, ends: &Ends, kind: usize, end: Id, known: u64) -> Option<Run> {
-        let Line { coder, odds, state, .. } = self;
-        let rest = end.counter.wrapping_sub(ends.ids[0].counter);
-        let len = match coder.flag(&mut odds.goes_on[state.last_kind / 2], known == rest) {
-            true => rest,
-            false => coder.number(&mut odds.edit_length[state.last_kind / 2], known),
-        };
-        (state.last_kind, state.guessed) = (kind, 0);
-        if ends.last != 0 {
-            state.earlier = ends.last;
-        }
-        self.count().map(|()| Run { kind, start: Id { counter: end.counter.wrapping_sub(len), ..end }, len })
     }
 
     /// Most runs go on where an earlier one of the line ended, or two ids later for each correction.

@@ -328,19 +328,3 @@ fn no_one_message_takes_the_voters_to_the_last_term() {
         assert_eq!(fleet.ask(0, trivial()), Ok(()), "seed {seed}");
     }
 }
-
-#[test]
-fn the_root_takes_the_lead_once_it_has_been_better_placed_for_long_and_then_keeps_it() {
-    for seed in 0..4 {
-        let mut fleet = Fleet::led(seed, &[1; 5]);
-        fleet.cut_off(&[0]);
-        assert_eq!(fleet.ask(1, trivial()), Ok(()));
-        fleet.cut_off(&[]);
-        fleet.run(MINUTE * 14);
-        assert_ne!(fleet.leader(), 0, "seed {seed}");
-        fleet.within(MINUTE * 20, |fleet| fleet.ledger().leader() == Some(id(0)));
-        let term = fleet.ledger().position().term;
-        fleet.run(MINUTE * 40);
-        assert_eq!(fleet.ledger().position().term, term, "seed {seed}");
-    }
-}

@@ -124,12 +124,6 @@ impl Discovery {
     /// Adds the peers to solicit now, and returns when to call again if nothing changes.
     pub fn plan(&mut self, now: Time, place: &Place<'_>, offers: &Offers, targets: &mut Vec<Key>) -> Time {
         let mut round = Round { now, place, targets, wake_at: Time::NEVER };
-        if let Some(laptop) = place.topology.plugged_into() {
-            if round.is_due(&mut self.mates, backoff(self.placed_at, 0, 300, 300)) {
-                round.targets.push(laptop);
-            }
-            return round.wake_at;
-        }
         match offers.orphaned_since() {
             Some(since) => {
                 self.ask_mates(&mut round, since);

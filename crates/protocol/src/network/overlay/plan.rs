@@ -14,7 +14,6 @@ const WIDEST_FAN_OUT: u64 = 14;
 /// However heavy the load, it has this many. A chain would carry more, but take a hop for each site.
 const NARROWEST_FAN_OUT: u64 = 2;
 const MOST_LAYERS: usize = 12;
-const DEEP_LAYERS: usize = 5;
 /// A root with more children than this can spare one as its deputy.
 const CHILDREN_WITHOUT_DEPUTY: usize = 4;
 /// There are this many hubs if there are so many fast sites, and more once each would feed more than `SITES_PER_HUB`.
@@ -139,28 +138,14 @@ impl Plan {
     /// Each goes to the site in the layer above that leaves it the largest share.
     fn seat_children(&mut self) {
         for (above, layer) in self.layers.iter().zip(&self.layers[1..]) {
-            let above = self.parents_for(above.clone(), layer.len());
             for child in layer.clone() {
-                let open =
-                    above.iter().copied().filter(|&seat| self.seats[seat].children < self.capacity(seat, self.share));
+                let open = above.clone().filter(|&seat| self.seats[seat].children < self.capacity(seat, self.share));
                 let share = |&seat: &usize| Reverse(self.seats[seat].up / (self.seats[seat].children as u64 + 1));
                 let parent = open.min_by_key(share).expect("a layer has no more seats than the one above can feed");
                 self.seats[parent].children += 1;
                 self.seats[child].parent = Some(parent);
             }
         }
-    }
-
-    /// The longest ways lead from the last layer over the root, and back to that layer. So in a deep tree, a last layer that
-    /// fits beneath one of the root's children goes there, which saves those a hop.
-    fn parents_for(&self, above: Range<usize>, children: usize) -> Vec<usize> {
-        if self.hubs == 0 && self.layers.len() >= DEEP_LAYERS {
-            let branch = Vec::from_iter(above.clone().filter(|&seat| self.is_beneath(seat, self.layers[1].end - 1)));
-            if branch.iter().map(|&seat| self.capacity(seat, self.share)).sum::<usize>() >= children {
-                return branch;
-            }
-        }
-        above.collect()
     }
 
     pub fn is_hub(&self, site: usize) -> bool {

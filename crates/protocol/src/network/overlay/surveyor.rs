@@ -54,8 +54,8 @@ impl Surveyor {
     pub fn sample(&mut self, now: Time, bytes: u64, topology: &Topology, branch: &Branch) -> Survey {
         let took = now - std::mem::replace(&mut self.sampled_at, now);
         let kbit = (bytes * 8 / took.as_millis().max(1) as u64).try_into().unwrap_or(u32::MAX);
+        (0..(took.as_secs() / SAMPLE_EVERY.as_secs()).min(SAMPLES as u64)).for_each(|_| self.note(kbit));
         let old = topology.survey();
-        (0..(took.as_secs() / SAMPLE_EVERY.as_secs()).min(SAMPLES as u64)).for_each(|_| self.note(kbit, old.load_kbit));
         let kept = Survey { load_kbit: self.load_kbit(old.load_kbit), ..old.clone() };
         let fresh = Survey { away: self.away(now, topology, branch), root: Some(topology.site_name()), ..kept };
         let tempted_since = self.tempted_since.take().unwrap_or(now);
@@ -68,17 +68,14 @@ impl Surveyor {
         if has_lasted || plan.must_yield_to(&other) { fresh } else { kept }
     }
 
-    fn note(&mut self, kbit: u32, announced: u32) {
+    fn note(&mut self, kbit: u32) {
         self.samples.pop_back();
         self.samples.push_front(kbit);
         let nth_lowest = |nth: usize, count: usize| {
             let mut samples = Vec::from_iter(self.samples.iter().take(count).copied());
             *samples.select_nth_unstable(nth).1
         };
-        let [least, usual] = [1, RECENT_SAMPLES / 2 + 1].map(|nth| nth_lowest(nth, RECENT_SAMPLES));
-        // Where people paste, the least is half of the usual. To announce that would have everyone move twice more.
-        let recent = if least / 2 > announced { usual.min(least.saturating_mul(2)) } else { least };
-        self.loads.push_front(nth_lowest(SAMPLES / 2, SAMPLES).max(recent));
+        self.loads.push_front(nth_lowest(SAMPLES / 2, SAMPLES).max(nth_lowest(1, RECENT_SAMPLES)));
         self.loads.truncate(EASING[1].0);
     }
 

@@ -181,7 +181,7 @@ impl Topology {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
-        self.here = roster.iter().filter(|it| it.profile.is_at(&self.profile.site)).map(|it| it.profile.key).collect();
+        self.here = roster.iter().filter(|it| it.profile.site == self.profile.site).map(|it| it.profile.key).collect();
         self.metered = roster.metered().iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)).collect();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
@@ -288,11 +288,6 @@ impl Topology {
 
     pub fn has_address(&self) -> bool {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
-    }
-
-    /// The laptop that runs this peer, if it is on a stick.
-    pub fn plugged_into(&self) -> Option<Key> {
-        self.contacts.first().copied().filter(|_| self.profile.is_on_a_stick())
     }
 
     pub fn is_at_this_site(&self, key: &Key) -> bool {

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: not recorded
 - Cases: none
-- Test: `a_change_goes_to_its_own_line_among_twins` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_change_goes_to_its_own_line_among_twins` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Two steps both read "Shut valve A now", and a colleague put a step first. A change to the second went into the first, in silence.
 An independent reader found it: in random lists of 60 steps that repeat, 1,120 of 24,000 were taken for another.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: none
-- Test: `the_same_change_counts_once` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `the_same_change_counts_once` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Both sides made "(see page 4)." of "(see page 4)". It stood twice, with a warning.
 

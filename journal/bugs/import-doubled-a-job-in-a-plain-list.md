@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_doubles_a_ticked_job`, `import_does_not_strike_a_job`
-- Test: `changes_to_different_lines_merge_in_silence` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `changes_to_different_lines_merge_in_silence` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague put a job first, or changed the date in the title. A job that the file ticked then stood twice, and one that it struck stayed, with a warning. Of 5,460 random merges of changes to different lines, 227 that had been right had the wrong lines.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the check from outside
 - Cases: none
-- Test: `two_wordings_of_a_line_both_stay_whole_as_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `two_wordings_of_a_line_both_stay_whole_as_a_conflict` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** In the story `imports`. A colleague made "11:00 -11.0 4 ok" end in "iced", and the file changed the column to -11.5. The row stood
 twice, with a warning. The old merge gave "11:00 -11.5 4 iced". And a corrected last row could put the file's new rows before a colleague's.

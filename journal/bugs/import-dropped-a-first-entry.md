@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_drops_an_entry_in_the_place_of_a_stub`
-- Test: `the_same_change_counts_once` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `the_same_change_counts_once` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Two people each replaced "(none yet)" with "Took 1 drum." It stood once, with no warning.
 

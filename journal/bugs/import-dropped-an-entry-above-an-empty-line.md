@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the changes to import's merge
 - Cases: `import_drops_an_entry_above_an_empty_last_line`
-- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Two people added the same entry above a log's empty last line. It stood once, with a warning.
 

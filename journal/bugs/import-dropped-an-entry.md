@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `import_drops_a_log_entry`
-- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `an_entry_that_both_added_stands_twice` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague added "Hut A: / All well.", and the file "All well." The log had only theirs, and `import` said "no changes".
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_fills_in_a_form_whose_name_has_grown`
-- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague made "## Crane" of "## Boat", and the file made "fuel: LEAK" of "fuel: ok" below it. The leak became the crane's, unnamed.
 

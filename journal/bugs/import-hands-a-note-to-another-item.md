@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the last fixes
 - Cases: `import_hands_a_note_to_the_item_in_its_place`, `import_hands_a_note_to_an_item_that_swapped_with_its_own`
-- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_line_under_one_that_a_colleague_changed_or_took_away_is_a_conflict` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** One side added an indented "DO NOT USE" under "- Boat". The other replaced that line with "- Crane", or swapped two items of a list with empty lines. The note stood under the other item, and nothing was named.
 

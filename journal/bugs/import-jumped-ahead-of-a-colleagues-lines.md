@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: none
-- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague added "10:00 Boat out", an empty line and "10:30 Snow". The file's "11:00 Boat back" went before all of it, with no warning. A colleague's indented note came to stand under the file's new item.
 

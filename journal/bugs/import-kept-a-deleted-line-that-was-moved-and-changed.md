@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients
 - Cases: none
-- Test: `a_line_that_one_moved_and_the_other_deleted_is_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_line_that_one_moved_and_the_other_deleted_is_named` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague struck a step, and the file moved it and added a word. It stayed, with no warning.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `a_change_stays_under_its_heading_where_sections_have_the_same_lines` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_change_stays_under_its_heading_where_sections_have_the_same_lines` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Under the title "# Huts", a colleague dropped one hut and added another. The file's "boat: EMPTY" went to the wrong hut, with no warning.
 Where the file swapped two reports that each follow a rule, a colleague's word went into the other report.

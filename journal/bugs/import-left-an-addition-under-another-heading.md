@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients
 - Cases: `import_adds_to_a_colleagues_entry`, `import_adds_to_a_section_that_has_moved`, `import_puts_a_colleagues_line_under_its_new_heading`, `import_puts_its_entry_before_an_earlier_one`
-- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** The file added "- DO NOT USE" to "## Boat", the last section, and a colleague began "## Crane". The line ended up under Crane, with no warning. It also stayed behind if the other side
 had moved or dropped its section. And a correction beside two additions could put a colleague's line under the file's new heading, or 11:00 before 10:00.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the audits of 0d7b917
 - Cases: `import_of_a_long_table_strands_a_late_edit`, `import_changes_the_wrong_step`, `import_moves_a_colleagues_line`, `import_doubles_a_log_of_carriage_returns`, `import_makes_a_third_time`, `import_puts_a_log_out_of_order`, `late_edit_lands_on_a_look_alike`
-- Test: `no_new_line_is_lost_and_none_is_made_up_however_often_a_file_is_imported` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `no_new_line_is_lost_and_none_is_made_up_however_often_a_file_is_imported` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** "Close valve A" became "Close valve C", 13:30 and 12:45 made 13:45, a colleague's line went to the end of the manual, a log with
 CRs was doubled, and late corrections landed in other rows.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent reader
 - Cases: none
-- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** An independent reader changed one column in tables of 2,000 rows that begin with a date and a time. Of 20,000 rows, 1,102 were taken
 for others and 18,883 found no partner, so that a late correction would land in the wrong row.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: a tester of the clients
 - Cases: none
-- Test: `a_change_stays_under_its_heading_where_sections_have_the_same_lines` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_change_stays_under_its_heading_where_sections_have_the_same_lines` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** A colleague ticked a box under Tuesday. The file dropped Monday and added Thursday. The tick was then under Wednesday, with no warning.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: none
-- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** The file added an indented "DO NOT USE" under "- Boat", and a colleague added "- Crane". The note ended up under Crane, with no warning.
 

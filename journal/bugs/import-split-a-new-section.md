@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_another` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** In one of 2,000 random merges. A colleague had replaced a section with another, and the file added a section above the old one. That came to stand between the colleague's lines. No word is lost, but there was no warning.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `import_takes_any_deeper_line_for_a_note`
-- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `different_lines_that_both_added_at_one_place_follow_each_other_and_are_named` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Under "- Boat", a colleague added "DO NOT USE" after a tab, and the file "- Dinghy" after two spaces. The note ended up under Dinghy. Likewise an indented new paragraph takes the colleague's last line of the one before, a padded "Wed 14" goes before "Tuesday 13", and a note with a step 3 goes before a colleague's step 2.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent tester of the clients' fixes
 - Cases: none
-- Test: `a_rule_is_not_taken_for_its_twin` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `a_rule_is_not_taken_for_its_twin` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** Each section begins with a rule, and each side drops another section. One rule is left over, with no warning. A change to the rule of a section that the other side has dropped can go to the next rule.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent reader
 - Cases: none
-- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/cli/files/merge/tests.rs`
+- Test: `rows_that_were_swapped_or_shifted_take_no_word_of_anothers` in `crates/daemon/src/files/merge/tests.rs`
 
 **How it showed.** An independent reader swapped the tanks of "10:00 tank 1 open" and "11:00 tank 2 open", while a colleague shut tank 1. The merge gave
 "10:00 tank 2 shut", with no warning. Until [rows were known by their times](import-doubles-a-row-that-both-changed.md), both wordings had been kept and named.

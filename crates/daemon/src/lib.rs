@@ -9,6 +9,7 @@
 pub mod cli;
 pub mod client;
 mod demo;
+mod files;
 /// Public only so that the tests and the lab can read its JSON.
 #[doc(hidden)]
 pub mod http;

@@ -2,9 +2,9 @@
 //! the peer or a bad byte. If it must end with input that is not saved, it prints that. So it does with lines that the peer
 //! may have saved on a disk that is gone, and goes on with the next.
 
-use super::decoding::Decoding;
 use super::words::harmless_lines;
 use crate::client::{Client, NoPeer, document_path};
+use crate::files::decoding::Decoding;
 use crate::http::documents::{Append, Created, Document, Progress, Saved};
 use crate::http::status::Status;
 use crate::platform::stop_signal;

@@ -1,8 +1,8 @@
 //! `doctor`. It reads a stopped peer's folder and changes nothing in it, so it needs no key and no free space there.
 
 use super::Format;
-use super::files::{Bases, ODDMENTS, Paths};
 use super::words::{count, harmless};
+use crate::files::{Bases, ODDMENTS, Paths};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::{Dir, OpenOptions};
 use clap::Args;

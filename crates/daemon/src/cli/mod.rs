@@ -2,7 +2,6 @@
 
 mod append;
 mod conflicts;
-mod decoding;
 mod doctor;
 mod documents;
 mod files;
@@ -21,6 +20,9 @@ mod setup;
 mod status;
 mod usage;
 pub(crate) mod words;
+
+pub(crate) use losses::give_up_if_hopeless;
+pub(crate) use names::create;
 
 use crate::demo::Demo;
 use crate::http::search;
@@ -79,7 +81,7 @@ enum Command {
     Append {
         doc: String,
         #[command(flatten)]
-        decoding: decoding::Decoding,
+        decoding: crate::files::decoding::Decoding,
     },
     /// List a document's earlier versions, with who changed it and when
     History(history::History),

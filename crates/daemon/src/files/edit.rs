@@ -7,12 +7,10 @@ use super::import::{Destination, Importer, Options};
 use super::names::Paths;
 use super::stamp::{PAUSE, Stamp};
 use super::{Outcome, warn};
-use crate::cli::say;
-use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
 use crate::http::documents::Created;
 use crate::platform;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use cap_std::fs::Dir;
 use driftline_node::Folder;
 use driftline_node::platform::make_private;
@@ -32,7 +30,8 @@ struct Session<'a> {
     warnings: Vec<String>,
 }
 
-pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
+/// Returns what to tell the user, and how the editor ended.
+pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<(String, ExitStatus)> {
     let found = peer.get::<IgnoredAny>(&document_path(doc)).await;
     let is_new = found.is_err_and(|error| error.downcast::<Problem>().is_ok_and(|it| it.code == Code::NoSuchDocument));
     let Created { name, identity, .. } =
@@ -56,13 +55,12 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<()> {
             bail!("{error:#}\nYour text is kept in {}, from where `driftline import` brings it in.", kept.display())
         }
     };
-    say(harmless(&match (session.has_changed, is_new) {
+    let summary = match (session.has_changed, is_new) {
         (true, _) => format!("Saved {name}."),
         (false, false) => format!("{name} is unchanged."),
         (false, true) => format!("Created {name}, which is empty. If that was a slip, use `driftline rm`."),
-    }))?;
-    ensure!(status.success(), "the editor ended with {status}; choose another with $EDITOR");
-    Ok(())
+    };
+    Ok((summary, status))
 }
 
 impl Session<'_> {

@@ -1,7 +1,7 @@
 //! The peer that an import goes to, as it stood when that began.
 
-use crate::cli::files::bases::take_turn;
 use crate::client::Client;
+use crate::files::bases::take_turn;
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::Result;

@@ -1,8 +1,8 @@
 //! Which files an `import` takes, which documents they stand for, and where their bases are.
 
 use super::walk::{Walk, is_a_peers};
-use crate::cli::files::bases::{BASES, Bases};
-use crate::cli::files::names::{composed, document_of};
+use crate::files::bases::{BASES, Bases};
+use crate::files::names::{composed, document_of};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::Dir;
 use driftline_node::platform::has_a_trusted_owner;

@@ -7,6 +7,7 @@
 mod base;
 mod bases;
 mod common;
+pub mod decoding;
 mod diff;
 mod edit;
 mod export;
@@ -16,31 +17,29 @@ mod merge;
 mod mirror;
 mod names;
 mod origins;
-mod renames;
+pub mod renames;
 mod saved;
 mod stamp;
 mod unseen;
 
 pub use bases::Bases;
 pub use edit::edit;
-pub use export::Export;
-pub use import::Import;
-pub use mirror::Mirror;
+pub use export::{Exporter, Purpose};
+pub use import::{Destination, Importer, Options, Source};
+pub use mirror::Watch;
 pub use names::{ODDMENTS, Paths};
 
-use super::say;
-use super::words::{count, harmless, progress};
+use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
 use crate::http::documents::{Compare, Compared};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use base::Base;
-use futures_util::{StreamExt, stream};
 
 /// Enough for the peer to commit them in groups.
-const FILES_AT_ONCE: usize = 16;
+pub const FILES_AT_ONCE: usize = 16;
 
 /// What became of one file.
-enum Outcome {
+pub enum Outcome {
     Unchanged,
     Changed,
     /// Changed, and its user should look at the result.
@@ -57,37 +56,6 @@ fn note(note: &str) {
     eprintln!("note: {}", harmless(note));
 }
 
-fn warn(warning: &str) {
+pub fn warn(warning: &str) {
     eprintln!("warning: {}", harmless(warning));
-}
-
-async fn finish_all(
-    doing: &'static str,
-    done: &str,
-    work: impl ExactSizeIterator<Item = impl Future<Output = Result<Outcome>>>,
-) -> Result<()> {
-    let (total, mut unchanged, mut failed) = (work.len(), 0, 0);
-    let bar = progress(doing, total);
-    let mut results = stream::iter(work).buffer_unordered(FILES_AT_ONCE);
-    while let Some(result) = results.next().await {
-        bar.inc(1);
-        match result {
-            Ok(Outcome::Unchanged) => unchanged += 1,
-            Ok(Outcome::Changed) => {}
-            Ok(Outcome::Warning(warning)) => bar.suspend(|| warn(&warning)),
-            Err(error) => {
-                bar.suspend(|| eprintln!("{}", harmless(&format!("{error:#}"))));
-                failed += 1;
-            }
-        }
-    }
-    bar.finish_and_clear();
-    let unchanged = if unchanged > 0 {
-        format!(", of which {} had no changes", indicatif::HumanCount(unchanged))
-    } else {
-        String::new()
-    };
-    say(format!("{done} {}{unchanged}.", count(total - failed, "document")))?;
-    ensure!(failed == 0, "{} failed", count(failed, "document"));
-    Ok(())
 }

@@ -1,11 +1,11 @@
 //! What `import` tells its user to look at.
 
-use crate::cli::files::base::Base;
-use crate::cli::files::diff::hunks;
-use crate::cli::files::lines::Lines;
-use crate::cli::files::merge::{Finding, written_by_others};
-use crate::cli::files::origins::Origins;
 use crate::cli::words::count;
+use crate::files::base::Base;
+use crate::files::diff::hunks;
+use crate::files::lines::Lines;
+use crate::files::merge::{Finding, written_by_others};
+use crate::files::origins::Origins;
 use crate::http::documents::Compared;
 use crate::http::fleet::Fleet;
 use std::path::Path;

@@ -1,8 +1,8 @@
 //! The stretches of a base that either side has changed. Changes that overlap share a region.
 
 use super::Texts;
-use crate::cli::files::common::Stretch;
-use crate::cli::files::lines::Line;
+use crate::files::common::Stretch;
+use crate::files::lines::Line;
 use std::collections::HashSet;
 use std::ops::Range;
 

@@ -1,8 +1,8 @@
 //! Finding the files in a folder. Hidden files, links, litter, peers' folders and other exports are left out.
 
 use super::litter::is_litter;
-use crate::cli::files::bases::{BASES, Bases};
-use crate::cli::files::names::ODDMENTS;
+use crate::files::bases::{BASES, Bases};
+use crate::files::names::ODDMENTS;
 use cap_std::fs::Dir;
 use std::io;
 use std::path::{Path, PathBuf};

@@ -1,14 +1,13 @@
 //! Deciding whether one file may go into its document, and against which base.
 
 use super::{Destination, Options, warnings};
-use crate::cli::decoding::Decoding;
-use crate::cli::files::base::{Base, digest};
-use crate::cli::files::bases::{BASES, Bases};
-use crate::cli::files::saved::{require_whole, with_line_ends_of, with_mark_of};
-use crate::cli::files::unseen::{Loaded, as_loaded};
-use crate::cli::files::{Outcome, compare, note, warn};
-use crate::cli::losses::give_up_if_hopeless;
-use crate::cli::names::create;
+use crate::cli::{create, give_up_if_hopeless};
+use crate::files::base::{Base, digest};
+use crate::files::bases::{BASES, Bases};
+use crate::files::decoding::Decoding;
+use crate::files::saved::{require_whole, with_line_ends_of, with_mark_of};
+use crate::files::unseen::{Loaded, as_loaded};
+use crate::files::{Outcome, compare, note, warn};
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_node::problem::{Code, Problem};

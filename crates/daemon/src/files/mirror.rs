@@ -8,15 +8,11 @@ use super::import::{Destination, Importer, Options, Source, Walk};
 use super::names::{Paths, document_of};
 use super::stamp::{PAUSE, Stamp};
 use super::{Bases, FILES_AT_ONCE, Outcome, renames, warn};
-use crate::cli::decoding::Decoding;
-use crate::cli::say;
-use crate::cli::words::count;
 use crate::client::Client;
+use crate::files::decoding::Decoding;
 use crate::http::documents::Listed;
-use crate::platform::stop_signal;
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
-use clap::Args;
 use driftline_node::Folder;
 use driftline_node::ids::RevisionTag;
 use futures_util::{StreamExt, stream};
@@ -29,14 +25,7 @@ const TIME_TO_RETRY: Duration = Duration::from_secs(2);
 /// A file that has grown at each of this many looks is a log, whose writer will not finish.
 const LOOKS_AT_A_LOG: u32 = 8;
 
-#[derive(Args)]
-pub struct Mirror {
-    path: PathBuf,
-    #[command(flatten)]
-    decoding: Decoding,
-}
-
-struct Watch<'a> {
+pub struct Watch<'a> {
     folder: &'a Folder,
     path: &'a Path,
     options: Options,
@@ -61,35 +50,34 @@ struct File {
     failure: Option<(String, Instant)>,
 }
 
-impl Mirror {
-    pub async fn run(&self, folder: &Folder, mut peer: Client) -> Result<()> {
-        std::fs::create_dir_all(&self.path).with_context(|| format!("cannot write in {}", self.path.display()))?;
-        let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
-        anyhow::ensure!(self.path.join(BASES).exists(), "that folder is inside an export, or cannot be written");
-        let (root, options) = ({ source }.root, Options::decoding(self.decoding));
+impl<'a> Watch<'a> {
+    pub fn open(folder: &'a Folder, path: &'a Path, decoding: Decoding) -> Result<Watch<'a>> {
+        std::fs::create_dir_all(path).with_context(|| format!("cannot write in {}", path.display()))?;
+        let source = Source::find(path).with_context(|| format!("cannot read {}", path.display()))?;
+        anyhow::ensure!(path.join(BASES).exists(), "that folder is inside an export, or cannot be written");
+        let (root, options) = ({ source }.root, Options::decoding(decoding));
         let (files, documents, notes) = Default::default();
-        let mut watch = Watch { folder, path: &self.path, options, root, files, documents, notes };
-        let mut stop = std::pin::pin!(stop_signal()?);
-        let documents = count(peer.get::<Vec<Listed>>("/v1/docs").await?.len(), "document");
-        say(format!("Keeping {} in step with {documents}, until stopped.", self.path.display()))?;
+        Ok(Watch { folder, path, options, root, files, documents, notes })
+    }
+
+    pub async fn run(&mut self, mut peer: Client, stop: impl Future<Output = ()>) {
+        let mut stop = std::pin::pin!(stop);
         let mut last_failure = None;
         loop {
             let looked = tokio::select! {
-                looked = async { tokio::join!(watch.look(&peer), tokio::time::sleep(PAUSE)).0 } => looked,
-                () = &mut stop => return Ok(()),
+                looked = async { tokio::join!(self.look(&peer), tokio::time::sleep(PAUSE)).0 } => looked,
+                () = &mut stop => return,
             };
             let failure = looked.err().map(|error| format!("{error:#}; it is tried again"));
             failure.iter().filter(|_| failure != last_failure).for_each(|failure| warn(failure));
             // A peer may come back with another port or token.
-            if let Some(restarted) = failure.as_ref().and_then(|_| Client::of(folder).ok()) {
+            if let Some(restarted) = failure.as_ref().and_then(|_| Client::of(self.folder).ok()) {
                 peer = restarted;
             }
             last_failure = failure;
         }
     }
-}
 
-impl Watch<'_> {
     async fn look(&mut self, peer: &Client) -> Result<()> {
         self.notice_saves().with_context(|| format!("cannot read {}", self.path.display()))?;
         self.import_saves(peer).await?;

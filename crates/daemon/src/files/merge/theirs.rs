@@ -1,9 +1,9 @@
 //! What others have done to the lines of a base. Ids say which line is which, so a twin is never taken for another.
 
-use crate::cli::files::common::{Pair, Stretch, rising};
-use crate::cli::files::diff::hunks;
-use crate::cli::files::lines::Lines;
-use crate::cli::files::origins::Origins;
+use crate::files::common::{Pair, Stretch, rising};
+use crate::files::diff::hunks;
+use crate::files::lines::Lines;
+use crate::files::origins::Origins;
 use driftline_text::Id;
 use std::collections::HashMap;
 

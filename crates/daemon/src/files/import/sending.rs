@@ -3,15 +3,15 @@
 
 use super::importer::{Contents, Importer};
 use super::warnings;
-use crate::cli::files::base::{Base, Sent, digest};
-use crate::cli::files::bases::{BASES, Bases};
-use crate::cli::files::diff::{cuts, step};
-use crate::cli::files::lines::MAX_LINE_BYTES;
-use crate::cli::files::merge::{Merged, merge};
-use crate::cli::files::origins::{Origin, Origins};
-use crate::cli::files::unseen::Unseen;
-use crate::cli::files::{Outcome, compare};
 use crate::client::document_path;
+use crate::files::base::{Base, Sent, digest};
+use crate::files::bases::{BASES, Bases};
+use crate::files::diff::{cuts, step};
+use crate::files::lines::MAX_LINE_BYTES;
+use crate::files::merge::{Merged, merge};
+use crate::files::origins::{Origin, Origins};
+use crate::files::unseen::Unseen;
+use crate::files::{Outcome, compare};
 use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Compared, Edition, Saved};
 use crate::http::status::Status;

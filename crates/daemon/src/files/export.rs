@@ -3,34 +3,20 @@
 
 use super::base::Base;
 use super::bases::{Bases, Replaced};
-use super::names::{Paths, document_of};
+use super::names::document_of;
 use super::unseen::after_update;
-use super::{Outcome, compare, finish_all, renames};
-use crate::cli::documents::note_unless;
-use crate::cli::words::while_busy;
+use super::{Outcome, compare};
 use crate::client::Client;
-use crate::http::documents::{Compared, Listed};
+use crate::http::documents::Compared;
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
-use clap::Args;
 use driftline_node::problem::Problem;
-use std::path::{Path, PathBuf};
-
-#[derive(Args)]
-pub struct Export {
-    path: PathBuf,
-    /// Also overwrite files that have changes which were not imported or edits which this peer lacks, or whose documents
-    /// are damaged
-    #[arg(long)]
-    // Off, since such a file may be the only copy of its text. Use it once you have kept what you need of those that
-    // were refused. There is no gain to measure. See journal/bugs/export-from-an-old-disk.md.
-    replace: bool,
-}
+use std::path::Path;
 
 /// Writes documents to the files of one folder, whose bases it has to itself.
-pub(super) struct Exporter<'a> {
+pub struct Exporter<'a> {
     pub peer: &'a Client,
     pub path: &'a Path,
     pub root: Dir,
@@ -41,30 +27,11 @@ pub(super) struct Exporter<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Purpose {
+pub enum Purpose {
     Update,
     Replace,
     /// The user has not asked for this update, and may have the file open.
     Mirror,
-}
-
-impl Export {
-    pub async fn run(&self, peer: &Client) -> Result<()> {
-        let all: Vec<Listed> = while_busy("Listing", peer.get("/v1/docs")).await?;
-        note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
-        let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
-        let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };
-        renames::follow(&exporter.root, &exporter.bases, &exporter.fleet, &all, false)
-            .context("cannot move a renamed file")?;
-        let mut paths = Paths::new(&exporter.root);
-        let files: Vec<_> = all.iter().map(|document| (document, paths.of(&document.name))).collect();
-        let exports = files.into_iter().map(async |(Listed { name, identity, .. }, file)| {
-            let export = async { exporter.export(name, identity, &file?).await };
-            export.await.with_context(|| format!("cannot export {name}"))
-        });
-        let exported = finish_all("Exporting", "Exported", exports).await;
-        exported.and(crate::cli::conflicts::warn(peer, None).await)
-    }
 }
 
 impl Exporter<'_> {

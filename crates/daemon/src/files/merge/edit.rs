@@ -2,8 +2,8 @@
 
 use super::regions::Region;
 use super::{Change, Finding, Merged, Seal, Texts};
-use crate::cli::files::lines::Lines;
-use crate::cli::files::origins::{Origin, Origins};
+use crate::files::lines::Lines;
+use crate::files::origins::{Origin, Origins};
 use driftline_node::ids::{Ids, Patch};
 use driftline_node::passage::Passage;
 use std::ops::Range;

@@ -236,8 +236,8 @@ fn no_new_line_is_lost_and_none_is_made_up_however_often_a_file_is_imported() {
                 let old = export.document.text();
                 let new = changed(&old, end, &mut rng);
                 let [old, new] = [old, new].map(|text| Vec::from_iter(text.chars()));
-                let same = crate::cli::files::common::common(&old, &new);
-                for (hunk, _) in crate::cli::files::common::Stretch::whole(old.len(), new.len()).split(same) {
+                let same = crate::files::common::common(&old, &new);
+                for (hunk, _) in crate::files::common::Stretch::whole(old.len(), new.len()).split(same) {
                     export.patch(Patch(hunk.new.start, hunk.old.len(), new[hunk.new].iter().collect()));
                 }
             }

@@ -1,0 +1,40 @@
+//! `import`. A file's changes are one edit, unless they are more than an edit can hold. Then they are several, and the
+//! base moves on with each. So an import that is stopped, or run twice at once, loses and doubles nothing.
+
+mod destination;
+mod importer;
+mod litter;
+mod sending;
+mod source;
+mod walk;
+mod warnings;
+
+pub use destination::Destination;
+pub use importer::Importer;
+pub use source::Source;
+pub use walk::Walk;
+
+use crate::files::decoding::Decoding;
+use clap::Args;
+
+#[derive(Args, Default)]
+pub struct Options {
+    /// Make each document equal its file, whatever others have changed in it
+    #[arg(long)]
+    // Off, since it drops colleagues' work. Use it to restore a backup. There is no gain to measure. See
+    // journal/import-and-export.md.
+    replace: bool,
+    /// Go on though this peer may lack edits that a file has, which would then stand twice, or a file looks cut short
+    #[arg(long)]
+    // Off for that reason. Use it for an edit that is lost for good, or a new file at sea. There is no gain to measure.
+    // See journal/bugs/import-on-an-old-disk.md.
+    force: bool,
+    #[command(flatten)]
+    decoding: Decoding,
+}
+
+impl Options {
+    pub fn decoding(decoding: Decoding) -> Options {
+        Options { decoding, ..Options::default() }
+    }
+}

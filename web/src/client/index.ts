@@ -28,6 +28,14 @@ export interface Unsaved {
 /** `author` is null where the peer cannot say. */
 export type Listener = (changes: ChangeSet, author: string | null) => void;
 
+/** One editor's tie to a document. */
+export interface Binding {
+  /** For changes that the editor has made to `before`. If they cannot be saved they go to `onUnsaved`, and it returns false. */
+  edit(changes: ChangeSet, before: Text): boolean;
+  /** Its listener hears no more. */
+  end(): void;
+}
+
 /** Offsets count UTF-16 units, as in JavaScript's strings. */
 export interface LiveDocument {
   /** With all local edits, saved or not. */
@@ -40,6 +48,8 @@ export interface LiveDocument {
   edit(changes: ChangeSpec): void;
   /** Hears of every change to `text` but those of `edit`. Returns how to stop. */
   onChange(listener: Listener): () => void;
+  /** For an editor with a text of its own. `listener` hears of every change to `text` but those of this binding. */
+  bind(listener: Listener): Binding;
   /** Resolves once `isSaved`. */
   saved(): Promise<void>;
   /** The connection ends once all is saved. */
@@ -79,17 +89,42 @@ export function open({ url, token, name, onUnsaved }: Options): Promise<LiveDocu
       keep() {},
       forget() {},
     });
-    const document = liveDocument(session);
+    const document = liveDocument(session, onUnsaved);
     void until(() => session.hasText.value || (session.refusal.value?.code ?? "joining") !== "joining").then(() =>
       session.hasText.peek() ? resolve(document) : fail(session.refusal.peek()!.detail),
     );
   });
 }
 
-function liveDocument(session: Session): LiveDocument {
-  const listeners = new Set<Listener>();
+/** How much of the text on each side goes with typing that is handed back. */
+const CONTEXT = 40;
+
+function liveDocument(session: Session, onUnsaved: Options["onUnsaved"]): LiveDocument {
+  const [listeners, editors] = [new Set<Listener>(), new Set<Listener>()];
+  const untold: (() => void)[] = [];
   let isClosed = false;
-  session.onChanges = (changes, author) => changes.empty || listeners.forEach((hear) => hear(changes, author));
+
+  /** A listener may edit, and the others must still hear of the two changes in order. */
+  function tell(hearers: Listener[], changes: ChangeSet, author: string | null): void {
+    if (changes.empty) return;
+    const isTelling = untold.length > 0;
+    for (const hear of hearers) untold.push(() => (editors.has(hear) || listeners.has(hear)) && hear(changes, author));
+    for (; !isTelling && untold.length > 0; untold.shift()) {
+      try {
+        untold[0]();
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+  function type(changes: ChangeSet, by?: Listener): void {
+    session.type(changes);
+    const others = [...editors].filter((it) => it !== by);
+    tell(others, changes, null);
+  }
+  session.onChanges = (changes, author) => tell([...editors, ...listeners], changes, author);
   return {
     get text() {
       return session.replica.shown;
@@ -103,11 +138,24 @@ function liveDocument(session: Session): LiveDocument {
     edit(changes) {
       if (isClosed) throw new Error("the document is closed");
       // A carriage return is a character like any other.
-      session.type(ChangeSet.of(changes, session.replica.shown.length, "\n"));
+      type(ChangeSet.of(changes, session.replica.shown.length, "\n"));
     },
     onChange(listener) {
       listeners.add(listener);
       return () => listeners.delete(listener);
+    },
+    bind(listener) {
+      editors.add(listener);
+      return {
+        edit(changes, before) {
+          const isInStep = before.length === session.replica.shown.length;
+          const detail = isClosed ? "the document is closed" : "the editor's text is not the document's";
+          if (isClosed || !isInStep) onUnsaved({ reason: "refused", detail, typing: typingOf(changes, before) });
+          else type(changes, listener);
+          return isInStep && !isClosed;
+        },
+        end: () => editors.delete(listener),
+      };
     },
     saved: () => until(() => session.isSaved.value),
     close() {
@@ -115,6 +163,15 @@ function liveDocument(session: Session): LiveDocument {
       session.leave();
     },
   };
+}
+
+function typingOf(changes: ChangeSet, text: Text): Unsaved["typing"] {
+  const typing: Unsaved["typing"] = [];
+  changes.iterChanges((from, to, _from, _to, inserted) => {
+    const [before, after] = [text.sliceString(Math.max(0, from - CONTEXT), from), text.sliceString(to, to + CONTEXT)];
+    typing.push({ text: inserted.toString(), deleted: text.sliceString(from, to), before, after });
+  });
+  return typing;
 }
 
 function until(condition: () => boolean): Promise<void> {

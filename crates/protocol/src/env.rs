@@ -112,7 +112,8 @@ pub enum EditEvent {
     /// A client's edit, which it calls `id`, was made.
     Saved { id: String, doc: DocId, ids: Span, revision: Revision, intent: Intent },
     /// An edit to a current document is stranded, only because it touches stranded text. So were this peer's `earlier` ones.
-    StrandedBeside { ids: Span, earlier: Vec<Span> },
+    /// Its inserts stand `between` these pairs of settled characters, where None is an end of the text.
+    StrandedBeside { ids: Span, earlier: Vec<Span>, between: Vec<[Option<driftline_text::Id>; 2]> },
     /// The fleet's copy holds these changes again, which were stranded for this `cause`.
     Restored { doc: DocId, changes: Vec<Change>, cause: Cause },
     /// Stranded text has passed these changes of this peer's, which were made in sight of it.

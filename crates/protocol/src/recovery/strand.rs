@@ -8,7 +8,7 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Fidelity, Provenance};
 use crate::documents::{Documents, Patches, Replacing, Transition, replace_visible};
 use crate::env::{EditEvent, Env};
-use driftline_text::{Carrying, Document, Span, Version};
+use driftline_text::{Carrying, Document, Id, Span, Version, stretches_around};
 
 /// Changes on their way to the stranded list.
 #[derive(Default)]
@@ -81,6 +81,14 @@ pub(super) fn cause_of_age(env: &Env, basis: Index, admitted: Index) -> Cause {
     if basis < admitted && !env.disk_age.may_be_old() { Cause::Removal } else { Cause::OldCopy }
 }
 
+/// The nearest settled characters on both sides of each insert of a change that was just made.
+fn settled_around(documents: &Documents, doc: DocId, ids: Span) -> Vec<[Option<Id>; 2]> {
+    let document = &documents.views.get(doc).expect("the change was made on it").document;
+    let id_at = |at: usize| (at < document.len()).then(|| document.runs(at..at + 1)[0].start);
+    let stretches = stretches_around(document, &Version::from_iter([ids]), &documents.level(doc).cut);
+    stretches.into_iter().map(|it| [it.start.checked_sub(1).and_then(id_at), id_at(it.end)]).collect()
+}
+
 /// Makes one change of `patches`, with a receipt if it has a client's `edit_id`, and strands it if it is dead at birth.
 pub(super) fn issue(
     env: &mut Env,
@@ -101,7 +109,8 @@ pub(super) fn issue(
         if documents.shows_old_copy(doc) {
             if documents.is_current(doc) && documents.can_merge_old_copy(doc) {
                 let earlier = documents.stranded[doc].ids.spans().filter(|&ids| documents.is_ours(ids)).collect();
-                env.effects.tell(EditEvent::StrandedBeside { ids: authored.ids, earlier });
+                let between = if change.inserts() { settled_around(documents, doc, authored.ids) } else { Vec::new() };
+                env.effects.tell(EditEvent::StrandedBeside { ids: authored.ids, earlier, between });
             }
             documents.add_to_old_copy(&mut env.store, doc, &change);
         } else {

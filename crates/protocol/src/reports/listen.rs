@@ -16,7 +16,9 @@ impl Reports {
                 EditEvent::Saved { id, doc, ids, revision, intent } => {
                     self.receipts.file(&mut env.store, env.now, Receipt::new(id, doc, First(ids), revision, intent));
                 }
-                EditEvent::StrandedBeside { ids, earlier } => self.keep_quiet_if_bystander(env, ids, &earlier),
+                EditEvent::StrandedBeside { ids, earlier, between } => {
+                    self.keep_quiet_if_bystander(env, ids, &earlier, between)
+                }
                 EditEvent::Restored { doc, changes, cause } => {
                     self.note_restored(&mut env.store, documents, doc, changes, cause);
                 }

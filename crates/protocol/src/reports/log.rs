@@ -3,6 +3,7 @@
 use super::cases::Case;
 use super::judge::Verdict;
 use super::place::Landmarks;
+use super::quiet::Bounds;
 use super::receipts::Receipts;
 use crate::api::{Cause, Outcome, Report};
 use crate::change::{Change, DocId, Index};
@@ -33,6 +34,8 @@ pub enum Entry {
     Quiet(Span),
     /// These are quiet no longer.
     Told(Version),
+    /// The settled characters on both sides of each insert of the quiet edit with this first id.
+    Between(Id, Vec<Bounds>),
 }
 
 /// How many reports there are.
@@ -72,7 +75,7 @@ impl ReportLog {
                     self.settled.merge(&documents.renumberings.all_first(ids));
                     continue;
                 }
-                Entry::Quiet(_) | Entry::Told(_) => continue,
+                Entry::Quiet(_) | Entry::Told(_) | Entry::Between(..) => continue,
             };
             // It may have been written while damage had put the ledger back to before a renumbering.
             report.ids = documents.renumberings.first(report.ids).0;
@@ -148,15 +151,16 @@ impl ReportLog {
                 match entry {
                     Entry::Quiet(ids) => quiet.insert(ids),
                     Entry::Told(ids) => quiet = quiet.without(&ids),
-                    Entry::Report(_) | Entry::Settled { .. } => {}
+                    Entry::Report(_) | Entry::Settled { .. } | Entry::Between(..) => {}
                 }
             }
             quiet
         })
     }
 
-    pub(super) fn keep_quiet(&mut self, store: &mut Store, ids: Span) {
+    pub(super) fn keep_quiet(&mut self, store: &mut Store, ids: Span, between: Vec<Bounds>) {
         self.quiet(store).insert(ids);
+        store.push(SLOT, &Entry::Between(ids.start, between));
         store.push(SLOT, &Entry::Quiet(ids));
     }
 

@@ -71,6 +71,11 @@ impl Reports {
         mut changes: Vec<Change>,
         cause: Cause,
     ) {
+        if self.log.quiet(store).spans_not_in(&documents.progress.purged().cut).next().is_some() {
+            self.done.waited_together.add(&changes);
+        } else {
+            self.done.waited_together = Default::default();
+        }
         changes.retain(|change| documents.is_ours(change.span()));
         self.rivalled.keep(store, documents, doc, &changes);
         self.open_stranded(store, documents, doc, changes, cause);
@@ -164,7 +169,9 @@ impl Reports {
         let evidence = Evidence::gather(store, documents, &self.receipts, doc, &copy, &ids);
 
         let (mut news, mut open, mut settled, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let (mut astray, mut missing) = (First::<Version>::default(), 0);
+        let inserts =
+            cases.iter().filter(|case| !copy.stretches_of(case.change.span()).is_empty()).map(|case| case.ids.0);
+        let (mut astray, mut missing) = (First(self.quiet_without_proof(store, documents, doc, &copy, inserts)), 0);
         for mut case in cases {
             let (span, told) = (case.change.span(), told.get(&case.ids.0.start).copied());
             let is_stranded = documents.stranded.get(doc).is_some_and(|it| it.ids.touches(span)) && !is_last_chance;

@@ -4,22 +4,97 @@
 //! nothing has happened to it that cannot happen to any edit. So its report is made like the rest, but is *quiet*: no client is
 //! told, unless the edit may have moved, or its author turns out to have been removed, or to have an old or damaged disk.
 
+use super::log::{Entry, SLOT};
 use super::state::Reports;
 use crate::api::Report;
+use crate::change::{Change, DocId};
+use crate::documents::Documents;
 use crate::env::Env;
 use crate::store::Store;
-use driftline_text::{Span, Version};
+use driftline_text::{Document, Edit, Id, Span, Version};
+use rustc_hash::FxHashMap;
+
+/// The characters on both sides of a stretch. None is an end of the text.
+pub(super) type Bounds = [Option<Id>; 2];
+
+/// Changes that were stranded together.
+#[derive(Default)]
+pub(super) struct Company {
+    ids: Version,
+    /// The first character of each passage, and the one that it was typed after.
+    anchors: Vec<[Id; 2]>,
+}
+
+impl Company {
+    pub(super) fn add(&mut self, changes: &[Change]) {
+        self.ids.merge(&changes.iter().map(Change::span).collect());
+        for edit in changes.iter().flat_map(|change| &change.edits) {
+            if let Edit::Insert { id, anchor: Some(anchor), .. } = *edit
+                && !self.ids.contains(anchor)
+            {
+                self.anchors.push([id, anchor]);
+            }
+        }
+    }
+
+    /// Where the passages begin that have lost their anchors.
+    fn moved_passages(&self, copy: &Document) -> Vec<usize> {
+        let moved = self.anchors.iter().filter(|&&[_, anchor]| copy.stretches_of(anchor.into()).is_empty());
+        moved.filter_map(|&[first, _]| copy.position_of(first)).collect()
+    }
+}
 
 impl Reports {
     /// For an edit that is stranded only because it touches stranded text, as this peer's `earlier` ones are.
-    pub(super) fn keep_quiet_if_bystander(&mut self, env: &mut Env, ids: Span, earlier: &[Span]) {
+    pub(super) fn keep_quiet_if_bystander(&mut self, env: &mut Env, ids: Span, earlier: &[Span], between: Vec<Bounds>) {
         if self.absence.was_ever_removed() || self.absence.for_good.is_some() || env.disk_age.may_be_old() {
             return;
         }
         let quiet = self.log.quiet(&mut env.store);
         if earlier.iter().all(|&span| quiet.covers(span)) {
-            self.log.keep_quiet(&mut env.store, ids);
+            self.log.keep_quiet(&mut env.store, ids, between);
         }
+    }
+
+    /// The quiet ones among `edits` that may have changed sides unseen, since their stretch of the fleet's `copy` has a
+    /// passage that has moved, or text that did not wait with them. A third peer may have shown those in another order.
+    pub(super) fn quiet_without_proof(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        doc: DocId,
+        copy: &Document,
+        edits: impl Iterator<Item = Span>,
+    ) -> Version {
+        let quiet = self.log.quiet(store);
+        let edits = Vec::from_iter(edits.filter(|&ids| quiet.covers(ids)));
+        if edits.is_empty() {
+            return Version::default();
+        }
+        let between = FxHashMap::from_iter(store.load_all(SLOT).into_iter().filter_map(|entry| match entry {
+            Entry::Between(edit, bounds) => Some((edit, bounds)),
+            _ => None,
+        }));
+        let moved = self.done.waited_together.moved_passages(copy);
+        let is_undisturbed = |[left, right]: Bounds| {
+            let after = |id: Id| Some(copy.position_of(id)? + copy.stretches_of(id.into()).len());
+            let (start, end) =
+                (left.map_or(Some(0), after)?, right.map_or(Some(copy.len()), |id| copy.position_of(id))?);
+            let is_known = |run| {
+                documents.is_ours(run)
+                    || self.done.waited_together.ids.covers(run)
+                    || documents.stranded.get(doc).is_some_and(|it| it.ids.covers(run))
+            };
+            let has_moved = moved.iter().any(|at| (start..end).contains(at));
+            Some(start <= end && !has_moved && copy.runs(start..end).into_iter().all(is_known))
+        };
+        let mut proved = FxHashMap::default();
+        let mut is_proved =
+            |&bounds: &Bounds| *proved.entry(bounds).or_insert_with(|| is_undisturbed(bounds) == Some(true));
+        edits
+            .into_iter()
+            .filter(|ids| !between.get(&ids.start).is_some_and(|all| all.iter().all(&mut is_proved)))
+            .collect()
     }
 
     /// Whether clients are not told of this one of [`Reports::all`].

@@ -6,6 +6,7 @@ use super::cases::Cases;
 use super::judge::{is_in_a_write_off, is_undone};
 use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
+use super::quiet::Company;
 use super::receipts::Receipts;
 use super::rivalled::Rivalled;
 use super::run::Run;
@@ -49,6 +50,8 @@ pub(super) struct DoneSinceStart {
     pub(super) carried_at: Index,
     /// For a peer that is out of the fleet: its ids in a cut, that it has kept for a look.
     pub(super) delivered: Version,
+    /// What was stranded here together with quiet edits. After a start, those that it stands beside are told.
+    pub(super) waited_together: Company,
     /// For one that can never return: its ids outside the cut, that it has reported.
     pub(super) refused: FxHashMap<DocId, Version>,
 }

@@ -560,6 +560,41 @@ fn so_is_it_of_what_it_typed_on_from_there() {
     fleet.assert_promises_kept();
 }
 
+/// Whoever showed the hail beside the stranded ice may have shown it on the other side, and the camp cannot know.
+#[test]
+fn so_is_it_if_text_that_it_had_not_seen_has_come_beside_the_passage() {
+    let (mut fleet, [base, ship, mate, camp]) = a_ship_that_cannot_claim();
+    fleet.insert_after(camp, " Ic", "y glaz");
+    fleet.run_to_the_moment(|fleet| [ship, mate].iter().all(|&peer| fleet.text(peer).contains("glaze")));
+    fleet.insert_after(base, "Fog.", " Hail.");
+    fleet.heal();
+    fleet.isolate(&[camp]);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, camp), [("y glaz".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn so_is_it_if_it_typed_inside_anothers_passage_that_has_moved() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(base, " Fog.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.isolate(&[ship, mate, camp]);
+    fleet.settle();
+    fleet.insert_after(camp, " Ic", "y glaz");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Outcome::Moved)]);
+    assert_eq!(outcomes(&mut fleet, camp), [("y glaz".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
 #[test]
 #[should_panic(expected = "it was never removed")]
 fn known_issue_a_members_edit_beside_stranded_text_moves_if_its_anchor_is_deleted() {

@@ -136,12 +136,11 @@ fn a_host_names_the_inviter_that_has_left_with_its_guests_ticket() {
 }
 
 #[test]
-#[should_panic(expected = "Refused(BadTicket)")]
-fn known_issue_an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait() {
+fn an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait() {
     let mut fleet = with_no_council(0);
-    fleet.join_by_ticket(NEWCOMER, INVITER);
-    [INVITER, NEWCOMER].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
     fleet.name_inviter(NEWCOMER, INVITER);
+    fleet.stop(INVITER);
     [INVITER, NEWCOMER].into_iter().for_each(|peer| fleet.start(peer));
     fleet.run_for(Duration::from_secs(120));
     let waits = fleet.waits(NEWCOMER, Work::Join);

@@ -42,6 +42,11 @@ pub enum Filing {
         /// As for a restoration. None for all. One that has been edited in the trash goes only if it is named by itself.
         doc: Option<Arc<str>>,
     },
+    /// Takes many documents out of the trash at once. It passes over any that is not there.
+    RestoreEach {
+        /// Their pinned identities, of which no two may have had one name.
+        docs: Vec<Arc<str>>,
+    },
 }
 
 /// A document, as a client knows it.

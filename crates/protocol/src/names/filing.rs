@@ -52,6 +52,12 @@ pub fn plan(
             let moves = restorable(env, documents, names, doc)?;
             (State::Live, under_free_names(documents, names, moves))
         }
+        Filing::RestoreEach { docs } => {
+            let docs = FxHashSet::from_iter(docs);
+            let found = trash::list(env, documents, names, |it| docs.contains(&it.identity));
+            let moves = found.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect();
+            (State::Live, under_free_names(documents, names, moves))
+        }
         Filing::Empty { doc } => {
             let mut doomed = trash::list(env, documents, names, |it| doc.as_ref().is_none_or(|doc| is_meant(doc, it)));
             // What was written after the deletion goes only if the operator can mean no other document.
@@ -100,6 +106,7 @@ fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Resu
         // What is moved to the top can make any folder.
         Filing::MoveFolder { to, .. } if prefix_of(to).is_empty() => !held.includes(names.chosen()),
         Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
+        Filing::RestoreEach { docs } => docs.iter().any(|doc| awaits(doc)),
         Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
         Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc) } => awaits(doc),
         Filing::Empty { doc: None } => !held.includes(names.chosen()),

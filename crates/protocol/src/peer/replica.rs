@@ -36,6 +36,7 @@ pub(super) struct Replica {
     pub(super) names: Names,
     pub(super) sweeper: Sweeper,
     pub(super) eraser: Eraser,
+    pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
 }
@@ -64,6 +65,7 @@ impl Replica {
             names,
             sweeper,
             eraser,
+            trash_as_told: Default::default(),
             net_changes,
         }
     }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod corrections;
+mod crossings;
 mod history;
 mod places;
 mod readers;
@@ -91,6 +92,11 @@ pub fn run_backups(seed: u64, trace: bool) -> Tally {
 /// Like [`run_seed`], for people who correct one text while they are apart.
 pub fn run_corrections(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || corrections::run(seed, trace))
+}
+
+/// Like [`run_seed`], for two changes of any kind that cross, and their settlement.
+pub fn run_crossings(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || crossings::run(seed, trace))
 }
 
 /// Like [`run_seed`], for fleets in which some members can only read.

@@ -122,6 +122,11 @@ pub enum Cause {
     CopiedDisks,
     /// The same, and they all have. But a removed peer, or one that the copies never met, may know more.
     CopiedCouncil,
+    /// An operator has asked this peer to restore the council, and it listens for signs of life first.
+    Listening {
+        /// Each takes ten seconds, or longer among slow peers.
+        rounds_left: u32,
+    },
 
     /// Nobody in contact seems to hold all of the newest cut. They may, and it is written off if none does.
     CutLost,
@@ -181,7 +186,11 @@ impl Cause {
     /// What an operator can do about it.
     pub fn remedy(self) -> Remedy {
         match self {
-            Cause::CatchingUp { .. } | Cause::NewLink | Cause::BacklogElsewhere | Cause::LockedOut => Remedy::Patience,
+            Cause::CatchingUp { .. }
+            | Cause::NewLink
+            | Cause::BacklogElsewhere
+            | Cause::LockedOut
+            | Cause::Listening { .. } => Remedy::Patience,
             Cause::OutOfContact
             | Cause::NoMemberInReach
             | Cause::NoFullPeerInReach

@@ -160,6 +160,11 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::CopiedCouncil => {
             "most voters' data was copied, moved or lost, so the council may lack what it once decided".into()
         }
+        Cause::Listening { rounds_left } => format!(
+            "this peer listens for signs of life before it restores the council, with {} to go. Slow peers draw that out, \
+             so ask again at once if the request ends first, or give it `--wait 30m`",
+            count(rounds_left, "round")
+        ),
         Cause::PolicyLimit => {
             format!("the policy will not remove {them}, since it never removes more than a quarter of the members")
         }

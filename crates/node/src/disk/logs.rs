@@ -138,8 +138,10 @@ fn are_current(data: &Path, found: &[Reading; 2], tally: &Tally) -> bool {
     let counts = |log: &Reading| log.last().is_none_or(|its| its.generation >= last.generation);
     let is_damaged = found.iter().any(|log| log.end == End::Loss && counts(log));
     // A power cut can undo the tally's last renames. A restore in place still shows, since it must change both files.
-    let has_changed =
-        |file: &PathBuf| !change_time_at(file).is_ok_and(|it| it.0.abs_diff(last.changed) <= TIME_GRAIN_SECONDS);
+    // Only a later time shows that: commits do not sync the inodes, so the cut can leave an earlier one.
+    let has_changed = |file: &PathBuf| {
+        !change_time_at(file).is_ok_and(|it| it.0 <= last.changed || it.0.abs_diff(last.changed) <= TIME_GRAIN_SECONDS)
+    };
     let may_be_put_back = tally.may_lag() && files_of(&data.join(name)).iter().all(has_changed);
     last.storage_id == tally.storage_id() && (is_damaged || last.commit >= tally.commit() && !may_be_put_back)
 }

@@ -2,6 +2,7 @@
 
 use super::fences::Fences;
 use super::log::RawEntry;
+use super::testimony::Testimony;
 use crate::change::Index;
 use crate::identity::{Instance, PeerId};
 use crate::ledger::{MotionBatch, Position, Row, Uptime};
@@ -48,9 +49,9 @@ pub(super) enum Message {
     /// Its sender has read so far, and is about to restore the council. The answer is whether the other has read further.
     Listening(Index),
     HasReadFurther(bool),
-    /// From an old disk to a voter, which answers only if its own counts. See `sound_voters`.
-    AskIfSound,
-    Sound,
+    /// From a peer that is not confirmed to a voter, with a nonce. See `testimony`.
+    AskForTestimony(u32),
+    Testimony(u32, Testimony),
     /// To a voter whose message was ignored: another process with its key has taken this later fence.
     Superseded(u64),
     /// From a starved voter, if some member lacks folders. One answers once its parent has all that it can give. See `lost_cut`.

@@ -95,6 +95,10 @@ impl Motions {
         self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.read });
     }
 
+    pub fn is_restoring(&self) -> bool {
+        self.pending.iter().any(|pending| matches!(pending.motion, Motion::Restore { .. }))
+    }
+
     pub fn is_unsent(&self, id: MotionId) -> bool {
         self.pending.iter().any(|pending| pending.id == id && self.last_sent < Some(pending.submitted))
     }

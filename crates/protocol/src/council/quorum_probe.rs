@@ -8,7 +8,8 @@ use super::message::Message;
 use super::turn::Turn;
 use crate::identity::{PeerId, PeerSet};
 use crate::time::{Time, is_sleep};
-use std::collections::BTreeSet;
+use crate::wait::Cause;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const ROUND: Duration = Duration::from_secs(10);
@@ -32,6 +33,10 @@ pub(super) struct QuorumProbe {
 impl QuorumProbe {
     pub fn begin_again(&mut self) {
         (self.rounds, self.answered_rounds, self.heard) = (0, 0, PeerSet::default());
+    }
+
+    pub fn progress(&self) -> Cause {
+        Cause::Listening { rounds_left: ROUNDS + 1 - self.rounds.max(1) }
     }
 
     /// The question may be old, and this peer may have read as far since. But then no leader was made to prove itself.
@@ -65,5 +70,20 @@ impl QuorumProbe {
             turn.send(peer, Message::Listening(turn.ledger.index()));
         }
         false
+    }
+}
+
+/// When a voter that is fit to vote last told each listener that it had no news.
+///
+/// Among slow peers it takes several times their lag to give up on a leader and elect another. Such a voter spaces its
+/// answers by that lag, so that the rounds outlast an election. Otherwise its very patience would prove the council dead.
+#[derive(Default)]
+pub(super) struct Listeners(BTreeMap<PeerId, Time>);
+
+impl Listeners {
+    pub fn may_answer(&mut self, turn: &Turn, listener: PeerId) -> bool {
+        let pause = 2 * turn.cx.lag + turn.detour();
+        self.0.retain(|_, answered| turn.now < *answered + pause);
+        *self.0.entry(listener).or_insert(turn.now) == turn.now
     }
 }

@@ -35,6 +35,9 @@ pub struct Context<'a> {
     pub read: Index,
     /// The newest checkpoint that it holds in full.
     pub held: Index,
+    pub held_cut: &'a Version,
+    /// It has not been confirmed since it started or woke.
+    pub needs_proof: bool,
     /// The disk has shown a sign of being old or emptied, and the peer has not been confirmed since.
     pub may_be_old: bool,
     /// It lacks part of the newest cut, and yet no link has anything to bring this peer, or to take from it.

@@ -13,6 +13,7 @@ use super::log::RaftLog;
 use super::lost_cut::LostCut;
 use super::message::{ConfirmReply, ConfirmRequest, Memory, Message, Poll, RaftBody, RaftMessage};
 use super::presence::Presence;
+use super::quorum_probe::Listeners;
 use super::slots::LOG_SLOT;
 use super::turn::Turn;
 use super::waiting::Waiting;
@@ -53,6 +54,7 @@ pub(super) struct Voter {
     /// The leader's poll, until this voter has read enough to answer it.
     poll: Option<(PeerId, Poll)>,
     presence: Presence,
+    listeners: Listeners,
     waiting: Waiting,
     /// The ledger's position at the last turn.
     seen: Position,
@@ -84,6 +86,7 @@ impl Voter {
             leader: None,
             poll: None,
             presence: Presence::new(turn),
+            listeners: Listeners::default(),
             seen: Position::default(),
         }
     }
@@ -190,11 +193,13 @@ impl Voter {
     }
 
     /// An idle council looks like a dead one, so it decides something for an operator who has read all that it has.
-    pub fn note_listener(&mut self, turn: &Turn, from: PeerId, read: Index) {
+    /// Returns whether to answer, even with no news.
+    pub fn hear_listener(&mut self, turn: &Turn, from: PeerId, read: Index) -> bool {
         if read == turn.ledger.index() && turn.ledger.roster().get(from).is_some_and(|it| it.is_operator()) {
             self.election.expect_work(turn.now);
             self.leader.iter_mut().for_each(|leader| leader.doubted_at = Some(read));
         }
+        !self.is_confirmed() || !turn.has_quorum() || self.listeners.may_answer(turn, from)
     }
 
     pub fn advance(&mut self, turn: &mut Turn, lost_cut: &LostCut) {

@@ -85,6 +85,7 @@ impl Documents {
     pub(super) fn with_journal(&mut self, env: &mut Env, doc: DocId, mut document: Document) -> Document {
         if let Some(preview) = self.parts.previews.get_mut(doc) {
             preview.hidden = preview::apply_journal(&mut env.store, doc, &mut document, &preview.at);
+            preview.is_examined = true;
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));

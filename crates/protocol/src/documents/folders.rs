@@ -110,6 +110,8 @@ pub fn join(env: &mut Env, documents: &mut Documents, part: &Selection, listed: 
     let (before, held) = (documents.holding.selection.clone(), documents.progress.held().clone());
     let is_new = |identity: &str| part.covers(identity) && !before.covers(identity);
     documents.parts.holding.selection = before.union(part);
+    documents.parts.holding.set_awaits_news(&mut env.store, held.index > Index(0));
+    documents.parts.progress.all_but_markers = Default::default();
     for identity in listed.iter().filter(|it| is_new(it) && Rule::JoinByBase.holds()) {
         let doc = documents.intern(env, identity);
         documents.parts.holding.arriving.insert(doc);
@@ -118,6 +120,11 @@ pub fn join(env: &mut Env, documents: &mut Documents, part: &Selection, listed: 
     }
     documents.holding.save(&mut env.store);
     env.counts.bump("folder joined");
+}
+
+/// A neighbour with all of this peer's folders has nothing more to send.
+pub fn note_owed_nothing(store: &mut Store, documents: &mut Documents) {
+    documents.parts.holding.set_awaits_news(store, false);
 }
 
 /// Forgets which documents were arriving, once the last has come.

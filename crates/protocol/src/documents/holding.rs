@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 /// It makes sense only with the held checkpoint, and is forgotten with that.
 const SLOT: Slot = Kind::Progress.slot(16);
+const AWAITS_NEWS: Slot = Kind::Progress.slot(21);
 
 /// The documents that count towards the held checkpoint.
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Holding {
     pub(super) dropped: BTreeSet<DocId>,
     /// The selection, and all that is to be joined. It is not saved.
     pub(super) sought: Selection,
+    pub(super) awaits_news: bool,
 }
 
 impl Holding {
@@ -28,7 +30,19 @@ impl Holding {
     pub(super) fn load(store: &mut Store) -> Option<Holding> {
         let (selection, docs): (Selection, [Vec<u32>; 2]) = store.try_load(SLOT).ok()??;
         let [arriving, dropped] = docs.map(|docs| docs.into_iter().map(DocId).collect());
-        Some(Holding { sought: selection.clone(), selection, arriving, dropped })
+        let awaits_news = store.try_load(AWAITS_NEWS).is_ok_and(|it| it == Some(true));
+        Some(Holding { sought: selection.clone(), selection, arriving, dropped, awaits_news })
+    }
+
+    pub(super) fn set_awaits_news(&mut self, store: &mut Store, awaits: bool) {
+        if std::mem::replace(&mut self.awaits_news, awaits) != awaits {
+            store.save(AWAITS_NEWS, &awaits);
+        }
+    }
+
+    /// Whether a folder has been joined, and what was written there since the held checkpoint may be yet to come.
+    pub fn awaits_news(&self) -> bool {
+        self.awaits_news
     }
 
     pub(super) fn save(&self, store: &mut Store) {

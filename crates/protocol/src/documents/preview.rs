@@ -20,6 +20,8 @@ pub struct Preview {
     pub since: Index,
     /// Journalled changes that need the markers before they can be shown.
     pub hidden: Version,
+    /// The journal has been applied to it since it was read or saved. Until then, `hidden` is empty whatever it hides.
+    pub(super) is_examined: bool,
     /// The links have heard that there are some.
     has_told: bool,
     /// Stranded changes wait for its markers.
@@ -49,7 +51,10 @@ impl Previews {
     }
 
     fn insert(&mut self, doc: DocId, at: Checkpoint, since: Index) {
-        self.0.insert(doc, Preview { at, since, hidden: Version::default(), has_told: false, is_urgent: false });
+        self.0.insert(
+            doc,
+            Preview { at, since, hidden: Version::default(), is_examined: false, has_told: false, is_urgent: false },
+        );
     }
 
     /// From memory and from the store.

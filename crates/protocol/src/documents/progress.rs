@@ -22,6 +22,8 @@ pub struct Progress {
     newest: Checkpoint,
     held: Checkpoint,
     purged: Checkpoint,
+    /// A neighbour has sent all of this but the markers of previews, and so many documents were known then. It is not saved.
+    pub(super) all_but_markers: (Checkpoint, usize),
     /// The checkpoints of bases that are ahead of `held` or `purged`, and those of old copies.
     cuts: BTreeMap<Index, Checkpoint>,
     /// Oldest first.
@@ -54,8 +56,20 @@ impl Progress {
         }
         let (read, admitted) = store.load(READ).unwrap_or_default();
         let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
-        let (newest, write_offs, revoked, readers) = Default::default();
-        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, revoked, readers }
+        let (newest, all_but_markers, write_offs, revoked, readers) = Default::default();
+        Progress {
+            read,
+            admitted,
+            newest,
+            held,
+            purged,
+            all_but_markers,
+            cuts,
+            write_offs,
+            has_caught_up,
+            revoked,
+            readers,
+        }
     }
 
     /// How far the documents on this disk have heeded the ledger.
@@ -88,6 +102,11 @@ impl Progress {
     /// The newest checkpoint that every document holds in full.
     pub fn held(&self) -> &Checkpoint {
         &self.held
+    }
+
+    /// The newest checkpoint of which every document has the text, if not the markers.
+    pub fn shown(&self) -> &Checkpoint {
+        std::cmp::max_by_key(&self.all_but_markers.0, &self.held, |it| it.index)
     }
 
     /// Whether more edits would only fill the room that cleanup needs, since no checkpoint lets it drop them yet.

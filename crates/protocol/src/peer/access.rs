@@ -36,7 +36,7 @@ pub(super) fn resolve(peer: &mut Peer, doc: &str, purpose: Use) -> Result<Identi
 pub(super) fn await_names(peer: &mut Peer, purpose: Use) -> Result<(), Rejection> {
     let names = peer.replica.names.identity();
     let gate = if purpose == Use::Read { readable } else { present };
-    match peer.links.freshness(&peer.network).is_some().then(|| gate(peer, &names)) {
+    match peer.situation().has_a_source().then(|| gate(peer, &names)) {
         Some(Err(Rejection::Joining)) => Err(Rejection::Joining),
         _ => Ok(()),
     }
@@ -46,7 +46,7 @@ pub(super) fn await_names(peer: &mut Peer, purpose: Use) -> Result<(), Rejection
 pub(super) fn present(peer: &mut Peer, identity: &Identity) -> Result<DocId, Rejection> {
     let documents = &peer.replica.documents;
     let has_come = || documents.catalog.find(identity).is_some_and(|doc| documents.shown(doc).index > Index(0));
-    let is_cut_off_with_it = || peer.links.freshness(&peer.network).is_none() && has_come();
+    let is_cut_off_with_it = || !peer.situation().has_a_source() && has_come();
     if peer.is_joining() && !documents.progress.has_caught_up() && !is_cut_off_with_it() {
         await_fresh(peer, identity)?;
     }
@@ -76,6 +76,12 @@ fn await_fresh(peer: &mut Peer, identity: &Identity) -> Result<(), Rejection> {
     if peer.is_fresh(doc) || peer.replica.documents.views.is_watched(doc) && peer.is_joining() {
         return Ok(());
     }
+    hurry(peer, doc);
+    Err(Rejection::Joining)
+}
+
+/// Has the document sent ahead of the others, until this peer is confirmed.
+pub(super) fn hurry(peer: &mut Peer, doc: DocId) {
     if !peer.awaited.contains(&doc) {
         peer.awaited.push_back(doc);
         let (demand, effects) = (peer.replica.documents.demand_mut(), &mut peer.env.effects);
@@ -83,7 +89,6 @@ fn await_fresh(peer: &mut Peer, identity: &Identity) -> Result<(), Rejection> {
         let surplus = peer.awaited.len().saturating_sub(MAX_AWAITED);
         peer.awaited.drain(..surplus).for_each(|doc| demand.unwant(effects, doc));
     }
-    Err(Rejection::Joining)
 }
 
 /// A client that hears "lost" may enter its text anew. So it is told to ask again while a neighbour may bring the first try back.

@@ -55,6 +55,9 @@ pub(super) fn review(peer: &mut Peer) {
         drain(peer);
     }
     share_sizes(peer);
+    if peer.replica.documents.holding.awaits_news() && peer.situation().has_all_that_can_come() {
+        folders::note_owed_nothing(&mut peer.env.store, &mut peer.replica.documents);
+    }
     if !peer.config.profile.partial {
         peer.folders.ask_at = None;
         return;
@@ -316,8 +319,10 @@ impl Folders<'_, '_> {
 
     /// Whether some of what its user has chosen is yet to come.
     pub fn awaits_chosen(&self) -> bool {
-        let names = &self.0.0.replica.names;
-        !self.held().includes(self.chosen()) || self.arriving().iter().any(|name| names.require_chosen(name).is_ok())
+        let Replica { documents, names, .. } = &self.0.0.replica;
+        documents.holding.awaits_news()
+            || !self.held().is_all() && !self.held().includes(&names.chosen_with_moved())
+            || self.arriving().iter().any(|name| names.require_chosen(name).is_ok())
     }
 
     /// The shipmates for whose sake it holds this folder.

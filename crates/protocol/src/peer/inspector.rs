@@ -160,7 +160,7 @@ impl Inspector<'_> {
 
     /// Exact, so it loads the documents that have changed since the last call.
     pub fn documents(&mut self) -> Result<Vec<Listing>, Rejection> {
-        if self.held() == Index(0) {
+        if self.awaits_first_documents() {
             return Err(Rejection::Joining);
         }
         let listed = Vec::from_iter(self.1.listed(self.0).into_iter().map(|doc| (doc, self.1.label(self.0, doc))));
@@ -185,10 +185,14 @@ impl Inspector<'_> {
         self.may_list().map(|()| self.1.listed(self.0).into_iter().map(|doc| self.1.label(self.0, doc)).collect())
     }
 
+    fn awaits_first_documents(&self) -> bool {
+        !self.0.replica.documents.progress.has_caught_up() && !self.0.situation().is_out_for_good()
+    }
+
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
         let is_early =
-            self.held() == Index(0) || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
+            self.awaits_first_documents() || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
         if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
@@ -299,12 +303,12 @@ impl Inspector<'_> {
     /// The absent and the retired peers of whose edits this disk may have the last copy.
     pub fn carries_for(&self) -> Vec<PeerId> {
         let (peer, documents, contact) = (&*self.0, &self.0.replica.documents, self.0.network.contact());
-        let (Some(ledger), Some(me)) = (self.ledger(), peer.me()) else { return Vec::new() };
-        let is_by_itself = contact.iter().all(|other| other == me.id);
+        let (Some(ledger), me) = (self.ledger(), self.me()) else { return Vec::new() };
+        let is_by_itself = me.is_some_and(|me| contact.iter().all(|other| other == me));
         let may_be_last = |ids: &Span| {
             let Some(author) = ledger.roster().get(PeerId::author_of(ids.start.stream)) else { return false };
             let is_gone = match author.standing {
-                _ if author.id == me.id => false,
+                _ if Some(author.id) == me => false,
                 Standing::Revoked => false,
                 Standing::Retired => true,
                 _ => !contact.contains(author.id),
@@ -315,16 +319,16 @@ impl Inspector<'_> {
             // Every member has them. But the author's site may have removed all who were elsewhere.
             if ledger.stable().cut.covers(*ids) {
                 let elsewhere = ledger.roster().iter().filter(|it| it.profile.site != author.profile.site);
-                let has = |standing| elsewhere.clone().any(|it| it.id != me.id && it.standing == standing);
+                let has = |standing| elsewhere.clone().any(|it| Some(it.id) != me && it.standing == standing);
                 return is_by_itself && author.is_member() && has(Standing::Removed) && !has(Standing::Member);
             }
             // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
-            if author.profile.site == peer.config.profile.site && !me.standing.is_final() {
+            if author.profile.site == peer.config.profile.site && !peer.situation().is_out_for_good() {
                 return self.reach(*ids) == Reach::ThisPeer;
             }
             // Nor need any other disk have them but those at the author's site, which may all have gone with it.
             !ledger.newest().cut.covers(*ids)
-                || is_by_itself && !is_cut_beyond_both(ledger, &author.profile.site, me.id)
+                || is_by_itself && me.is_some_and(|me| !is_cut_beyond_both(ledger, &author.profile.site, me))
         };
         // Of all an author's stable edits the answer is the same, and it is no unless this peer is by itself.
         let (have, stable, mut asked) = (documents.have(), &ledger.stable().cut, BTreeSet::new());

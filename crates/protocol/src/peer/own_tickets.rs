@@ -71,6 +71,12 @@ impl OwnTickets {
         self.lacks_quorum_since.filter(|_| !self.asked.is_empty()).map_or(Time::NEVER, |since| since + PATIENCE)
     }
 
+    /// Whether this key's ticket has a use left that only the council may grant, as after a start.
+    pub fn awaits_council(&self, profile: &Profile, proof: &TicketProof) -> bool {
+        let mut closed = self.tickets.iter().filter(|ticket| !matches!(ticket.stage, Stage::Open(_)));
+        closed.any(|ticket| proof.shows(ticket.id, &profile.key) && ticket.newcomers.len() < ticket.uses as usize)
+    }
+
     /// Spends one use of the ticket on this newcomer, unless it has one already.
     pub fn spend(
         &mut self,
@@ -89,11 +95,20 @@ impl OwnTickets {
             return Err(Denial::BadTicket);
         }
         check_newcomer(ledger.roster(), &profile).and(if is_name_taken { Err(Denial::NameTaken) } else { Ok(()) })?;
+        let (id, key) = (ticket.id, profile.key);
         match known {
             Some(at) if ticket.newcomers[at].0 == profile => return Ok(()),
             Some(at) => ticket.newcomers[at].0 = profile,
             None => ticket.newcomers.push((profile, proof)),
         }
+        // A key joins on the last ticket that it has shown. Its use of an earlier one is not given to another.
+        for earlier in self.tickets.iter_mut().filter(|it| it.id != id && it.stage != Stage::BeforeTheCouncil) {
+            earlier.uses -= earlier.newcomers.extract_if(.., |(it, _)| it.key == key).count() as u32;
+            if let Motion::Invite { uses, .. } = &mut earlier.invite {
+                *uses = earlier.uses;
+            }
+        }
+        self.tickets.retain(|ticket| ticket.uses > 0);
         self.save(store);
         Ok(())
     }

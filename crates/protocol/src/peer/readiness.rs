@@ -1,17 +1,19 @@
 //! Whether this peer's text may pass for current: when it is `confirmed`, and when an old disk may answer.
 //!
 //! Catching up with a neighbour proves nothing if that one is stale too. So confirmation begins where enough peers have
-//! [gathered](Gathered::is_enough), and spreads from there along the links.
+//! [gathered](Gathered::is_enough), and spreads from there along the links. A neighbour's word may date from before an outage,
+//! so a peer must also have what half of the voters have said, since its start, that they hold.
 
 use super::replica::Replica;
 use crate::change::{DocId, Index};
-use crate::council::{Council, CouncilStatus};
+use crate::council::{Council, CouncilStatus, Testimony};
 use crate::disk_age::DiskAge;
 use crate::identity::PeerSet;
 use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Replication, Witness};
 use crate::time::Time;
+use driftline_text::{Span, Version};
 use std::time::Duration;
 
 /// How long an old disk that has company holds back its answers for someone who can vouch. After a power cut, a site's
@@ -96,9 +98,10 @@ impl Readiness {
         if it.links.has_unheard_shipmate(it.network) {
             self.awaits_shipmate_until = now + LINGER;
         }
-        let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
-        let has_all = it.has_caught_up() && it.is_vouched_for() || is_alone;
-        self.vouches = has_all && !it.knows_it_is_behind() && !shows_old_copy && !self.is_kept_from(now, None, it);
+        let hides_edits = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc))
+            || documents.previews.hiding().next().is_some();
+        let has_all = it.has_caught_up() && it.is_vouched_for() && it.has_proof() || is_alone;
+        self.vouches = has_all && !it.knows_it_is_behind() && !hides_edits && !self.is_kept_from(now, None, it);
         if self.vouches {
             (self.was_confirmed, self.company, self.met) = (true, Company::Nobody, PeerSet::default());
         }
@@ -107,7 +110,9 @@ impl Readiness {
 
     /// Whether a read must wait, because the disk may be old and someone in contact may have more of this document.
     pub fn holds_back(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
-        it.knows_it_is_behind() && it.links.freshness(it.network).is_some_and(|freshness| !it.has_come(freshness, doc))
+        it.knows_it_is_behind()
+            && it.has_a_source()
+            && it.links.freshness(it.network).is_some_and(|freshness| !it.has_come(freshness, doc))
             || self.expects_more(now, doc, it)
     }
 
@@ -120,13 +125,19 @@ impl Readiness {
     fn expects_more(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
         let (freshness, has_come) =
             (it.links.freshness(it.network), |freshness: &Freshness| it.has_come(freshness, doc));
-        if !it.disk_age.may_be_old() || it.company() == Company::Nobody && now >= self.alone_from {
+        if !it.disk_age.may_be_old()
+            || it.is_out_for_good()
+            || it.company() == Company::Nobody && now >= self.alone_from
+        {
             return false;
         }
         let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
         // A return can take hours, and a link that comes and goes must not renew the wait for it.
         let awaits_more = self.meets_another(it) || now < self.met_another + PATIENCE;
-        let is_current = it.links.vouchers(it.network).any(has_come)
+        // News of contact with the voters comes before news of all that they have to send.
+        let is_up_to_date =
+            |word: &Freshness| word.behind() > 0 || it.company() < Company::HalfTheVoters || it.has_proof();
+        let is_current = it.links.vouchers(it.network).any(|word| has_come(word) && is_up_to_date(word))
             && !(awaits_more && self.is_kept_from(now, doc, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
@@ -150,7 +161,28 @@ impl Situation<'_> {
         let Some((ledger, me)) = self.council.ledger().zip(self.replica.documents.me()) else { return false };
         let held = self.replica.documents.progress.held().index;
         let removes_it = |epoch: &Epoch| epoch.event == EpochKind::Removed && epoch.peers.contains(&me);
-        held < ledger.row(me) || held == Index(0) && ledger.history().iter().any(removes_it)
+        held < ledger.row(me) || held == Index(0) && !self.is_out_for_good() && ledger.history().iter().any(removes_it)
+    }
+
+    /// Nothing more will come, so nothing is worth waiting for.
+    pub fn is_out_for_good(&self) -> bool {
+        let me =
+            self.council.ledger().zip(self.replica.documents.me()).and_then(|(ledger, me)| ledger.roster().get(me));
+        me.is_some_and(|me| me.standing.is_final())
+    }
+
+    /// Whether a neighbour's word is worth waiting for. One that is cut off in the middle of joining has no more to give,
+    /// and never says that anything is fresh. It counts as none once some of the fleet's text has come.
+    pub fn has_a_source(&self) -> bool {
+        let documents = &self.replica.documents;
+        let has_some = || documents.catalog.docs().any(|doc| documents.shown(doc).index > Index(0));
+        let is_spent = |it: &Freshness| it.is_stuck() && it.stuck_on().is_none() && has_some();
+        self.links.freshness(self.network).is_some_and(|it| !is_spent(it))
+    }
+
+    /// It has caught up, but for documents that its neighbour has named and cannot send.
+    pub fn has_all_that_can_come(&self) -> bool {
+        self.has_caught_up() || self.links.freshness(self.network).is_some_and(|it| it.stuck_on().is_some())
     }
 
     /// The neighbour whose word counts has nothing more to send.
@@ -190,13 +222,31 @@ impl Situation<'_> {
         Gathered::of(self.replica.documents.me(), self.may_be_old())
     }
 
+    /// Whether half of the voters pass this test. If this peer is one, it does.
+    fn half_testify(&self, passes: impl Fn(&Testimony) -> bool) -> bool {
+        let count =
+            self.council.testimonies().filter(|it| passes(it)).count() + usize::from(self.council.status().voter);
+        self.council.ledger().is_some_and(|ledger| 2 * count >= ledger.voters().len())
+    }
+
+    /// Whether it has all that half of the voters had at some time since it started or woke.
+    fn has_proof(&self) -> bool {
+        let documents = &self.replica.documents;
+        let shown = documents.progress.shown();
+        // An id does not say which folder it is of, so a peer that lacks some can go only by the checkpoint.
+        let has = |&ids: &Span| {
+            !documents.holding.selection().is_all()
+                || shown.cut.includes(&Version::from_iter([ids]).without(documents.have()))
+        };
+        self.half_testify(|it| it.checkpoint <= shown.index && it.beyond.iter().all(has))
+    }
+
     fn is_vouched_for(&self) -> bool {
         // Only a voter that may vote has made sure of the roster. The others hear it from that one.
-        let CouncilStatus { voter, confirmed: is_current, sound_voters, .. } = self.council.status();
+        let CouncilStatus { voter, confirmed: is_current, .. } = self.council.status();
         // A neighbour that is cut off from the council may have been so since before this disk was put back, and a
         // rollback need leave no trace. The only voter in contact that had the newest cut may have been put back too.
-        let half_are_sound = self.council.ledger().is_some_and(|it| 2 * sound_voters >= it.voters().len());
-        let has_the_cut = if voter { is_current } else { half_are_sound };
+        let has_the_cut = if voter { is_current } else { self.half_testify(|it| it.is_sound) };
         let takes_its_word = self.company() == Company::HalfTheVoters && (!self.may_be_old() || has_the_cut);
         let gathered = || self.links.gathered(self.by_itself(), None, self.network);
         takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)

@@ -22,8 +22,8 @@ const GAP: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 enum Message {
     Question(Box<(Profile, TicketProof)>),
-    /// With how far the inviter has read, since it may have handed the ticket to the council.
-    Answer(Key, Result<(), Denial>, Index),
+    /// With how far the inviter has read, since it may have handed the ticket to the council. None if it has yet to.
+    Answer(Key, Result<(), Denial>, Option<Index>),
 }
 
 /// Asks the question that has waited longest.
@@ -61,7 +61,8 @@ pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {
     let Some(ledger) = peer.council.ledger() else { return };
     match postcard::from_bytes(bytes) {
         Ok(Message::Question(newcomer)) => {
-            let (key, read) = (newcomer.0.key, ledger.index());
+            let key = newcomer.0.key;
+            let read = (!peer.own_tickets.awaits_council(&newcomer.0, &newcomer.1)).then(|| ledger.index());
             let result = peer.own_tickets.spend(peer.env.now, &mut peer.env.store, ledger, *newcomer);
             send(peer, from, Message::Answer(key, result, read));
         }
@@ -73,7 +74,7 @@ pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {
                 return;
             };
             question.due = None;
-            let read = if theirs > ledger.index() { Index(0) } else { ledger.index() };
+            let read = if theirs.is_none_or(|theirs| theirs > ledger.index()) { Index(0) } else { ledger.index() };
             match result {
                 Ok(()) => set_vouched(peer, link, true),
                 Err(denial) => deny(peer, link, denial, read),

@@ -38,7 +38,8 @@ impl Inspector<'_> {
                 add(Work::Delivery, self.why_undelivered(ledger));
                 add(Work::Cleanup, self.why_not_clean(ledger));
                 for (work, oldest) in self.0.submissions.pending_work() {
-                    let obstacle = self.0.council.obstacle_to_removals().filter(|_| work == Work::Motion);
+                    let obstacle = self.0.council.listening().or_else(|| self.0.council.obstacle_to_removals());
+                    let obstacle = obstacle.filter(|_| work == Work::Motion);
                     add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
                 }
                 add(Work::Join, Vec::from_iter(absent_inviters(self.0, ledger)));
@@ -221,8 +222,14 @@ impl Inspector<'_> {
     }
 
     fn catching_up(&self) -> Option<Reason> {
-        let documents = self.0.links.freshness(&self.0.network).filter(|freshness| !freshness.is_stuck())?.behind();
+        let documents = self.on_their_way(self.0.links.freshness(&self.0.network)?);
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
+    }
+
+    /// How many documents are coming from one neighbour. Once it owes no text, they are those whose markers are.
+    fn on_their_way(&self, freshness: &Freshness) -> u32 {
+        let previews = self.0.replica.documents.previews.iter().filter(|_| freshness.are_markers_coming());
+        if freshness.behind() > 0 && !freshness.is_stuck() { freshness.behind() } else { previews.count() as u32 }
     }
 
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
@@ -236,7 +243,7 @@ impl Inspector<'_> {
             let freshness = link.freshness(network).filter(|_| is_heard);
             stuck.extend(freshness.is_some_and(Freshness::is_stuck).then_some(link.key));
             new.extend(freshness.is_some_and(Freshness::is_unknown).then_some(link.key));
-            let owed = freshness.filter(|freshness| freshness.is_being_paid()).map_or(0, Freshness::behind);
+            let owed = freshness.filter(|it| !it.is_unknown()).map_or(0, |it| self.on_their_way(it));
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
             senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));

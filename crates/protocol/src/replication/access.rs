@@ -111,6 +111,10 @@ impl DocAccess<'_> {
         self.documents.raise_level(self.env, doc, at);
     }
 
+    pub(super) fn show_all(&mut self, at: Checkpoint) {
+        self.documents.show_all(self.env, at);
+    }
+
     pub(super) fn warm(&mut self, doc: DocId) {
         self.documents.demand_mut().warm(doc);
     }

@@ -87,6 +87,9 @@ pub struct ProgressSent {
     /// What this peer could vouch for when it last looked.
     pub witness: Option<Witness>,
     pub withheld: Withheld,
+    pub sends_markers: bool,
+    /// The checkpoint of which it has all but the markers of its previews.
+    pub shown: Index,
     pub progress_at: Time,
     /// Something was owed when it last looked, here or further up.
     pub was_in_debt: bool,

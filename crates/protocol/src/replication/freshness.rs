@@ -25,6 +25,8 @@ pub struct Freshness {
     most_owed: u32,
     flow: Flow,
     fresh: BTreeSet<DocId>,
+    /// Markers of previews are on their way, from the neighbour or from further up.
+    pub(super) sends_markers: bool,
     pub(super) witness: Option<Witness>,
     /// It outlasts [`Freshness::forget`], since a claim makes feeds start over just before its changes come.
     pub(super) withheld: Withheld,
@@ -80,6 +82,10 @@ impl Freshness {
     /// Whether it has said that it is sending any.
     pub fn is_being_paid(&self) -> bool {
         self.owed > Some(0) && !self.is_stuck()
+    }
+
+    pub fn are_markers_coming(&self) -> bool {
+        self.owed.is_some() && self.sends_markers
     }
 
     pub fn is_fresh(&self, doc: DocId) -> bool {

@@ -126,7 +126,10 @@ impl Intake {
     /// Whether something is arriving, or is said to be on its way, and the last base did fit.
     pub fn is_advancing(&self) -> bool {
         self.refusals == 0
-            && (self.freshness.is_being_paid() || self.receiving_since().is_some() || self.fetch.is_some())
+            && (self.freshness.is_being_paid()
+                || self.freshness.are_markers_coming()
+                || self.receiving_since().is_some()
+                || self.fetch.is_some())
     }
 
     pub fn keeps_refusing(&self) -> bool {

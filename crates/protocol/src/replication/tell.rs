@@ -69,9 +69,36 @@ impl Feed {
                 let (name, level) = (docs.identity(doc).clone(), docs.level(doc).clone());
                 self.note_level(doc, &level);
                 let at = turn.batcher.mention(&level);
-                turn.send(&Message::Level { doc: &name, at });
+                turn.send(&Message::Level { doc: Some(&name), at });
             }
         }
+    }
+
+    /// A neighbour with previews holds no newer checkpoint until their markers have come, which can take hours. It is told when
+    /// it has all else. Call it after [`Feed::tell_progress`], which notes where the last debt was paid.
+    pub(super) fn tell_shown(&mut self, turn: &mut FeedContext) {
+        let (docs, held) = (&turn.cx.docs, self.theirs.held.index);
+        let shown = docs.progress.shown();
+        let is_news = !self.theirs.previews.is_empty() && shown.index > held.max(self.told.shown);
+        let has_sent_all = || {
+            self.owed.is_empty()
+                && self.theirs.lost.is_empty()
+                && !self.overlap.lacks_theirs
+                && !docs.catalog.has_damage()
+                && turn.batcher.low_priority.has_arrived(self.told.paid_at)
+                && turn.batcher.low_priority.in_transit().all(|doc| self.theirs.previews.contains_key(&doc))
+        };
+        if is_news && has_sent_all() {
+            let shown = shown.clone();
+            self.told.shown = shown.index;
+            let at = turn.batcher.mention(&shown);
+            turn.send(&Message::Level { doc: None, at });
+        }
+    }
+
+    fn sends_markers(&self, turn: &FeedContext) -> bool {
+        let is_moving = || self.has_backlog() || turn.upstream.is_some_and(Freshness::are_markers_coming);
+        !self.theirs.previews.is_empty() && is_moving() || self.told.sends_markers && turn.batcher.has_any_in_transit()
     }
 
     pub(super) fn tell_progress(&mut self, turn: &mut FeedContext) {
@@ -118,10 +145,13 @@ impl Feed {
             }
             _ => Flow::Stuck,
         };
-        if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh)) {
+        let sends_markers = self.sends_markers(turn);
+        if std::mem::replace(&mut self.told.sends_markers, sends_markers) != sends_markers
+            || self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1, &told.2) != (count, &flow, &fresh))
+        {
             let names = fresh.iter().map(|&doc| turn.cx.docs.identity(doc).to_string()).collect();
             let (withheld, witness) = (turn.withheld.names(&turn.cx.docs), turn.witness.clone());
-            turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness });
+            turn.send(&Message::Owed { count, flow: flow.clone(), fresh: names, withheld, witness, sends_markers });
             self.told.owed = Some((count, flow, fresh));
         }
     }

@@ -45,11 +45,7 @@ impl Fleet {
             let mut docs =
                 self.changes.iter().filter(|(doc, _)| may_hide || (inspector.is_preview(doc) && !*is_damaged));
             docs.find_map(|(doc, changes)| {
-                let word = if confirms && !inspector.is_preview(doc) {
-                    "confirmed"
-                } else {
-                    inspector.is_fresh(doc).then_some("fresh")?
-                };
+                let word = if confirms { "confirmed" } else { inspector.is_fresh(doc).then_some("fresh")? };
                 // A cut brings the ids of a closed document to a peer that never had it.
                 let is_closed = self
                     .setup

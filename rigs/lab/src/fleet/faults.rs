@@ -275,6 +275,8 @@ impl Fleet {
     /// The ticket that `peer` starts with says that `via` can vouch for it.
     pub fn name_inviter(&mut self, peer: usize, via: usize) {
         self.machines[peer].host.config.inviter = self.inspect(via, |inspector| inspector.me()).flatten();
+        let read = self.inspect(via, |inspector| inspector.ledger().map(|ledger| ledger.index())).flatten();
+        self.machines[peer].host.config.invited_at = read.unwrap_or_default();
     }
 
     /// From its next start, `thief` shows the other's ticket as its own.

@@ -30,6 +30,7 @@ mod newcomers;
 mod old_disks;
 mod priority;
 mod promises;
+mod proof;
 mod reach;
 mod reports;
 mod retiring;

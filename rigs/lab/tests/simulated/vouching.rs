@@ -134,3 +134,27 @@ fn a_host_names_the_inviter_that_has_left_with_its_guests_ticket() {
     assert!(fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member)));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_unused_ticket_whose_inviter_has_restarted_is_said_to_wait() {
+    let mut fleet = with_no_council(0);
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
+    fleet.name_inviter(NEWCOMER, INVITER);
+    fleet.stop(INVITER);
+    [INVITER, NEWCOMER].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.run_for(Duration::from_secs(120));
+    let waits = fleet.waits(NEWCOMER, Work::Join);
+    assert!(matches!(waits[..], [(Cause::TicketUnheard, _)]), "{waits:?}");
+}
+
+#[test]
+fn a_guest_says_that_it_has_the_last_copy_of_its_hosts_edit() {
+    let mut fleet = with_no_council(0);
+    fleet.stop(INVITER);
+    fleet.join(NEWCOMER, HOST);
+    fleet.append(HOST, " 40 kn");
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind 40 kn"));
+    let host = fleet.inspect(HOST, |it| it.me().unwrap()).unwrap();
+    fleet.crash(HOST, Crash::PowerLoss);
+    assert!(fleet.run_until(|fleet| fleet.inspect(NEWCOMER, |it| it.carries_for()) == Some(vec![host])));
+}

@@ -129,6 +129,8 @@ impl Log {
         let [first, second] = &self.twins.files;
         write_page(first, slot, &header.page(slot, tail))?;
         header.changed = change_time(first)?.0;
+        #[cfg(test)]
+        let header = Header { changed: header.changed + crate::disk::tests::drive::INODE_LAG_SECONDS.get(), ..header };
         let page = header.page(slot, tail);
         if header.changed != self.last.changed {
             write_page(first, slot, &page)?;

@@ -97,3 +97,12 @@ fn a_power_cut_that_undoes_renames_makes_no_copy_but_a_restore_in_place_after_it
     let are_copies = [untouched, damaged, restored, stopped].map(|(folder, storage_id, ..)| run(folder) != storage_id);
     assert_eq!(are_copies, [false, false, true, false]);
 }
+
+#[test]
+fn a_power_cut_that_loses_the_logs_change_times_makes_no_copy() {
+    let home = tempfile::tempdir().unwrap();
+    drive::INODE_LAG_SECONDS.set(8);
+    let storage_id = run(home.path());
+    cut_power(home.path(), &tally_in(home.path()));
+    assert_eq!(run(home.path()), storage_id);
+}

@@ -14,6 +14,8 @@ use std::sync::{Arc, Mutex};
 const FOLIO_PAGES: usize = 64;
 
 thread_local! {
+    /// How much later a commit finds its file's change time than a start does, as when a power cut has lost the inode's update.
+    pub static INODE_LAG_SECONDS: Cell<i64> = const { Cell::new(0) };
     pub static READS_AHEAD: Cell<bool> = const { Cell::new(true) };
     /// The most that redb has asked for at once.
     pub static LONGEST_READ: Cell<usize> = const { Cell::new(0) };

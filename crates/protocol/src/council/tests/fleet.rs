@@ -322,6 +322,8 @@ impl Fleet {
                 read,
                 held: replica.held,
                 may_be_old: false,
+                held_cut: &Default::default(),
+                needs_proof: false,
                 holds_all: true,
                 lacks_in_vain: false,
                 is_damaged: false,

@@ -222,6 +222,8 @@ fn garbage_never_panics_a_voter() {
                     read,
                     held: read,
                     may_be_old: false,
+                    held_cut: &Default::default(),
+                    needs_proof: false,
                     holds_all: true,
                     lacks_in_vain: false,
                     is_damaged: false,

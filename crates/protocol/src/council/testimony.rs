@@ -1,0 +1,105 @@
+//! What the voters in contact have, as each has said since this peer started or woke.
+//!
+//! Half of the voters hold every cut between them, unless their own disks have been put back. Neither contact nor a neighbour
+//! that owes nothing shows that this peer has what they have, so each is asked.
+
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::time::Time;
+use driftline_text::Span;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const FIRST_REPEAT: Duration = Duration::from_secs(2);
+const LAST_REPEAT: Duration = Duration::from_secs(60);
+/// What a voter has named may have died since, or gone with its disk. So it is asked again after this long, at first.
+const RENEWAL: Duration = Duration::from_secs(20);
+const LAST_RENEWAL: Duration = Duration::from_secs(600);
+/// A voter with more than this beyond its checkpoint names the newest checkpoint, and only so many of the rest.
+const MOST_SPANS: usize = 128;
+
+/// One voter's answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// It may vote, or its disk has shown no sign of being old.
+    pub is_sound: bool,
+    pub checkpoint: Index,
+    /// The edits that it has besides.
+    pub beyond: Vec<Span>,
+}
+
+impl Testimony {
+    pub(super) fn give(turn: &Turn, may_vote: bool) -> Testimony {
+        let is_far_behind = turn.cx.have.spans_not_in(turn.cx.held_cut).nth(MOST_SPANS).is_some();
+        let newest = turn.ledger.newest();
+        let (checkpoint, cut) =
+            if is_far_behind { (newest.index, &*newest.cut) } else { (turn.cx.held, turn.cx.held_cut) };
+        let beyond = turn.cx.have.spans_not_in(cut).take(MOST_SPANS).collect();
+        Testimony { is_sound: may_vote || !turn.has_forgotten(), checkpoint, beyond }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.beyond.len() <= MOST_SPANS
+            && self.beyond.iter().all(|ids| ids.len > 0 && ids.start.counter.checked_add(ids.len).is_some())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Inquiry {
+    /// Drawn anew whenever the peer comes to need proof, so that no earlier answer counts.
+    nonce: Option<u32>,
+    /// From the other voters that have been in contact ever since.
+    answers: BTreeMap<PeerId, Testimony>,
+    /// Those that have yet to answer.
+    asked: Vec<PeerId>,
+    asked_since: Time,
+    asked_at: Option<Time>,
+}
+
+impl Inquiry {
+    pub fn is_open(&self) -> bool {
+        self.nonce.is_some()
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Testimony> {
+        self.answers.values()
+    }
+
+    pub fn hear(&mut self, voter: PeerId, nonce: u32, testimony: Testimony) {
+        if self.nonce == Some(nonce) && testimony.is_well_formed() {
+            self.answers.insert(voter, testimony);
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) {
+        if !turn.cx.needs_proof {
+            return *self = Inquiry::default();
+        }
+        let nonce = *self.nonce.get_or_insert_with(|| turn.rng.random());
+        let mut voters = turn.other_voters();
+        voters.retain(|&voter| turn.reaches(voter) && turn.ledger.roster().is_member(turn.me));
+        self.answers.retain(|voter, _| voters.contains(voter));
+        let silent = Vec::from_iter(voters.iter().copied().filter(|voter| !self.answers.contains_key(voter)));
+        if silent.iter().any(|voter| !self.asked.contains(voter)) {
+            (self.asked_since, self.asked_at) = (turn.now, None);
+        }
+        self.asked = silent;
+        let (whom, least, most) = if self.asked.is_empty() {
+            (&voters, RENEWAL, LAST_RENEWAL)
+        } else {
+            (&self.asked, FIRST_REPEAT, LAST_REPEAT)
+        };
+        // Answers are slow behind a backlog, and of no use until it has come.
+        let least = if turn.cx.is_catching_up && turn.cx.awaits_backlog { most } else { least };
+        let next_after = |at: Time| at + ((at - self.asked_since) / 8).clamp(least, most);
+        if !whom.is_empty() && self.asked_at.is_none_or(|at| turn.is_due(next_after(at))) {
+            turn.wake(next_after(turn.now));
+            whom.iter().for_each(|&voter| turn.send(voter, Message::AskForTestimony(nonce)));
+            self.asked_at = Some(turn.now);
+        }
+    }
+}

@@ -22,8 +22,11 @@ SIDE_BY_SIDE = $(MAKE) --no-print-directory --output-sync=target --keep-going --
 # Real peers run on scaled clocks, where every wait for a core counts many times over. So all else yields to them.
 YIELDING = nice -n 19
 
-.PHONY: lint-rust lint-page lint-python
-lint: lint-rust lint-page lint-python
+.PHONY: lint-rust lint-page lint-python lint-journal
+lint: lint-rust lint-page lint-python lint-journal
+
+lint-journal:
+	python3 -B rigs/bug_index.py --check
 
 # Clippy has its own folder, so that it need not wait for the build's lock.
 lint-rust: toolchain page

@@ -86,7 +86,9 @@ class Laptop:
         """`how` is `init`, or `join` and a ticket."""
         flags = ["--name", self.name, "--http", self.http, "--listen", self.listen, *["--site", site] * bool(site)]
         flags += ["--advertise", self.advertised, "--proxy", "none"] * bool(self.host)
-        self.cli(*how, *flags, *["--up-kbit", kbit, "--down-kbit", kbit] * bool(kbit))
+        ran = self.command(*how, *flags, *["--up-kbit", kbit, "--down-kbit", kbit] * bool(kbit))
+        if ran.returncode:
+            raise Refused(ran.stderr)
         if self.host:
             self.configure(mdns=False)
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: a tester of the clients
 - Cases: none
-- Test: `typing that may have been saved goes in again only on a confirmed disk: %s` in `web/src/sync/session.test.ts`
+- Test: `typing that may have been saved does not go in again, though nothing stands in its place` in `web/src/sync/session.test.ts`
 
 **How it showed.** A paste had reached the shore, but its tab closed before the answer. The folder was put back, and everyone then had the paste twice, with nothing listed.
 
@@ -15,3 +15,5 @@
 **Cost.** So is a draft of over a day ago, on a laptop that was started at sea.
 
 **Independent reading.** Read the change, and ran the finder's case again on real peers in Chromium. It holds, and nothing more was found.
+
+**Since.** From e48dac92 on, such typing is listed on a confirmed disk too.

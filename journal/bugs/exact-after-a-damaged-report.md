@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `an_edit_whose_report_may_have_been_damaged_is_not_called_exact_anew` and `a_provisional_exact_does_not_become_final_when_damage_takes_its_correction` in `rigs/lab/tests/simulated/unsaid.rs`
+- Test: `a_report_that_is_damaged_is_made_anew_from_its_receipt` and `a_provisional_exact_does_not_become_final_when_damage_takes_its_correction` in `rigs/lab/tests/simulated/unsaid.rs`
 
 **How it showed.** One fuzz seed in 5,000, once damage excused less: "Exact … though the fleet had deleted its anchor", after a hole in the author's journal and one in its reports.
 
@@ -18,3 +18,5 @@ The entry that makes reports final also says which are not `exact`.
 **Independent reading.** In the simulator, a provisional `exact` survived while its correction to `moved` was lost, and so became final. That is mended too.
 
 **Independent reading.** Of that last fix, by reading alone: each caller that makes reports final passes only the edits that it has just called `exact`, and a later settling takes nothing back. Nothing was found.
+
+**Since.** From f599a43b on, a damaged report is made anew from its receipt.

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the fuzzer
 - Cases: none
-- Test: `a_followers_move_is_not_refuted_by_the_provisional_exact_of_a_peer_that_is_away` in `rigs/lab/src/fuzz/places.rs`
+- Test: none, since that check is gone
 
 **How it showed.** Fuzz seeds failed with "while a member is away: … Moved …, of an edit that kept its place": 1573456024 at 7e50cb6, and 400417920 at bbf6b4a.
 
@@ -15,3 +15,5 @@ But the check took a follower's `moved` only if its anchor's author did not say 
 until it is back. [The change](../changed-checks/reports.md) is listed.
 
 **Cost.** None.
+
+**Since.** f599a43b judges each report by what its author could see, and no longer by the reports of others.

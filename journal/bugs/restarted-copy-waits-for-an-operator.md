@@ -4,7 +4,7 @@
 - State: mended
 - Found by: the check from outside
 - Cases: none
-- Test: `copies_go_on_by_a_newer_ledger_though_one_restarts_after_taking_it` in `rigs/lab/tests/simulated/council.rs`
+- Test: `copies_wait_for_an_operator_even_with_a_newer_ledger_and_after_a_restart` in `rigs/lab/tests/simulated/council.rs`
 
 **How it showed.** In the story `backups_of_three_days`, seeds 272215440 and 272215444, all three voters were put back from backups. Then everyone was in contact, and the ship brought a newer ledger,
 which should be enough. One voter restarted just after it had taken that ledger. An hour later all three were still `rejoining`, with hundreds of saved
@@ -22,3 +22,5 @@ With a restart aimed at that moment, three runs of four hung, and none of four w
 
 **Independent reading.** No way was found for copies to decide where they waited before. Eight runs on real peers came to rest by themselves. The check for "recorded" looked at any
 line of the roster, and now looks at the copy's own.
+
+**Since.** fef4883a took the guess out: a council of copies always waits for an operator, with a restart or without.

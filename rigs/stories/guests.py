@@ -43,7 +43,7 @@ def early_reader(fleet):
     fleet.split([ada, di])
     shore = [it for it in fleet.peers.values() if it not in (ada, di)]
     fleet.sleep(2)
-    ticket = ada.command("invite").stdout.split()[0]
+    ticket = ada.cli("invite").stdout.split()[0]
     folders = fleet.rng.choice([None, ["/"]])
     new = fleet.add("nia", fleet.rng.choice("ADN"), ticket=ticket, apart=shore, folders=folders)
 

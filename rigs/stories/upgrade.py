@@ -29,7 +29,7 @@ def split_council(fleet: Fleet, new: list[Peer], old: list[Peer], operator: Peer
     """One voter of three has been upgraded, and tries to restore the council."""
     fleet.probe(new)
     fleet.probe(old)
-    restoring = operator.command("restore-council", "--reason", "impatience", "--yes")
+    restoring = operator.cli("restore-council", "--reason", "impatience", "--yes")
     if restoring.returncode == 0 or "older version" not in restoring.stderr:
         raise SetUp(f"restore-council is refused for the older version: {restoring.stdout} {restoring.stderr}")
     fleet.until("the new side says who must upgrade", lambda: says(operator, "it must be upgraded there"))

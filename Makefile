@@ -214,7 +214,7 @@ api-types: toolchain page
 # The page's sync code against real peers, at random: see docs/page-internals.md.
 fuzz-page: toolchain page
 	cargo build --workspace --locked
-	cd web && RUNS=$${RUNS:-2000} npm run --silent test:random
+	cd web && RUNS=$${RUNS:-2000} FIRST=$${FIRST:-$$(($$(od -An -N3 -tu4 /dev/urandom) * 50))} npm run --silent test:random
 
 bench-page: toolchain page chromium
 	cargo build --release --locked -p driftline

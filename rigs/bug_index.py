@@ -15,11 +15,14 @@ ROOT = Path(__file__).resolve().parent.parent
 INDEX = ROOT / "journal/bugs/README.md"
 STATES = ["open", "partly mended", "cannot be mended", "mended"]
 CLASSES = ["lost", "wrong", "crash", "hang", "security", "promise"]
+SOURCES = (".rs", ".py", ".ts", ".tsx", ".mjs", "Makefile")
 HEAD = """# Bugs
 
-One file for each bug that has been found since 0d7b917: {3} mended, {1} partly mended, {0} open, and {2} that no program can mend.
-Cases that share one cause are one bug. Each file names all its tests and cases. `make cases` runs the cases, and expects those of
-[open.txt](../../rigs/cases/open.txt) to fail. Tests that are expected to fail have "known issue" in their names.
+One file for each bug that has been found since 0d7b917:
+{3} mended, {1} partly mended, {0} open, and {2} that no program can mend.
+Cases that share one cause are one bug. Each file names all its tests and cases.
+`make cases` runs the cases, and expects those of [open.txt](../../rigs/cases/open.txt) to fail.
+Tests that are expected to fail have "known issue" in their names.
 `rigs/bug_index.py` writes this page.
 
 | Bug | Class | State | Test or case |
@@ -55,7 +58,7 @@ def read(path: Path) -> Bug:
 
 def missing_tests(bugs: list[Bug]) -> list[str]:
     listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=ROOT, text=True)
-    sources = (ROOT / it for it in listed.splitlines() if it.endswith((".rs", ".py", ".ts", ".tsx", ".mjs", "Makefile")))
+    sources = (ROOT / it for it in listed.splitlines() if it.endswith(SOURCES))
     code = listed + "".join(it.read_text() for it in sources if it.exists())
     words = set(re.findall(r"\w+", code))
 

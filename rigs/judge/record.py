@@ -25,6 +25,10 @@ def count_before(events: list[Json], time: float) -> int:
     return bisect_right(events, time, key=lambda it: it["t"])
 
 
+def includes(choice: list[str] | None, name: str) -> bool:
+    return choice is None or (name.partition("/")[0] if "/" in name else "/") in choice
+
+
 class Record:
     def __init__(self, events: list[Json]) -> None:
         # What is answered while the peers are being stopped, after the last look, is left out.
@@ -81,7 +85,12 @@ class Record:
         choices = [{"t0": -1, "chosen": self.of("peer", peer)[0].get("folders")}, *self.of("choice", peer)]
         ends = [it["t"] for it in choices[1:]] + [NEVER]
         in_force = [it["chosen"] for it, end in zip(choices, ends, strict=True) if it["t0"] < until and since < end]
-        return [it is None or (name.partition("/")[0] if "/" in name else "/") in it for it in in_force]
+        return [includes(it, name) for it in in_force]
+
+    def drops(self, peer: str, doc: str, since: float, until: float) -> bool:
+        """Whether a choice that was made in that time leaves out a folder that this document may have been in."""
+        choices = [it["chosen"] for it in self.between("choice", peer, since) if it["t0"] < until]
+        return not all(includes(it, name) for it in choices for name in self.names(doc, until))
 
     def names(self, doc: str, before: float = NEVER) -> set[str]:
         """All that a document may have been called. Clients know it by its first name, or by its identity."""

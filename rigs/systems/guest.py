@@ -7,7 +7,6 @@ LINUX is the fleet's program. GUEST is the command that runs the other, such as 
 import itertools
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -24,13 +23,6 @@ from laptop import Laptop, until
 KILLS = 5
 PATIENCE_SECONDS = 300
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-def can_bind(address: str) -> bool:
-    host, port = address.split(":")
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind((host, int(port)))
-    return True
 
 
 class Peer(Laptop):
@@ -58,8 +50,6 @@ class Peer(Laptop):
 
     def kill(self) -> None:
         self.stop(signal.SIGKILL)
-        # Wine's server holds a process's sockets until it has noticed the death.
-        until(f"the port of {self.name} is free", lambda: can_bind(self.listen))
 
     def shut_down(self) -> None:
         self.cli("stop")

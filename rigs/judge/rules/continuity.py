@@ -173,14 +173,14 @@ class Replay:
                 is_gone = memory.gone.get(it, NEVER) < asked and not self.may_be_back(it, peer, time, is_recovering)
                 belongs = not facts.origin[it].is_rejected and name in facts.record.names(facts.origin[it].doc)
                 self.verdict.check("A7", belongs and not is_gone, "search-shows", peer, "at", time, facts.origin[it])
-        edit, choices = facts.origin.get(query), facts.record.between("choice", peer, asked)
+        edit = facts.origin.get(query)
         if (
             edit
             and memory.holds.get(edit, NEVER) < asked
             and not (facts.may_be_gone(query, time) or facts.may_be_withdrawn(edit, peer, time))
             and (edit.peer == peer or not is_recovering)
             and edit.doc not in event.get("damaged", []) + event.get("unheld", [])  # Just before or after.
-            and all(it["chosen"] is None for it in choices if it["t0"] < time)  # Nothing was dropped in between.
+            and not facts.record.drops(peer, edit.doc, asked, time)
             and (time < facts.record.rest or facts.record.lists_at_rest(peer, edit.doc))
         ):
             is_found = any(hit["text"] == query for _, hit in hits)

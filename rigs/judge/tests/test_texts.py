@@ -73,6 +73,13 @@ class Texts(TestCase):
         ABC.finds("a", "b").breaks("A7/search-misses")
         ABC.saves("a", "e1", "", "c").finds("a", "b", 1, "a", "c").breaks("A7/search-shows")
 
+    def test_a_search_may_miss_only_what_is_dropped_meanwhile(self):
+        def misses_while_choosing(folder):
+            return ABC.then("choice", "a", chosen=[folder]).then("search", "a", t0=ABC.now, query="b", body=[])
+
+        misses_while_choosing("plans").breaks()
+        misses_while_choosing("/").breaks("A7/search-misses")
+
     def test_a_search_at_rest_is_exact(self):
         at_rest = ABC.settles().shows("a", "abc")
         at_rest.finds("a", "bc", 1, "a", "").finds("a", "cb").breaks()

@@ -2,7 +2,6 @@
 // the ship is killed, cut off, removed and let back in. `RUNS` says how many, and `FIRST` is the first seed. A seed
 // fixes a run's draws but not its timing, so a failure prints what went wrong and may not come again.
 
-import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, expect, onTestFinished, test } from "vitest";
 import { Chance } from "../support/chance";
@@ -10,7 +9,7 @@ import { stationAndShip } from "../support/fleet";
 import { Run } from "./run";
 
 const RUNS = Number(process.env.RUNS ?? 50);
-const FIRST = Number(process.env.FIRST ?? randomInt(1e9));
+const FIRST = Number(process.env.FIRST ?? 1);
 const RUNS_PER_FLEET = 100;
 
 const counts: Record<string, number> = {};

@@ -30,14 +30,17 @@ export async function stop(child: ChildProcess | undefined, signal: NodeJS.Signa
   await once(child, "exit");
 }
 
-let portsDrawn = randomInt(200);
+const PORTS = 10_000;
 
-/** Below the range that the system hands out, so that it is still free after a restart. */
+/**
+ * Below the range that the system hands out, so that it is still free after a restart. This worker keeps it from other
+ * workers and runs by listening on its twin.
+ */
 export async function freePort(): Promise<number> {
-  const server = createServer();
-  // Each worker has ports of its own, and takes them in turn.
-  const port = 12_000 + 100 * (portsDrawn++ % 200) + (Number(process.env.VITEST_POOL_ID ?? 0) % 100);
+  const [server, twin] = [createServer(), createServer().unref()];
+  const port = 12_000 + randomInt(PORTS);
   try {
+    await once(twin.listen(port + PORTS, "127.0.0.1"), "listening");
     await once(server.listen(port, "127.0.0.1"), "listening");
   } catch {
     return freePort();

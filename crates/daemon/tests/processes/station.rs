@@ -12,9 +12,10 @@ use rustix::process::Pid;
 use serde_json::json;
 use std::fs;
 use std::io::Write;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
@@ -69,14 +70,20 @@ pub async fn fleet<const N: usize>(names: [&str; N], text: &str) -> [Station; N]
     stations
 }
 
+/// The first of 1,024 addresses in 127.128/9, and the socket there by which this run holds them against others.
+static BLOCK: LazyLock<(u32, UdpSocket)> = LazyLock::new(|| {
+    let mut blocks = (0..0x2000).map(|it| 0x7f80_0000 | ((std::process::id() + it) & 0x1fff) << 10);
+    let hold = |first| Some((first, UdpSocket::bind((Ipv4Addr::from(first), 17700)).ok()?));
+    blocks.find_map(hold).expect("a block of loopback addresses is free")
+});
+
 impl Station {
     /// Each has a loopback address of its own, so its ports are free and last through restarts.
     pub fn new(name: &str) -> Station {
         static COUNT: AtomicU32 = AtomicU32::new(1);
         let number = COUNT.fetch_add(1, Ordering::Relaxed);
         assert!(number < 1023, "the tests need more addresses");
-        // After the prefix 127.128/9 come thirteen bits of the process's id, and ten of the number.
-        let ip = Ipv4Addr::from(0x7f80_0000 | (std::process::id() & 0x1fff) << 10 | number);
+        let ip = Ipv4Addr::from(BLOCK.0 | number);
         let (listen, http) = ((ip, 17701).into(), (ip, 17700).into());
         let settings = Settings { listen, http, up_kbit: 10_000, down_kbit: 10_000, ..Settings::new(name, name) };
         let home = tempfile::tempdir().unwrap();

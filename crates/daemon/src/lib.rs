@@ -9,7 +9,9 @@
 pub mod cli;
 pub mod client;
 mod demo;
-mod files;
+/// Public only so that the tests can take a mirror through its looks.
+#[doc(hidden)]
+pub mod files;
 /// Public only so that the tests and the lab can read its JSON.
 #[doc(hidden)]
 pub mod http;

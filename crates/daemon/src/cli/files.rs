@@ -6,7 +6,7 @@ use super::words::{count, harmless, progress, while_busy};
 use crate::client::Client;
 use crate::files::decoding::Decoding;
 use crate::files::{
-    Destination, Exporter, FILES_AT_ONCE, Importer, Options, Outcome, Paths, Purpose, Source, Watch, renames, warn,
+    Destination, Exporter, FILES_AT_ONCE, Importer, Options, Outcome, Purpose, Save, Source, Watch, tell, warn,
 };
 use crate::http::documents::Listed;
 use crate::http::status::Status;
@@ -21,9 +21,6 @@ use std::path::PathBuf;
 pub struct Import {
     /// A file or a folder. What has changed in each file since it was exported, or last imported, goes into its document
     path: PathBuf,
-    /// Put files that have no document yet in this folder of documents
-    #[arg(long, value_name = "FOLDER")]
-    into: Option<String>,
     #[command(flatten)]
     options: Options,
 }
@@ -32,14 +29,13 @@ impl Import {
     pub async fn run(&self, folder: &Folder, peer: &Client) -> Result<()> {
         let destination = &Destination::take_turn(folder, peer).await?;
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
-        source.walk.notes().for_each(|note| eprintln!("{note}"));
+        source.walk.notes().for_each(|note| tell(&note));
         let imports = source.walk.files.iter().map(async |file| {
             let import = async {
-                let name = source.document_of(file)?;
-                let name = &self.into.iter().fold(name, |name, into| format!("{}/{name}", into.trim_end_matches('/')));
+                let name = &self.options.name_for(source.document_of(file)?);
                 let importer =
                     Importer { options: &self.options, destination, bases: source.bases.as_ref(), file, name };
-                importer.import(&source.root.read(file)?).await
+                destination.through_restarts(async || importer.import(&Save::read(&source.root, file)?).await).await
             };
             import.await.with_context(|| format!("cannot import {}", file.display()))
         });
@@ -70,10 +66,10 @@ impl Export {
         note_unless(peer.get::<Status>("/v1/status?members=false").await?.confirmed);
         let purpose = if self.replace { Purpose::Replace } else { Purpose::Update };
         let exporter = Exporter { purpose, ..Exporter::open(peer, &self.path).await? };
-        renames::follow(&exporter.root, &exporter.bases, &exporter.fleet, &all, false)
-            .context("cannot move a renamed file")?;
-        let mut paths = Paths::new(&exporter.root);
-        let files: Vec<_> = all.iter().map(|document| (document, paths.of(&document.name))).collect();
+        let mut layout =
+            exporter.lay_out(&all).await.with_context(|| format!("cannot read {}", self.path.display()))?;
+        layout.troubles.iter().for_each(|trouble| warn(trouble));
+        let files = Vec::from_iter(all.iter().map(|document| (document, layout.file_of(&document.identity))));
         let exports = files.into_iter().map(async |(Listed { name, identity, .. }, file)| {
             let export = async { exporter.export(name, identity, &file?).await };
             export.await.with_context(|| format!("cannot export {name}"))
@@ -122,7 +118,7 @@ async fn finish_all(
             Ok(Outcome::Changed) => {}
             Ok(Outcome::Warning(warning)) => bar.suspend(|| warn(&warning)),
             Err(error) => {
-                bar.suspend(|| eprintln!("{}", harmless(&format!("{error:#}"))));
+                bar.suspend(|| tell(&format!("{error:#}")));
                 failed += 1;
             }
         }

@@ -1,7 +1,7 @@
 //! A file's **base**: the text that it had when the document last had all its changes, and how that is stored.
 
 use super::origins::Origins;
-use super::unseen::Unseen;
+use super::versions::{Unseen, Versions};
 use crate::http::documents::{Compared, Edition};
 use driftline_node::ids::{Patch, RevisionTag, RunTag};
 use driftline_protocol::naming::pinned;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Begins each stored base.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Base {
@@ -25,7 +25,16 @@ pub struct Base {
     pub digest: [u8; blake3::OUT_LEN],
     /// What the document had then. A peer that lacks some of it has not deleted that text, but has yet to get it.
     pub edition: Edition,
-    pub unseen: Unseen,
+    /// What else an editor may have loaded from its path. None if only this text.
+    pub versions: Option<Versions>,
+    /// `mirror` has had its file, which may therefore be updated behind an editor's back.
+    pub is_mirrored: bool,
+    /// Its file has been in UTF-8, whatever `--encoding` says of others.
+    pub is_utf8: bool,
+    /// The last save only added to its end.
+    pub is_log: bool,
+    /// The path for which it was written. A file that was kept has another.
+    pub place: Option<String>,
     /// The edit that brings the document this far, until that is answered.
     pub sent: Option<Sent>,
 }
@@ -48,6 +57,19 @@ impl Sent {
         let ends = self.parts.iter().skip(1).copied().chain([len]);
         self.parts.iter().zip(ends).map(|(&start, end)| (format!("{}-{start}", self.id), start..end))
     }
+}
+
+#[derive(Deserialize)]
+struct Format4 {
+    fleet: String,
+    peer: String,
+    identity: Option<String>,
+    text: String,
+    origins: Origins,
+    digest: [u8; blake3::OUT_LEN],
+    edition: Edition,
+    unseen: Unseen,
+    sent: Option<Sent>,
 }
 
 #[derive(Deserialize)]
@@ -83,10 +105,19 @@ impl Base {
     }
 
     pub fn is_like(&self, other: &Base) -> bool {
-        let [this, other] = [self, other].map(|Base { fleet, peer, identity, digest, origins, edition, .. }| {
-            (fleet, peer, identity, digest, origins, &edition.ids, edition.held, edition.term)
-        });
+        let [this, other] =
+            [self, other].map(|Base { fleet, peer, identity, digest, origins, edition, is_mirrored, .. }| {
+                (is_mirrored, fleet, peer, identity, digest, origins, &edition.ids, edition.held, edition.term)
+            });
         this == other
+    }
+
+    /// With its text as the last. None if its file is only ever updated at its user's word.
+    pub fn all_versions(&self) -> Option<Versions> {
+        match &self.versions {
+            Some(versions) => Some(versions.clone().ending_with(&self.text)),
+            None => self.is_mirrored.then(|| Versions::beginning_with(&self.text)),
+        }
     }
 
     /// Whether its file is as it was then.
@@ -102,6 +133,13 @@ impl Base {
     pub fn from_bytes(bytes: &[u8]) -> Option<Base> {
         match bytes.split_first()? {
             (&FORMAT, base) => postcard::from_bytes(base).ok(),
+            (4, base) => {
+                let Format4 { fleet, peer, identity, text, origins, digest, edition, unseen, sent } =
+                    postcard::from_bytes(base).ok()?;
+                let (versions, is_utf8) = (unseen.into_versions(&text), digest == self::digest(&text));
+                let more = Base { is_mirrored: versions.is_some(), versions, is_utf8, ..Base::default() };
+                Some(Base { fleet, peer, identity, text, origins, digest, edition, sent, ..more })
+            }
             (3, base) => {
                 let Format3 { fleet, peer, text, edition, edit } = postcard::from_bytes(base).ok()?;
                 let sent = edit.map(|(id, _, _, unix_seconds)| Sent {
@@ -111,7 +149,7 @@ impl Base {
                     unix_seconds,
                     parts: Vec::new(),
                 });
-                Some(Base { fleet, peer, digest: digest(&text), text, edition, sent, ..Base::default() })
+                Some(Base { fleet, peer, digest: digest(&text), text, edition, sent, is_utf8: true, ..Base::default() })
             }
             _ => None,
         }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use encoding_rs::{Decoder, Encoding, UTF_8};
+use encoding_rs::{Decoder, Encoding, ISO_2022_JP, UTF_8};
+use std::collections::HashSet;
 
 #[derive(Args, Clone, Copy)]
 pub struct Decoding {
@@ -40,6 +41,29 @@ impl Decoding {
             encoding.name()
         );
         Ok(text.into_owned())
+    }
+
+    /// The same for a file that had the text `was`, in UTF-8. This encoding is then only for what is UTF-8 no longer: all
+    /// of it, if a program has converted it, or else the lines that one has added.
+    pub fn of_file_that_was_utf8(self, bytes: &[u8], was: &str) -> Result<String> {
+        let nuls = was.matches('\0').count();
+        let is_escaped = self.encoding == ISO_2022_JP && bytes.contains(&0x1b);
+        let as_utf8 = Decoding::default().of_file(bytes, nuls);
+        if as_utf8.is_ok() && !is_escaped || self.encoding == UTF_8 {
+            return as_utf8;
+        } else if !self.encoding.is_ascii_compatible() {
+            return self.of_file(bytes, nuls);
+        }
+        let old = HashSet::<_>::from_iter(was.chars());
+        let decode = |line: &[u8]| match str::from_utf8(line) {
+            Ok(text) if self.encoding.is_single_byte() || text.chars().all(|c| c.is_ascii() || old.contains(&c)) => {
+                Decoding::default().of_file(line, nuls)
+            }
+            _ => self.of_file(line, nuls),
+        };
+        let text = bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(decode).collect::<Result<String>>();
+        // Only the whole file tells the number of a bad line.
+        text.or_else(|error| self.of_file(bytes, nuls).and(Err(error)))
     }
 
     pub fn of_stream(self) -> StreamDecoder {

@@ -5,6 +5,7 @@ use super::bases::Bases;
 use super::export::Exporter;
 use super::import::{Destination, Importer, Options};
 use super::names::Paths;
+use super::saved::Save;
 use super::stamp::{PAUSE, Stamp};
 use super::{Outcome, warn};
 use crate::client::{Client, document_path};
@@ -36,7 +37,7 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<(String, 
     let is_new = found.is_err_and(|error| error.downcast::<Problem>().is_ok_and(|it| it.code == Code::NoSuchDocument));
     let Created { name, identity, .. } =
         peer.put(&document_path(doc), &()).await.with_context(|| format!("cannot open {doc}"))?;
-    let private = tempfile::Builder::new().prefix("driftline-").tempdir()?;
+    let mut private = tempfile::Builder::new().prefix("driftline-").tempdir()?;
     make_private(private.path())?;
     let exporter = Exporter::open(peer, private.path()).await?;
     let file = Paths::new(&exporter.root).of(&name)?;
@@ -45,7 +46,9 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<(String, 
     }
     let (root, bases) = (exporter.root, exporter.bases);
     let mut session = Session { folder, name: &name, root, bases, file, has_changed: false, warnings: Vec::new() };
-    let ending = session.follow_editor(private.path()).await?;
+    // From here on it may have the only copy of a save, however this command ends.
+    private.disable_cleanup(true);
+    let ending = session.follow_editor(private.path()).await.inspect_err(|_| private.disable_cleanup(false))?;
     let saved = session.import().await;
     session.warnings.iter().for_each(|warning| warn(warning));
     let status = match saved.and(ending.context("it was stopped while the editor was open")) {
@@ -55,6 +58,7 @@ pub async fn edit(folder: &Folder, peer: &Client, doc: &str) -> Result<(String, 
             bail!("{error:#}\nYour text is kept in {}, from where `driftline import` brings it in.", kept.display())
         }
     };
+    private.disable_cleanup(false);
     let summary = match (session.has_changed, is_new) {
         (true, _) => format!("Saved {name}."),
         (false, false) => format!("{name} is unchanged."),
@@ -87,15 +91,15 @@ impl Session<'_> {
     }
 
     async fn import(&mut self) -> Result<()> {
-        let bytes = self.root.read(&self.file).context("cannot read the file")?;
-        if self.bases.is_in_step(&self.file, &bytes) {
+        let save = Save::read(&self.root, &self.file).context("cannot read the file")?;
+        if self.bases.is_in_step(&self.file, &save.bytes) {
             return Ok(());
         }
         // A peer may come back with another port or token.
         let peer = Client::of(self.folder)?;
         let destination = &Destination::take_turn(self.folder, &peer).await?;
         let (options, bases) = (&Options::default(), Some(&self.bases));
-        match (Importer { options, destination, bases, file: &self.file, name: self.name }).import(&bytes).await? {
+        match (Importer { options, destination, bases, file: &self.file, name: self.name }).import(&save).await? {
             Outcome::Unchanged => return Ok(()),
             Outcome::Changed => {}
             Outcome::Warning(warning) => self.warnings.push(warning),

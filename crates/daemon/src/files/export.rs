@@ -3,16 +3,15 @@
 
 use super::base::Base;
 use super::bases::{Bases, Replaced};
-use super::names::document_of;
-use super::unseen::after_update;
-use super::{Outcome, compare};
+use super::versions::Versions;
+use super::{Outcome, compare, warn};
 use crate::client::Client;
 use crate::http::documents::Compared;
 use crate::http::fleet::Fleet;
 use crate::http::status::Status;
+use crate::platform::has_writer;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
-use driftline_node::problem::Problem;
 use std::path::Path;
 
 /// Writes documents to the files of one folder, whose bases it has to itself.
@@ -32,6 +31,14 @@ pub enum Purpose {
     Replace,
     /// The user has not asked for this update, and may have the file open.
     Mirror,
+    /// The first filling of a mirrored folder, of whose files no editor can have an older text.
+    NewMirror,
+}
+
+impl Purpose {
+    pub(super) fn is_mirror(self) -> bool {
+        matches!(self, Purpose::Mirror | Purpose::NewMirror)
+    }
 }
 
 impl Exporter<'_> {
@@ -50,7 +57,10 @@ impl Exporter<'_> {
     pub async fn export(&self, name: &str, identity: &str, file: &Path) -> Result<Outcome> {
         let Exporter { peer, root, bases, .. } = self;
         // Without a base, less is overwritten.
-        let old = bases.get(file).ok().flatten();
+        let mut old = self.base_of(file).ok().flatten();
+        if old.take_if(|old| old.document(name) != identity && !root.exists(file)).is_some() {
+            bases.detach(file)?;
+        }
         let mut held = compare(peer, identity, old.as_ref()).await?;
         if let Some(old) = old.as_ref().filter(|old| old.fleet == self.fleet && old.document(name) != identity) {
             // The name has passed to another document. It is the file's own that must have all of its text.
@@ -69,14 +79,28 @@ impl Exporter<'_> {
             !is_damaged || self.purpose == Purpose::Replace || !would_overwrite(),
             "it is damaged here, so its file is left as it was"
         );
-        let vacated = old.is_none().then(|| bases.vacated(file)).flatten();
-        let unseen = old
-            .as_ref()
-            .or(vacated.as_ref())
-            .filter(|_| self.purpose == Purpose::Mirror)
-            .map(|old| after_update(old, &held.text));
-        let (fleet, peer, unseen) = (self.fleet.clone(), self.key.clone(), unseen.unwrap_or_default());
-        let new = Base { fleet, peer, unseen, ..Base::of(&held) };
+        let is_in_step = |bytes: Vec<u8>| bases.is_in_step(file, &bytes) && !held.text.as_bytes().starts_with(&bytes);
+        let has_lost_edits = (held.discarded || !held.lacks.is_empty()) && held.confirmed && held.fresh;
+        if self.purpose.is_mirror() && has_lost_edits && root.read(file).is_ok_and(is_in_step) {
+            let kept = self.path.join(bases.set_aside(file)?);
+            warn(&format!("{name} lacks saved edits that its file had, so that file is kept as {}", kept.display()));
+            old = None;
+        }
+        let mut new = Base {
+            fleet: self.fleet.clone(),
+            peer: self.key.clone(),
+            is_mirrored: self.purpose.is_mirror() || old.as_ref().is_some_and(|old| old.is_mirrored),
+            is_utf8: true,
+            ..Base::of(&held)
+        };
+        new.versions = self.versions_after(file, old.as_ref(), &new, name);
+        // A file may spell the same text in its own way. A backup is to have the document's very bytes.
+        if let Some(old) = old.as_ref().filter(|old| old.text == new.text)
+            && (old.digest == new.digest || self.purpose.is_mirror() || has_writer(root, file) == Some(true))
+            && root.read(file).is_ok_and(|bytes| old.is_of(&bytes))
+        {
+            (new.digest, new.is_utf8, new.is_log) = (old.digest, old.is_utf8, old.is_log);
+        }
         let outcome = self.write(file, old.as_ref(), &new, &held)?;
         let is_kept = matches!(outcome, Outcome::Unchanged) && !held.discarded && bases.is_as_private_as(file);
         if !(is_kept && old.is_some_and(|old| old.is_like(&new))) {
@@ -86,25 +110,35 @@ impl Exporter<'_> {
         Ok(if is_damaged { warning() } else { outcome })
     }
 
-    /// Only if the document in the trash has all that the file has.
-    pub async fn remove_if_trashed(&self, file: &Path) -> Result<()> {
-        let base = self.bases.get(file).ok().flatten().filter(|base| base.fleet == self.fleet);
-        let Some((base, name)) = base.zip(document_of(&self.bases.spelling(file))) else { return Ok(()) };
-        let is_trashed = match compare(self.peer, &base.document(&name), Some(&base)).await {
-            Err(error) if error.is::<Problem>() => false,
-            held => held.map(|held| held.name.is_none() && held.lacks.is_empty() && !held.discarded)?,
-        };
-        if is_trashed && self.root.read(file).is_ok_and(|bytes| self.bases.is_in_step(file, &bytes)) {
-            self.bases.vacate(file, &base)?;
-            self.root.remove_file(file).and_then(|()| self.bases.forget(file))?;
+    /// A mirror first notes in it that it has the file.
+    pub(super) fn base_of(&self, file: &Path) -> std::io::Result<Option<Base>> {
+        let mut base = self.bases.get(file)?;
+        if let Some(base) = base.as_mut().filter(|base| self.purpose.is_mirror() && !base.is_mirrored) {
+            base.is_mirrored = true;
+            if self.bases.proposed(file)?.is_none() {
+                let _or_its_next_base_says_so = self.bases.accept(file, base);
+            }
         }
-        Ok(())
+        Ok(base)
+    }
+
+    /// What an editor may have loaded from this path, once it has the `new` base.
+    fn versions_after(&self, file: &Path, old: Option<&Base>, new: &Base, name: &str) -> Option<Versions> {
+        let earlier = match old {
+            Some(old) if old.document(name) == new.document(name) => {
+                return Some(old.all_versions()?.after_update((&old.text, &old.origins), (&new.text, &new.origins)));
+            }
+            Some(old) => old.all_versions(),
+            None => self.bases.vacated(file).and_then(|it| it.versions),
+        };
+        let earlier = earlier.or_else(|| (self.purpose == Purpose::Mirror).then(Versions::default))?;
+        Some(earlier.followed_by(Versions::beginning_with(&new.text)))
     }
 
     fn write(&self, file: &Path, old: Option<&Base>, new: &Base, held: &Compared) -> Result<Outcome> {
         let Exporter { root, bases, .. } = self;
         let (on_disk, path) = (root.read(file).ok(), self.path.join(file));
-        if on_disk.as_deref() == Some(held.text.as_bytes()) {
+        if on_disk.as_deref().is_some_and(|bytes| new.is_of(bytes)) {
             return Ok(Outcome::Unchanged);
         }
         if self.purpose != Purpose::Replace && root.exists(file) {
@@ -137,12 +171,9 @@ impl Exporter<'_> {
             Replaced::No => {
                 bail!("{} has just been changed; import it first, or overwrite it with --replace", path.display())
             }
-            // It is a save from a stale buffer like any other.
-            Replaced::AndKept(kept) if self.purpose == Purpose::Mirror => {
-                Ok(root.rename(kept, root, file).map(|()| Outcome::Changed)?)
-            }
             Replaced::AndKept(kept) => Ok(Outcome::Warning(format!(
-                "{} was changed just as it was replaced; that change is not imported, and is in {}",
+                "{} was being written to, or has another name too, so the old file is kept as {}; what is saved there \
+                 is imported like any change",
                 path.display(),
                 self.path.join(kept).display()
             ))),

@@ -1,16 +1,18 @@
 //! `mirror`: an import of each file that is saved, and an export of each document that changes, until it is stopped.
 //!
-//! All that must outlast a kill is in the bases. What it keeps in memory only spares it looking at every file again.
+//! All that must outlast a kill is in the bases. What it keeps in memory spares it looking at every file again.
 
-use super::bases::BASES;
+use super::bases::{BASES, has_a_kept_name, is_kept};
+use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
 use super::import::{Destination, Importer, Options, Source, Walk};
-use super::names::{Paths, document_of};
+use super::names::document_of;
+use super::saved::Save;
 use super::stamp::{PAUSE, Stamp};
-use super::{Bases, FILES_AT_ONCE, Outcome, renames, warn};
+use super::{Bases, FILES_AT_ONCE, Outcome, tell, warn};
 use crate::client::Client;
-use crate::files::decoding::Decoding;
 use crate::http::documents::Listed;
+use crate::platform::{Tripwire, has_writer};
 use anyhow::{Context, Result};
 use cap_std::fs::Dir;
 use driftline_node::Folder;
@@ -22,8 +24,10 @@ use std::time::{Duration, Instant};
 
 /// Before a file that has failed is tried again, unless it is saved anew.
 const TIME_TO_RETRY: Duration = Duration::from_secs(2);
-/// A file that has grown at each of this many looks is a log, whose writer will not finish.
+/// A file that has changed at each of this many looks is a log, whose writer will not finish.
 const LOOKS_AT_A_LOG: u32 = 8;
+/// Each takes a page of memory.
+const MAX_TRIPWIRES: usize = 10_000;
 
 pub struct Watch<'a> {
     folder: &'a Folder,
@@ -31,10 +35,14 @@ pub struct Watch<'a> {
     options: Options,
     root: Dir,
     files: BTreeMap<PathBuf, File>,
-    /// By identity: the name and the file that each document had at the last look.
-    documents: HashMap<String, (String, PathBuf)>,
+    /// By identity: the name that each document had at the last look, and its file if it could be given one.
+    documents: HashMap<String, (String, Option<PathBuf>)>,
     /// What was left out or could not be read at the last look, so that each is told once.
     notes: HashSet<String>,
+    /// The same for the last layout, and when that was made.
+    troubles: (HashSet<String>, Instant),
+    /// The folder had no bases at the start, and has not been filled yet.
+    is_new: bool,
 }
 
 #[derive(Default)]
@@ -48,16 +56,18 @@ struct File {
     version: Option<RevisionTag>,
     /// The last one that was told, and when it last happened.
     failure: Option<(String, Instant)>,
+    /// From when it last got a base.
+    tripwire: Option<Tripwire>,
+    /// It lay in a new folder, and so may be a copy of a document from elsewhere.
+    was_found: bool,
 }
 
 impl<'a> Watch<'a> {
     pub fn open(folder: &'a Folder, path: &'a Path, decoding: Decoding) -> Result<Watch<'a>> {
-        std::fs::create_dir_all(path).with_context(|| format!("cannot write in {}", path.display()))?;
-        let source = Source::find(path).with_context(|| format!("cannot read {}", path.display()))?;
-        anyhow::ensure!(path.join(BASES).exists(), "that folder is inside an export, or cannot be written");
-        let (root, options) = ({ source }.root, Options::decoding(decoding));
-        let (files, documents, notes) = Default::default();
-        Ok(Watch { folder, path, options, root, files, documents, notes })
+        let is_new = !path.join(BASES).exists();
+        let (root, options) = (open_root(path)?, Options::of_a_mirror(decoding));
+        let (files, documents, notes, troubles) = Default::default();
+        Ok(Watch { folder, path, options, root, files, documents, notes, troubles: (troubles, Instant::now()), is_new })
     }
 
     pub async fn run(&mut self, mut peer: Client, stop: impl Future<Output = ()>) {
@@ -78,27 +88,40 @@ impl<'a> Watch<'a> {
         }
     }
 
-    async fn look(&mut self, peer: &Client) -> Result<()> {
+    /// A save is imported by the second look that finds it.
+    pub async fn look(&mut self, peer: &Client) -> Result<()> {
+        if self.path.join(BASES).exists() {
+            // Another folder may have been put in its place.
+            self.root = Dir::open_ambient_dir(self.path, cap_std::ambient_authority())?;
+        } else {
+            self.root = open_root(self.path)?;
+            warn(&format!("{} has gone, so the folder is taken up anew", self.path.join(BASES).display()));
+            (self.files, self.documents) = Default::default();
+        }
         self.notice_saves().with_context(|| format!("cannot read {}", self.path.display()))?;
         self.import_saves(peer).await?;
-        self.export_changes(peer).await
+        self.remove_spent_files()?;
+        self.export_changes(peer).await?;
+        self.is_new = false;
+        Ok(())
     }
 
     fn notice_saves(&mut self) -> Result<()> {
         let walk = Walk::of(&self.root, Path::new(""), Some(&Bases::open_to_read(&self.root)?))?;
         let notes = HashSet::from_iter(walk.notes());
-        notes.difference(&self.notes).for_each(|note| eprintln!("{note}"));
+        notes.difference(&self.notes).for_each(|note| tell(note));
         self.notes = notes;
-        for path in walk.files {
-            self.files.entry(path).or_default();
+        for path in &walk.files {
+            self.files.entry(path.clone()).or_default();
         }
-        let wanted = HashSet::<_>::from_iter(self.documents.values().map(|(_, path)| path));
+        let wanted = HashSet::<_>::from_iter(self.documents.values().filter_map(|(_, path)| path.as_ref()));
         self.files.retain(|path, file| {
-            let stamp = Stamp::of(&self.root, path);
+            let stamp = walk.files.binary_search(path).ok().and_then(|_| Stamp::of(&self.root, path));
             if stamp == file.stamp {
                 file.restless = 0;
             } else {
-                *file = File { stamp, restless: file.restless + 1, ..File::default() };
+                let (restless, tripwire) = (file.restless + 1, file.tripwire.take());
+                *file = File { stamp, restless, tripwire, was_found: self.is_new, ..File::default() };
             }
             stamp.is_some() || wanted.contains(path)
         });
@@ -107,11 +130,14 @@ impl<'a> Watch<'a> {
 
     async fn import_saves(&mut self, peer: &Client) -> Result<()> {
         let (bases, mut saves) = (Bases::open_to_read(&self.root)?, Vec::new());
+        let mut spare_tripwires = self.spare_tripwires();
         for (path, file) in &mut self.files {
             if !file.is_imported && file.restless.is_multiple_of(LOOKS_AT_A_LOG) && file.may_be_tried() {
+                // Before the file is read, so that no later save escapes it.
+                let tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, path));
                 file.is_imported =
                     file.stamp.is_none() || self.root.read(path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
-                saves.extend((!file.is_imported).then_some((path, file)));
+                if file.is_imported { file.tripwire = tripwire } else { saves.push((path, file, tripwire)) }
             }
         }
         if saves.is_empty() {
@@ -119,86 +145,128 @@ impl<'a> Watch<'a> {
         }
         let destination = &Destination::take_turn(self.folder, peer).await?;
         let (root, options, bases) = (&self.root, &self.options, &Bases::open(&self.root)?);
-        let import = async |(path, file): (&PathBuf, &mut File)| {
+        let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
             let import = async {
-                let (name, bytes) =
-                    (&document_of(&bases.spelling(path)).context("its name is not UTF-8")?, root.read(path)?);
-                let has_grown =
-                    || bases.get(path).ok().flatten().is_none_or(|it| bytes.starts_with(it.text.as_bytes()));
-                let is_whole = file.restless == 0 && Stamp::of(root, path) == file.stamp;
-                if !(is_whole || file.restless > 0 && bytes.ends_with(b"\n") && has_grown()) {
-                    return Ok(None);
-                }
-                Importer { options, destination, bases: Some(bases), file: path, name }.import(&bytes).await.map(Some)
+                let name = &document_of(&bases.spelling(path)).context("its name is not UTF-8")?;
+                let Some(save) = file.read(root, path)? else { return Ok(None) };
+                Importer { options, destination, bases: Some(bases), file: path, name }.import(&save).await.map(Some)
             };
             if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
+                && file.tell(outcome)
             {
-                file.is_imported = file.tell(outcome);
+                // Of a file that is still being written, a last half line has been left out.
+                (file.is_imported, file.tripwire) = (file.restless == 0, tripwire);
             }
         };
         stream::iter(saves).for_each_concurrent(FILES_AT_ONCE, import).await;
         Ok(())
     }
 
+    fn spare_tripwires(&self) -> std::ops::Range<usize> {
+        self.files.values().filter(|file| file.tripwire.is_some() && file.is_imported).count()..MAX_TRIPWIRES
+    }
+
+    fn remove_spent_files(&mut self) -> Result<()> {
+        for (path, file) in &mut self.files {
+            if has_a_kept_name(path) && file.is_imported && has_writer(&self.root, path) != Some(true) {
+                let bases = Bases::open(&self.root)?;
+                if let Some(base) = bases.get(path).ok().flatten().filter(|base| is_kept(path, base)) {
+                    let removed = bases.remove_if_spent(path, &base).map(|_| Outcome::Changed);
+                    file.tell(removed.with_context(|| format!("cannot remove {}", path.display())));
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn export_changes(&mut self, peer: &Client) -> Result<()> {
         let all: Vec<Listed> = peer.get("/v1/docs").await?;
-        let has_its_file = |it: &Listed| self.documents.get(&it.identity).is_some_and(|(name, _)| *name == it.name);
-        let has_other_names = all.len() != self.documents.len() || !all.iter().all(has_its_file);
-        if !has_other_names && !all.iter().any(|document| self.is_due(document)) {
+        let has_its_file = |it: &Listed| {
+            self.documents.get(&it.identity).is_some_and(|(name, _)| *name == it.name)
+                && self.file_if_due(it).is_none_or(|path| self.files.get(path).is_some_and(|file| file.stamp.is_some()))
+        };
+        let needs_layout = all.len() != self.documents.len()
+            || !all.iter().all(has_its_file)
+            || !self.troubles.0.is_empty() && self.troubles.1.elapsed() >= TIME_TO_RETRY;
+        if !needs_layout && all.iter().all(|document| self.file_if_due(document).is_none()) {
             return Ok(());
         }
-        let exporter = &Exporter { purpose: Purpose::Mirror, ..Exporter::open(peer, self.path).await? };
-        if has_other_names {
+        let purpose = if self.is_new { Purpose::NewMirror } else { Purpose::Mirror };
+        let exporter = &Exporter { purpose, ..Exporter::open(peer, self.path).await? };
+        if needs_layout {
             self.give_out_files(exporter, &all).await?;
         }
-        let export = async |Listed { name, identity, version, .. }: &Listed| {
-            let path = self.documents[identity].1.clone();
-            (
-                exporter.export(name, identity, &path).await.with_context(|| format!("cannot export {name}")),
-                path,
-                *version,
-            )
+        let export = async |(Listed { name, identity, version, .. }, path): (&Listed, PathBuf)| {
+            let outcome = exporter.export(name, identity, &path).await;
+            (outcome.with_context(|| format!("cannot export {name}")), path, *version)
         };
-        let due = stream::iter(all.iter().filter(|document| self.is_due(document)));
+        let due = stream::iter(all.iter().filter_map(|it| Some((it, self.file_if_due(it)?.clone()))));
         let exported: Vec<_> = due.map(export).buffer_unordered(FILES_AT_ONCE).collect().await;
+        let mut spare_tripwires = self.spare_tripwires();
         for (outcome, path, version) in exported {
             let (stamp, file) = (Stamp::of(&self.root, &path), self.files.entry(path.clone()).or_default());
+            if outcome.as_ref().is_ok_and(|it| !matches!(it, Outcome::Unchanged)) {
+                file.tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, &path));
+            }
             // If it has been saved to meanwhile, the next look finds a new stamp.
-            let is_as_written = || self.root.read(&path).is_ok_and(|bytes| exporter.bases.is_in_step(&path, &bytes));
-            if (stamp == file.stamp || is_as_written()) && file.tell(outcome) {
+            let is_as_written = stamp == file.stamp
+                || self.root.read(&path).is_ok_and(|bytes| exporter.bases.is_in_step(&path, &bytes));
+            let has_succeeded = (is_as_written || outcome.is_ok()) && file.tell(outcome);
+            if has_succeeded && is_as_written {
                 (file.stamp, file.version, file.is_imported) = (stamp, Some(version), true);
             }
         }
         Ok(())
     }
 
-    fn is_due(&self, document: &Listed) -> bool {
-        let Some((_, path)) = self.documents.get(&document.identity) else { return false };
-        self.files.get(path).is_none_or(|file| {
-            file.version != Some(document.version) && file.is_imported && file.restless == 0 && file.may_be_tried()
+    fn file_if_due(&self, document: &Listed) -> Option<&PathBuf> {
+        self.documents.get(&document.identity)?.1.as_ref().filter(|&path| {
+            self.files.get(path).is_none_or(|file| {
+                file.version != Some(document.version) && file.is_imported && file.restless == 0 && file.may_be_tried()
+            })
         })
     }
 
-    /// Follows renames, and takes away the untouched files of documents that have gone to the trash.
     async fn give_out_files(&mut self, exporter: &Exporter<'_>, all: &[Listed]) -> Result<()> {
-        renames::follow(&self.root, &exporter.bases, &exporter.fleet, all, true)?;
-        let mut paths = Paths::new(&self.root);
-        let place = |it: &Listed| Ok((it.identity.clone(), (it.name.clone(), paths.of(&it.name)?)));
-        let documents = all.iter().map(place).collect::<Result<HashMap<_, _>>>()?;
-        let wanted = HashSet::<_>::from_iter(documents.values().map(|(_, path)| path));
-        for path in self.files.keys().filter(|path| !wanted.contains(path)) {
-            exporter.remove_if_trashed(path).await?;
+        let mut layout = exporter.lay_out(all).await?;
+        let earlier = std::mem::take(&mut self.documents);
+        for Listed { name, identity, .. } in all {
+            let path = layout.file_of(identity);
+            let place =
+                (name.clone(), path.map_err(|it| layout.troubles.push(format!("cannot export {name}: {it}"))).ok());
+            if let Some(path) = place.1.as_ref().filter(|_| earlier.get(identity) != Some(&place)) {
+                self.files.get_mut(path).into_iter().for_each(|file| file.version = None);
+            }
+            self.documents.insert(identity.clone(), place);
         }
-        let is_new = |(identity, place): &(&String, &(String, PathBuf))| self.documents.get(*identity) != Some(place);
-        for (_, (_, path)) in documents.iter().filter(is_new) {
-            self.files.get_mut(path).into_iter().for_each(|file| file.version = None);
-        }
-        self.documents = documents;
+        let troubles = HashSet::from_iter(layout.troubles);
+        troubles.difference(&self.troubles.0).for_each(|trouble| warn(trouble));
+        self.troubles = (troubles, Instant::now());
         Ok(())
     }
 }
 
+fn open_root(path: &Path) -> Result<Dir> {
+    std::fs::create_dir_all(path).with_context(|| format!("cannot write in {}", path.display()))?;
+    let source = Source::find(path).with_context(|| format!("cannot read {}", path.display()))?;
+    anyhow::ensure!(path.join(BASES).exists(), "that folder is inside an export, or cannot be written");
+    Ok(source.root)
+}
+
 impl File {
+    /// None if it is in the middle of a save. Of a log, only the whole lines.
+    fn read(&self, root: &Dir, path: &Path) -> Result<Option<Save>> {
+        let mut save = Save { is_new_work: !self.was_found, ..Save::read(root, path)? };
+        save.is_appended = self.tripwire.as_ref().map_or(save.is_unfinished, |it| it.is_intact(root, path));
+        if self.restless == 0 {
+            return Ok(Some(save).filter(|_| Stamp::of(root, path) == self.stamp));
+        }
+        let Some(last) = memchr::memrchr2(b'\n', b'\r', &save.bytes) else { return Ok(None) };
+        // In UTF-16, a line's end may be followed by its zero.
+        save.bytes.truncate(last + 1 + usize::from(last % 2 == 0 && save.bytes.get(last + 1) == Some(&0)));
+        Ok(Some(Save { is_unfinished: true, ..save }))
+    }
+
     fn may_be_tried(&self) -> bool {
         self.failure.as_ref().is_none_or(|(_, at)| at.elapsed() >= TIME_TO_RETRY)
     }

@@ -12,15 +12,15 @@ mod diff;
 mod edit;
 mod export;
 mod import;
+mod layout;
 mod lines;
 mod merge;
 mod mirror;
 mod names;
 mod origins;
-pub mod renames;
 mod saved;
 mod stamp;
-mod unseen;
+mod versions;
 
 pub use bases::Bases;
 pub use edit::edit;
@@ -28,12 +28,14 @@ pub use export::{Exporter, Purpose};
 pub use import::{Destination, Importer, Options, Source};
 pub use mirror::Watch;
 pub use names::{ODDMENTS, Paths};
+pub use saved::Save;
 
 use crate::cli::words::harmless;
 use crate::client::{Client, document_path};
 use crate::http::documents::{Compare, Compared};
 use anyhow::Result;
 use base::Base;
+use std::io::Write;
 
 /// Enough for the peer to commit them in groups.
 pub const FILES_AT_ONCE: usize = 16;
@@ -52,10 +54,15 @@ async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compa
     peer.post(&format!("{}/compare", document_path(name)), &Compare { earlier, runs: true }).await
 }
 
+/// Prints a line on standard error. A closed terminal or a full disk there must not end the work.
+pub fn tell(line: &str) {
+    let _ = writeln!(std::io::stderr(), "{}", harmless(line));
+}
+
 fn note(note: &str) {
-    eprintln!("note: {}", harmless(note));
+    tell(&format!("note: {note}"));
 }
 
 pub fn warn(warning: &str) {
-    eprintln!("warning: {}", harmless(warning));
+    tell(&format!("warning: {warning}"));
 }

@@ -1,12 +1,35 @@
 //! What an editor or a crash does to a file, as against what its user meant.
 
 use super::common::{Stretch, common};
+use super::diff::hunks;
 use super::lines::Lines;
+use crate::platform::has_writer;
 use anyhow::{Result, bail};
+use cap_std::fs::Dir;
+use std::path::Path;
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 /// A write to a full disk stops at the end of one.
 const BLOCK_BYTES: usize = 4096;
+
+/// A file's bytes, and what is known of how they got there.
+pub struct Save {
+    pub(super) bytes: Vec<u8>,
+    /// Its writer may have more to write.
+    pub(super) is_unfinished: bool,
+    /// It has not been written anew since its base, as an editor would have done.
+    pub(super) is_appended: bool,
+    /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
+    pub(super) is_new_work: bool,
+}
+
+impl Save {
+    pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
+        let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
+        let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
+        Ok(Save { bytes, is_unfinished, is_appended: false, is_new_work: false })
+    }
+}
 
 /// `file` with the byte order mark of the text that it was `made_from`, which decoding has taken off.
 pub fn with_mark_of(made_from: &str, mut file: String) -> String {
@@ -36,18 +59,30 @@ pub fn with_line_ends_of(made_from: &str, file: &str) -> Option<String> {
     Some(text + new.slice(new_words.len()..new.count())).filter(|text| text != file)
 }
 
-/// Fails for a file of this many `bytes` that looks like what a failed save has left of `base`.
-pub fn require_whole(base: &str, file: &str, bytes: usize) -> Result<()> {
+/// Fails for a `file` that looks like what a failed or unfinished save has left of its `base`. Of that, it would delete
+/// only what is `at_stake`.
+pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Result<()> {
     let is_blank = |text: &str| text.trim_start_matches(BYTE_ORDER_MARK).trim().is_empty();
-    let is_cut_off = |rest: &str| {
-        let is_in_mid_line = !file.ends_with(['\r', '\n']) && !rest.starts_with(['\r', '\n']);
-        !is_blank(rest)
-            && (bytes.is_multiple_of(BLOCK_BYTES) || is_in_mid_line && rest.trim_end().contains(['\r', '\n']))
+    let [base, at_stake, new] = Lines::of([base, at_stake, file]);
+    let (ends_a_block, last) = (save.bytes.len().is_multiple_of(BLOCK_BYTES), new.all.last().map_or("", |it| it.words));
+    // The lines at the end that the file lacks, and how many it has in their place.
+    let end_of = |old: &'_ Lines| {
+        let last = hunks(&old.all, &new.all).pop().filter(|hunk| hunk.new.end == new.count());
+        last.map_or((0..0, 0), |hunk| (hunk.old, hunk.new.len()))
     };
-    if is_blank(file) && !is_blank(base) {
+    let count = |old: &Lines, lines: std::ops::Range<usize>| old.all[lines].iter().filter(|it| !it.is_blank()).count();
+    let ((lacked, added), (deleted, typed)) = (end_of(&base), end_of(&at_stake));
+    let is_in_an_old_line =
+        new.is_open() && added > 0 && base.all[lacked.clone()].iter().any(|it| it.words.starts_with(last));
+    let is_in_a_new_line = new.is_open() && !at_stake.is_open() && (1..new.count()).contains(&typed);
+    let (lacked, deleted) = (count(&base, lacked), count(&at_stake, deleted));
+    let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
+    if is_shorter && save.is_unfinished {
+        bail!("it ends at line {}, and a program is still writing to it", new.count());
+    } else if is_blank(file) && !is_blank(base.text) {
         bail!("it is empty, as after a save on a full disk");
-    } else if base.strip_prefix(file).is_some_and(is_cut_off) {
-        bail!("it breaks off at line {}, as after a save on a full disk", file.lines().count());
+    } else if is_shorter && ends_a_block || is_in_an_old_line && lacked > 1 || is_in_a_new_line && deleted > 1 {
+        bail!("it breaks off at line {}, as after a save on a full disk", new.count());
     }
     Ok(())
 }
@@ -73,9 +108,25 @@ mod tests {
     #[test]
     fn a_file_that_was_cut_short_is_told_from_one_whose_end_was_deleted() {
         let base = "Crate 1: 3 tins\n".repeat(300);
-        let is_whole = |bytes| require_whole(&base, &base[..bytes], bytes).is_ok();
+        let is_whole = |bytes| is_accepted(&base, &base[..bytes]);
         assert_eq!([0, 20, 4096].map(is_whole), [false; 3]);
         assert_eq!([15, 16, 4112, base.len() - 6, base.len() - 1, base.len()].map(is_whole), [true; 6]);
-        assert!(require_whole(&base, "\r\n", 2).is_err() && require_whole("\n", "", 0).is_ok());
+        assert!(!is_accepted(&base, "\r\n") && is_accepted("\n", ""));
+    }
+
+    fn is_accepted(base: &str, file: &str) -> bool {
+        let save = Save { bytes: file.into(), is_unfinished: false, is_appended: false, is_new_work: false };
+        require_whole([base; 2], file, &save).is_ok()
+    }
+
+    #[test]
+    fn so_is_one_that_has_its_users_change_above_the_cut_or_across_it() {
+        let base = String::from_iter((0..500).map(|n| format!("Step {n}: tighten bolt {n}.\n")));
+        let file = base.replace("bolt 3.", "the third bolt, gently.");
+        let in_the_change = file.find("gently").unwrap();
+        assert_eq!([in_the_change, 1000, 4096].map(|bytes| is_accepted(&base, &file[..bytes])), [false; 3]);
+        let line_end = file.find("\nStep 90:").unwrap();
+        assert!([line_end, line_end + 1, file.len() - 3].iter().all(|&bytes| is_accepted(&base, &file[..bytes])));
+        assert!(is_accepted(&base, "All new") && is_accepted("a\nb\nc", "a\nz"));
     }
 }

@@ -18,7 +18,7 @@ pub struct Stamp {
 impl Stamp {
     /// None if there is no such file.
     pub fn of(root: &Dir, file: &Path) -> Option<Stamp> {
-        let it = root.metadata(file).ok()?;
+        let it = root.symlink_metadata(file).ok().filter(|it| it.is_file())?;
         Some(Stamp { bytes: it.len(), mark: save_mark(&it) })
     }
 }

@@ -113,6 +113,28 @@ pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
 }
 
 /// Gives two files each other's names.
-pub fn exchange(dir: &Dir, file: &str, other_dir: &Dir, other: &Path) -> io::Result<()> {
-    Ok(renameat_with(dir, file, other_dir, other, RenameFlags::EXCHANGE)?)
+pub fn exchange(root: &Dir, file: &Path, other: &Path) -> io::Result<()> {
+    rename_with(root, file, other, RenameFlags::EXCHANGE)
+}
+
+/// Fails if `to` is taken.
+pub fn rename_to_new(root: &Dir, from: &Path, to: &Path) -> io::Result<()> {
+    rename_with(root, from, to, RenameFlags::NOREPLACE).or_else(|_| super::rename_if_free(root, from, to))
+}
+
+fn rename_with(root: &Dir, from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
+    let [old, new] = [from, to].map(|file| root.open_dir(Path::new(".").join(file.parent().unwrap_or(file))));
+    Ok(renameat_with(old?, from.file_name().unwrap_or_default(), new?, to.file_name().unwrap_or_default(), flags)?)
+}
+
+/// Whether it has hard links.
+pub fn has_other_names(file: &Metadata) -> bool {
+    file.nlink() > 1
+}
+
+/// Gives `file` the mode of the `old`, and its group and owner as far as this user may.
+pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
+    let _or_it_stays_ours = std::os::unix::fs::fchown(file, Some(old.uid()), Some(old.gid()))
+        .or_else(|_| std::os::unix::fs::fchown(file, None, Some(old.gid())));
+    file.set_permissions(old.permissions())
 }

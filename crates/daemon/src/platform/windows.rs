@@ -110,10 +110,23 @@ pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
 }
 
 /// In three steps, of which none leaves `other` without a file. It fails while an editor holds `other` open.
-pub fn exchange(dir: &Dir, file: &str, other_dir: &Dir, other: &Path) -> io::Result<()> {
-    const DISPLACED: &str = "displaced";
-    let _or_it_is_not_there = dir.remove_file(DISPLACED);
-    other_dir.hard_link(other, dir, DISPLACED)?;
-    dir.rename(file, other_dir, other)?;
-    dir.rename(DISPLACED, dir, file)
+pub fn exchange(root: &Dir, file: &Path, other: &Path) -> io::Result<()> {
+    let displaced = file.with_extension("displaced");
+    let _or_it_is_not_there = root.remove_file(&displaced);
+    root.hard_link(other, root, &displaced)?;
+    root.rename(file, root, other).inspect_err(|_| drop(root.remove_file(&displaced)))?;
+    root.rename(&displaced, root, file)
+}
+
+pub fn rename_to_new(root: &Dir, from: &Path, to: &Path) -> io::Result<()> {
+    super::rename_if_free(root, from, to)
+}
+
+/// The standard library does not tell.
+pub fn has_other_names(_: &Metadata) -> bool {
+    false
+}
+
+pub fn make_like(file: &cap_std::fs::File, old: &Metadata) -> io::Result<()> {
+    file.set_permissions(old.permissions())
 }

@@ -3,10 +3,10 @@
 use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
 use crate::files::base::{Base, digest};
-use crate::files::bases::{BASES, Bases};
-use crate::files::decoding::Decoding;
-use crate::files::saved::{require_whole, with_line_ends_of, with_mark_of};
-use crate::files::unseen::{Loaded, as_loaded};
+use crate::files::bases::{BASES, Bases, has_a_kept_name, is_kept};
+use crate::files::names::document_of;
+use crate::files::saved::{Save, require_whole, with_line_ends_of, with_mark_of};
+use crate::files::versions::{Doubts, Reading, Versions};
 use crate::files::{Outcome, compare, note, warn};
 use crate::http::documents::{Compared, Edition};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -32,26 +32,74 @@ pub struct Importer<'a> {
 pub(super) struct Contents {
     pub text: String,
     pub digest: [u8; blake3::OUT_LEN],
+    pub is_utf8: bool,
+    /// What it must not undo.
+    pub doubts: Doubts,
+    /// With this as the last.
+    pub versions: Option<Versions>,
+}
+
+impl Contents {
+    fn of(text: String, bytes: &[u8]) -> Contents {
+        let is_utf8 = str::from_utf8(bytes).is_ok_and(|raw| {
+            raw.chars().rfind(|c| !c.is_ascii()).is_some_and(|c| text.chars().rfind(|c| !c.is_ascii()) == Some(c))
+        });
+        Contents { text, digest: digest(bytes), is_utf8, doubts: Doubts::default(), versions: None }
+    }
 }
 
 impl Importer<'_> {
-    pub async fn import(&self, bytes: &[u8]) -> Result<Outcome> {
-        if self.options.replace {
-            return self.replace(bytes).await;
+    pub async fn import(&self, save: &Save) -> Result<Outcome> {
+        let kept = self.base_if_kept();
+        if self.options.replace && kept.is_none() {
+            return self.replace(&save.bytes).await;
         }
-        let unused_id = self.finish_stopped_import(bytes).await?;
-        match self.base()? {
-            Some(base) => self.update(base, bytes, unused_id).await,
-            None => self.add(bytes, unused_id).await,
-        }
+        let unused_id = self.finish_stopped_import(&save.bytes).await?;
+        let place = kept.as_ref().and_then(|base| document_of(Path::new(base.place.as_ref()?)));
+        let outcome = match self.base()? {
+            Some(base) => {
+                Importer { name: place.as_deref().unwrap_or(self.name), ..*self }.update(base, save, unused_id).await
+            }
+            None => self.add(save, unused_id).await,
+        }?;
+        kept.map_or(Ok(()), |base| self.with_bases(|bases| bases.remove_if_spent(self.file, &base).map(drop)))?;
+        Ok(outcome)
+    }
+
+    fn base_if_kept(&self) -> Option<Base> {
+        has_a_kept_name(self.file).then(|| self.any_base())?.filter(|base| is_kept(self.file, base))
     }
 
     async fn replace(&self, bytes: &[u8]) -> Result<Outcome> {
         let (peer, mut base) = (self.destination.peer, self.base().ok().flatten());
+        let (versions, is_mirrored) = base.as_ref().map_or((None, false), |it| (it.all_versions(), it.is_mirrored));
         let text = self.decode(bytes, self.any_base().as_ref())?;
         let found = match &base {
             Some(base) => compare(peer, &base.document(self.name), Some(base)).await,
             None => self.read_or_create().await,
+        };
+        let is_gone = |error: &anyhow::Error| Problem::code_of(error) == Some(Code::NoSuchDocument);
+        let found = match (found, &base) {
+            (Ok(held), Some(old)) if held.name.as_deref().is_some_and(|name| name != self.name) => {
+                if let Some(own) = self.file_in_the_place_of(&held).filter(|_| old.is_of(bytes)) {
+                    note(&format!(
+                        "{} is left out, since it is an older copy of {}",
+                        self.file.display(),
+                        own.display()
+                    ));
+                    return Ok(Outcome::Unchanged);
+                } else if self.part_from_a_stale_base(old, &held, &text)? {
+                    base = None;
+                    self.read_or_create().await
+                } else {
+                    Ok(held)
+                }
+            }
+            (found, Some(_)) if found.as_ref().map_or_else(is_gone, |held| held.name.is_none()) => {
+                self.require_no_heir(&text).await?;
+                found
+            }
+            (found, _) => found,
         };
         let held = match found {
             Ok(Compared { name: None, .. }) => {
@@ -78,11 +126,34 @@ impl Importer<'_> {
             }
             warnings::erased(self.name, base.as_ref(), &held, &text).inspect(|warning| warn(warning));
         }
-        self.bring_in(Base::of(&held), &Contents { text, digest: digest(bytes) }, held, None, None).await
+        let is_utf8 = base.is_some_and(|it| it.is_utf8);
+        let base = Base { versions, is_mirrored, is_utf8, ..Base::of(&held) };
+        self.bring_in(base, &Contents::of(text, bytes), held, None, None).await
     }
 
-    async fn update(&self, mut base: Base, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
-        let name = self.name;
+    /// The file's own document is gone. One that has its name now is another, and is not replaced with this `text`.
+    async fn require_no_heir(&self, text: &str) -> Result<()> {
+        let Some(heir) = self.find(self.name).await? else { return Ok(()) };
+        let has_a_file = self.other_files_of(&heir).next().is_some();
+        ensure!(
+            !has_a_file && (self.options.force || heir.text.is_empty() || heir.text == text),
+            "its document has been deleted, and another is called {} now; rename the file to keep both, or rename or \
+             remove that document",
+            self.name
+        );
+        Ok(())
+    }
+
+    async fn find(&self, document: &str) -> Result<Option<Compared>> {
+        match compare(self.destination.peer, document, None).await {
+            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => Ok(None),
+            held => held.map(Some),
+        }
+    }
+
+    async fn update(&self, mut base: Base, save: &Save, id: Option<String>) -> Result<Outcome> {
+        let (name, bytes) = (self.name, &save.bytes[..]);
+        base.is_mirrored |= self.options.is_mirror;
         let held = match compare(self.destination.peer, &base.document(self.name), Some(&base)).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
                 bail!("this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace")
@@ -93,23 +164,41 @@ impl Importer<'_> {
         if base.is_of(bytes) {
             return Ok(Outcome::Unchanged);
         }
-        let contents = self.as_meant(bytes, Some(&base), &base.text)?;
+        let mut contents = self.as_meant(bytes, Some(&base), &base.text)?;
         if contents.text == base.text {
             let base = Base { digest: contents.digest, ..base };
             return self.with_bases(|bases| bases.accept(self.file, &base)).map(|()| Outcome::Unchanged);
         }
         ensure!(held.name.is_some(), "{name} is in the trash; restore it with `driftline trash`, or rename the file");
-        if let Some(Loaded { text, origins, overruled }) = as_loaded(&base, &contents.text) {
-            (base.text, base.origins) = (text, origins);
-            warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
+        if self.part_from_a_stale_base(&base, &held, &contents.text)? {
+            return self.add(save, None).await;
+        }
+        let (mut whole, mut overruled) = (None, Vec::new());
+        base.versions = base.all_versions().filter(|_| !is_kept(self.file, &base));
+        match base.versions.clone() {
+            Some(versions) if save.is_appended && contents.text.starts_with(&base.text) => {
+                contents.versions = Some(versions.after_append(&contents.text));
+            }
+            Some(versions) => {
+                let Reading { text, origins, doubts, overruled: lines, versions } =
+                    versions.read((&base.text, &base.origins), &contents.text);
+                (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
+                (contents.doubts, contents.versions, overruled) = (doubts, Some(versions), lines);
+            }
+            None => {}
         }
         if !self.options.force {
-            require_whole(&base.text, &contents.text, bytes.len()).map_err(|cause| {
-                anyhow!("{cause}; delete it and export again, or go on with --force if {name} is to lose that text")
-            })?;
+            require_whole([whole.as_ref().unwrap_or(&base.text), &base.text], &contents.text, save).map_err(
+                |cause| {
+                    anyhow!(
+                        "{cause}; delete it and export again, or use `import --force` if {name} is to lose that text"
+                    )
+                },
+            )?;
         }
         self.require_edits(&held)?;
         self.require_writable()?;
+        warnings::overruled(name, &overruled).inspect(|overruled| note(overruled));
         // The file still has what the peer lacks. Of a delete that cleanup has passed, only the checkpoint tells.
         let missed =
             Edition { ids: if held.discarded { base.edition.ids.clone() } else { held.lacks.clone() }, ..base.edition };
@@ -118,13 +207,12 @@ impl Importer<'_> {
     }
 
     /// For a file that has no base.
-    async fn add(&self, bytes: &[u8], id: Option<String>) -> Result<Outcome> {
-        let (name, other_fleets) = (self.name, self.any_base());
-        let found = match compare(self.destination.peer, name, None).await {
-            Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => None,
-            held => Some(held?),
-        };
-        let contents = self.as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))?;
+    async fn add(&self, save: &Save, id: Option<String>) -> Result<Outcome> {
+        let (name, bytes, other_fleets) = (self.name, &save.bytes[..], self.any_base());
+        let found = self.find(name).await?;
+        // As in `edit`. If another site has begun that document too, the two first texts are a conflict.
+        let is_first_text = save.is_new_work && found.as_ref().is_none_or(|held| held.text.is_empty());
+        let mut contents = self.as_meant(bytes, other_fleets.as_ref(), found.as_ref().map_or("", |held| &held.text))?;
         ensure!(
             !self.bases.is_some_and(Bases::is_salvage) || found.as_ref().is_none_or(|held| held.text == contents.text),
             "the document {name} differs from this salvaged file, and what it lacks may have been deleted on purpose; \
@@ -132,23 +220,35 @@ impl Importer<'_> {
         );
         let held = match found {
             Some(held) => held,
-            None if self.destination.is_confirmed || self.expects_no_edits() => self.read_or_create().await?,
+            None if is_first_text || self.destination.is_confirmed || self.expects_no_edits() => {
+                self.read_or_create().await?
+            }
             None => bail!(UNCONFIRMED),
         };
+        if self.options.is_mirror && held.text.len() > bytes.len() && held.text.as_bytes().starts_with(bytes) {
+            // The export gives it the rest.
+            return Ok(Outcome::Unchanged);
+        }
         ensure!(
             contents.text.starts_with(&held.text),
             "the document {name} has other text, and the file was not exported from it; to keep both, rename the file \
              or import it with --into FOLDER, and to change that document, make your changes in an export"
         );
         if contents.text != held.text {
-            ensure!(held.confirmed || self.expects_no_edits(), UNCONFIRMED);
+            ensure!(is_first_text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
             self.require_contact(&held)?;
         }
-        if let Some(last) = self.bases.and_then(|bases| bases.vacated(self.file)) {
+        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
+        if let Some(last) = vacated.as_ref().filter(|_| held.text.is_empty()) {
             let now = compare(self.destination.peer, &last.document(name), None).await.ok().and_then(|it| it.name);
             warn(&warnings::vacated(self.file, now));
         }
-        self.bring_in(Base::of(&held), &contents, held, None, id).await
+        let base = Base { is_mirrored: self.options.is_mirror, ..Base::of(&held) };
+        if save.is_new_work {
+            let earlier = vacated.and_then(|it| it.versions).unwrap_or_default();
+            contents.versions = Some(earlier.read((&base.text, &base.origins), &contents.text).versions);
+        }
+        self.bring_in(base, &contents, held, None, id).await
     }
 
     /// A file that is as `export` wrote it needs no decoding, and an edited one may keep the NULs that its document had.
@@ -156,10 +256,7 @@ impl Importer<'_> {
         let nuls = base.map_or(0, |base| base.text.matches('\0').count());
         match base {
             Some(base) if base.text.as_bytes() == bytes => Ok(base.text.clone()),
-            // `--encoding` is for other programs' files. One that was written in UTF-8 stays so until a program converts it.
-            Some(base) if !bytes.is_ascii() && base.is_of(base.text.as_bytes()) && str::from_utf8(bytes).is_ok() => {
-                Decoding::default().of_file(bytes, nuls)
-            }
+            Some(base) if base.is_utf8 => self.options.decoding.of_file_that_was_utf8(bytes, &base.text),
             _ => self.options.decoding.of_file(bytes, nuls),
         }
     }
@@ -170,7 +267,7 @@ impl Importer<'_> {
         let converted = with_line_ends_of(made_from, &text).inspect(|_| {
             note(&format!("{} keeps its own line ends, and not its file's; --replace would change them", self.name))
         });
-        Ok(Contents { text: converted.unwrap_or(text), digest: digest(bytes) })
+        Ok(Contents::of(converted.unwrap_or(text), bytes))
     }
 
     /// For a file that has no base. What it adds is just what a copy of the document from elsewhere would have.

@@ -3,6 +3,7 @@
 
 mod destination;
 mod importer;
+mod kinship;
 mod litter;
 mod sending;
 mod source;
@@ -19,6 +20,9 @@ use clap::Args;
 
 #[derive(Args, Default)]
 pub struct Options {
+    /// Put files that have no document yet in this folder of documents
+    #[arg(long, value_name = "FOLDER")]
+    into: Option<String>,
     /// Make each document equal its file, whatever others have changed in it
     #[arg(long)]
     // Off, since it drops colleagues' work. Use it to restore a backup. There is no gain to measure. See
@@ -31,10 +35,17 @@ pub struct Options {
     force: bool,
     #[command(flatten)]
     decoding: Decoding,
+    #[arg(skip)]
+    is_mirror: bool,
 }
 
 impl Options {
-    pub fn decoding(decoding: Decoding) -> Options {
-        Options { decoding, ..Options::default() }
+    pub fn of_a_mirror(decoding: Decoding) -> Options {
+        Options { decoding, is_mirror: true, ..Options::default() }
+    }
+
+    /// For the new document of a file whose path stands for `name`.
+    pub fn name_for(&self, name: String) -> String {
+        self.into.iter().fold(name, |name, into| format!("{}/{name}", into.trim_end_matches('/')))
     }
 }

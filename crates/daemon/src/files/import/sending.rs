@@ -10,7 +10,7 @@ use crate::files::diff::{cuts, step};
 use crate::files::lines::MAX_LINE_BYTES;
 use crate::files::merge::{Merged, merge};
 use crate::files::origins::{Origin, Origins};
-use crate::files::unseen::Unseen;
+use crate::files::versions::Doubts;
 use crate::files::{Outcome, compare};
 use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Compared, Edition, Saved};
@@ -53,8 +53,9 @@ impl Importer<'_> {
         let (mut budget, mut tries, mut has_changed, mut findings) = (STEP_BYTES, 0, false, Vec::new());
         loop {
             let mut text = step(&base.text, &file.text, budget).into_owned();
+            let doubts = if text == file.text { &file.doubts } else { &Doubts::default() };
             let Merged { patches, passages, is_at_the_end, origins, findings: found } =
-                merge((&base.text, &base.origins), (&held.text, &Origins::of(&held.runs)), &text);
+                merge((&base.text, &base.origins), (&held.text, &Origins::of(&held.runs)), &text, doubts);
             // Each step reads and stores the whole text, so a long end is appended without further steps.
             let mut parts = Vec::new();
             if let Some(rest) = file.text.strip_prefix(&text).filter(|_| is_at_the_end) {
@@ -68,7 +69,11 @@ impl Importer<'_> {
                 fleet: self.destination.fleet.id.clone(),
                 peer: self.destination.key.clone(),
                 identity: Some(held.identity.clone()),
-                unseen: Unseen::default(),
+                versions: file.versions.as_ref().filter(|_| is_last).or(base.versions.as_ref()).cloned(),
+                is_mirrored: base.is_mirrored,
+                is_utf8: base.is_utf8 || file.is_utf8,
+                is_log: text.starts_with(&base.text),
+                place: base.place.clone(),
                 digest: if is_last { file.digest } else { digest(&text) },
                 text,
                 origins,
@@ -187,7 +192,9 @@ impl Importer<'_> {
             answer => return answer.map(|saved| Fate::Saved(saved.ids)),
         };
         let is_recent = since_1970().as_secs().abs_diff(sent.unix_seconds) < SECONDS_TO_RETRY;
-        Ok(if is_recent && !refusal.maybe_saved_before { Fate::NotSaved } else { Fate::Unknown })
+        // A peer that lacks the document has not looked for a receipt.
+        let has_looked = !matches!(refusal.code, Code::NoSuchDocument | Code::NotHeld);
+        Ok(if is_recent && has_looked && !refusal.maybe_saved_before { Fate::NotSaved } else { Fate::Unknown })
     }
 
     /// Texts cannot tell an edit that was never saved from one that a colleague has undone. That does not matter only if

@@ -47,7 +47,7 @@ pub fn overruled(name: &str, lines: &[String]) -> Option<String> {
     (!lines.is_empty()).then(|| {
         format!(
             "others have changed {name} since your editor may have loaded it, so your save does not undo that for {}; \
-             use `driftline edit` if it should",
+             if it should, settle that with `driftline conflicts`",
             quoted(lines)
         )
     })

@@ -137,23 +137,30 @@ fn passages(texts: &Texts, origins: &Origins, changes: &[Change], splices: &[Spl
         let before = neighbour(document.position(lines.end)).filter(|_| lines.end < document.count());
         let found = document.slice(lines.clone()).to_owned();
         let Some(broken) = broken else {
-            return Passage { after, before, was: found, text: spliced(document, lines, splices), rival: None };
+            return Passage {
+                after,
+                before,
+                was: found,
+                text: spliced(document, lines, splices, 0..file.count()),
+                rival: None,
+            };
         };
         let (head, tail) = (lines.start..broken.document.start.max(lines.start), broken.document.end..lines.end);
-        let (earlier, later) = splices.split_at(splices.partition_point(|it| it.typed.end <= broken.file.start));
-        let later = &later[later.partition_point(|it| it.typed.start < broken.file.end)..];
         let was = [document.slice(head.clone()), base.slice(broken.base), document.slice(tail.clone())].concat();
-        let text = spliced(document, head, earlier) + file.slice(broken.file) + &spliced(document, tail, later);
+        let text = spliced(document, head, splices, 0..broken.file.start)
+            + file.slice(broken.file.clone())
+            + &spliced(document, tail, splices, broken.file.end..file.count());
         Passage { after, before, was, text, rival: Some(found) }
     };
     groups.into_iter().filter(|group| group.is_sealed).map(passage).collect()
 }
 
-/// How these lines read after the splices that lie within them, or at their ends.
-fn spliced(document: &Lines, lines: Range<usize>, splices: &[Splice]) -> String {
+/// How these lines read after the splices that lie within them, or at their ends, and type only lines `of_the_file`.
+fn spliced(document: &Lines, lines: Range<usize>, splices: &[Splice], of_the_file: Range<usize>) -> String {
     let (mut text, mut at, end) = (String::new(), document.byte(lines.start), document.byte(lines.end));
     let later = &splices[splices.partition_point(|splice| splice.bytes.end < at)..];
-    for splice in later.iter().take_while(|splice| splice.bytes.end <= end) {
+    let within = later.iter().take_while(|splice| splice.bytes.end <= end);
+    for splice in within.filter(|it| it.typed.is_empty() || of_the_file.contains(&it.typed.start)) {
         text.extend([&document.text[at..splice.bytes.start.max(at)], &splice.inserted]);
         at = splice.bytes.end;
     }

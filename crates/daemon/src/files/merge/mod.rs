@@ -10,9 +10,12 @@ mod regions;
 mod tests;
 mod theirs;
 
+pub use theirs::changes as changes_by_others;
+
 use super::diff::hunks;
 use super::lines::{Line, Lines};
 use super::origins::Origins;
+use super::versions::Doubts;
 use driftline_node::ids::Patch;
 use driftline_node::passage::Passage;
 use regions::{Region, regions, share_a_line};
@@ -72,8 +75,8 @@ enum Seal {
     Broken(Region),
 }
 
-/// Makes the changes from `base` to `file` in `document`.
-pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str) -> Merged {
+/// Makes the changes from `base` to `file` in `document`. Where they differ over one of the `doubts`, that is a conflict.
+pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str, doubts: &Doubts) -> Merged {
     let (origins, [base, document, file]) = ((base.1, document.1), Lines::of([base.0, document.0, file]));
     let (theirs, ours) = (theirs::changes((&base, origins.0), (&document, origins.1)), hunks(&base.all, &file.all));
     let texts = Texts { base, document, file };
@@ -99,8 +102,24 @@ pub fn merge(base: (&str, &Origins), document: (&str, &Origins), file: &str) -> 
         }
         change
     };
-    let changes = Vec::from_iter(regions.iter().enumerate().map(change));
+    let mut changes = Vec::from_iter(regions.iter().enumerate().map(change).zip(&regions).map(|(change, region)| {
+        let is_in_doubt = doubts.are_about(&texts.file.all[region.file.clone()])
+            || region.is_theirs && doubts.are_about(&texts.document.all[region.document.clone()]);
+        let is_news = is_in_doubt && !is_same(region) && change.finding != Some(Finding::Conflict);
+        if is_news { change.in_conflict(region.clone()) } else { change }
+    }));
+    widen_conflicts(&regions, &mut changes);
     edit::of(&texts, origins, &regions, &changes)
+}
+
+/// A conflict in a part of what others have replaced is about all of that, so that each wording is one that somebody had.
+fn widen_conflicts(regions: &[Region], mut changes: &mut [Change]) {
+    for parts in regions.chunk_by(|_, next| next.goes_on) {
+        let changes = changes.split_off_mut(..parts.len()).expect("each region has its change");
+        if parts.len() > 1 && changes.iter().any(|it| it.finding == Some(Finding::Conflict)) {
+            changes.iter_mut().zip(parts).for_each(|(change, part)| change.seal = Seal::Broken(part.clone()));
+        }
+    }
 }
 
 /// The lines that others have written in `document` since `base`, and that `file` lacks.

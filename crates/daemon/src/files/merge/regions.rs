@@ -18,6 +18,8 @@ pub struct Region {
     pub is_ours: bool,
     /// Each side has only added lines, and its lines of the base are the blank ones between the two additions.
     pub is_added_twice: bool,
+    /// It begins inside a change of the document's, which has been cut where the file's begin and end.
+    pub goes_on: bool,
 }
 
 impl Region {
@@ -28,6 +30,7 @@ impl Region {
 
 /// In order. Where both sides have added lines at one place, the document's come first.
 pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<Region> {
+    let (theirs, cuts) = cut_at(theirs, &ours);
     let mut hunks =
         Vec::from_iter(theirs.into_iter().map(|it| (it, false)).chain(ours.into_iter().map(|it| (it, true))));
     hunks.sort_by_key(|(hunk, is_ours)| (hunk.old.start, !hunk.old.is_empty(), *is_ours));
@@ -38,7 +41,7 @@ pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<R
             let last = regions.last().cloned().unwrap_or_default();
             let starts = [&last.base, &last.document, &last.file].map(|it| it.end + old.start - last.base.end);
             let [base, document, file] = starts.map(|start| start..start);
-            Region { base, document, file, ..Region::default() }
+            Region { goes_on: cuts.contains(&old.start), base, document, file, ..Region::default() }
         });
         let more = old.end.saturating_sub(region.base.end);
         [&mut region.base, &mut region.document, &mut region.file].into_iter().for_each(|lines| lines.end += more);
@@ -63,6 +66,28 @@ pub fn regions(texts: &Texts, theirs: Vec<Stretch>, ours: Vec<Stretch>) -> Vec<R
         is_one
     });
     regions
+}
+
+/// Cuts `theirs` where one of `ours` begins or ends, so that no line which only they have replaced or deleted shares a
+/// region with a change of ours, and is typed again. Their new lines go with the first part that both have changed.
+fn cut_at(theirs: Vec<Stretch>, ours: &[Stretch]) -> (Vec<Stretch>, HashSet<usize>) {
+    let (mut parts, mut all_cuts) = (Vec::new(), HashSet::new());
+    for Stretch { old, new } in theirs {
+        let inside = ours[ours.partition_point(|it| it.old.end <= old.start)..].iter().map(|it| &it.old);
+        let inside = inside.take_while(|it| it.start < old.end);
+        let mut cuts = Vec::from_iter(inside.clone().flat_map(|it| [it.start, it.end]));
+        cuts.retain(|&cut| old.start < cut && cut < old.end);
+        cuts.dedup();
+        let shared = inside.clone().find(|it| !it.is_empty()).map_or(old.start, |it| it.start.max(old.start));
+        let mut start = old.start;
+        for end in cuts.iter().copied().chain([old.end]) {
+            let [from, to] =
+                [start <= shared, start < shared].map(|is_before| if is_before { new.start } else { new.end });
+            parts.push(Stretch { old: std::mem::replace(&mut start, end)..end, new: from..to });
+        }
+        all_cuts.extend(cuts);
+    }
+    (parts, all_cuts)
 }
 
 /// Whether one side has only added lines, and the other has written some of the same right beside them.

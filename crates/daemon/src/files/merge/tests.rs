@@ -35,7 +35,8 @@ impl Export {
 
     /// Checks that every intact passage reads as it says.
     fn import(&mut self, file: &str) -> Merged {
-        let mut merged = merge((&self.base.0, &self.base.1), (&self.document.text(), &self.origins()), file);
+        let mut merged =
+            merge((&self.base.0, &self.base.1), (&self.document.text(), &self.origins()), file, &Doubts::default());
         merged.origins.resolve(self.next_id.plus(merged.patches.iter().filter(|it| it.1 > 0).count() as u64));
         merged.patches.iter().for_each(|patch| self.patch(patch.clone()));
         self.base = (file.into(), merged.origins.clone());

@@ -3,11 +3,16 @@
 //! A wrong [base](super::base) would make `import` undo or repeat an edit, while one that is known to be gone only makes
 //! it refuse. So a new base is written down before its file is replaced, and an edit before it is sent.
 
+mod replacing;
+
+pub use replacing::{Replaced, has_a_kept_name, is_kept};
+
 use super::base::Base;
 use super::names::composed;
-use super::unseen::after_update;
-use crate::platform::{creating, exchange, file_number, permission_bits, sync_folder};
+use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
+use std::cell::OnceCell;
+use std::collections::{HashMap, HashSet};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -19,20 +24,15 @@ const KINDS: [&str; 3] = ["exported", "next", "base"];
 /// The entry of a path whose file has been moved or removed.
 const VACATED: &str = "vacated";
 const DRAFT: &str = "draft";
+/// Otherwise `git stash` would put older bases back, and `git clean` remove them.
+const GITIGNORE: &str = ".gitignore";
 const SALVAGE: &str = "salvage";
-
-#[derive(Debug, PartialEq)]
-pub enum Replaced {
-    Yes,
-    /// It was saved to meanwhile.
-    No,
-    /// It was saved to at the last moment, and that is now this file.
-    AndKept(PathBuf),
-}
 
 /// Only one command at a time has a folder's bases open for writing.
 pub struct Bases {
-    root: Dir,
+    pub(super) root: Dir,
+    /// The files that have bases, once an import has needed to know.
+    pub(super) files_by_identity: OnceCell<HashMap<String, Vec<PathBuf>>>,
     dir: Dir,
     lock: Option<std::fs::File>,
 }
@@ -44,18 +44,22 @@ impl Bases {
         let bases = Bases::open_to_read(root)?;
         let lock = bases.dir.open_with("lock", OpenOptions::new().create(true).write(true))?.into_std();
         take_turn(&lock, "another import or export in this folder")?;
-        for entry in bases.dir.entries()? {
-            entry?
-                .file_name()
-                .to_str()
-                .filter(|name| name.ends_with(".new"))
-                .map_or(Ok(()), |new| bases.settle(new))?;
+        if bases.dir.metadata(GITIGNORE).map_or(true, |it| it.len() == 0) {
+            let _or_the_disk_is_full = bases.dir.write(GITIGNORE, "*\n");
+        }
+        for new in bases.entries()?.iter().filter(|name| name.ends_with(".new")) {
+            let _or_that_file_alone_is_refused = bases.settle(new);
         }
         Ok(Bases { lock: Some(lock), ..bases })
     }
 
     pub fn open_to_read(root: &Dir) -> io::Result<Bases> {
-        Ok(Bases { root: root.try_clone()?, dir: root.open_dir(BASES)?, lock: None })
+        Ok(Bases {
+            root: root.try_clone()?,
+            dir: root.open_dir(BASES)?,
+            lock: None,
+            files_by_identity: OnceCell::new(),
+        })
     }
 
     pub fn is_writable(&self) -> bool {
@@ -132,29 +136,70 @@ impl Bases {
         if self.root.symlink_metadata(to).is_ok() {
             return Err(ErrorKind::AlreadyExists.into());
         }
-        self.remove(&key(to, "next"))?;
-        let proposed = self.proposed(from)?.map(|it| Base { identity: base.identity.clone(), ..it });
-        for (kind, base) in proposed.iter().map(|it| ("next", it)).chain([("base", base)]) {
-            self.write(&key(to, kind), from, base)?.sync_all()?;
-        }
-        self.sync()?;
-        let folder = folder_of(to);
-        self.root.create_dir_all(&folder)?;
-        self.root.rename(from, &self.root, to)?;
+        let (old, new, folder) = (self.key(from, ""), key(to, ""), folder_of(to));
+        self.forget(&new)?;
+        let proposed = self.proposed(from)?;
+        let proposed =
+            proposed.map(|it| Base { identity: base.identity.clone(), versions: base.versions.clone(), ..it });
+        let give_bases = || {
+            for (kind, base) in proposed.iter().map(|it| ("next", it)).chain([("base", base)]) {
+                self.write(&key(to, kind), from, base)?.sync_all()?;
+            }
+            self.sync()?;
+            if !self.root.exists(&folder) {
+                self.root.create_dir_all(&folder)?;
+                // A private folder that is renamed stays private.
+                let _as_far_as_it_can =
+                    self.root.set_permissions(&folder, self.root.metadata(folder_of(from))?.permissions());
+            }
+            rename_to_new(&self.root, from, to)
+        };
+        give_bases().inspect_err(|_| drop(self.forget(&new)))?;
+        let _unless_it_was_only_imported = self.dir.rename(old.clone() + "exported", &self.dir, new + "exported");
         sync_folder(&self.root, &folder)?;
-        self.forget(from)
+        self.forget(&old)
     }
 
-    /// For a file that is gone. Any folders that this leaves empty go too.
-    pub fn forget(&self, file: &Path) -> io::Result<()> {
-        let _until_one_has_more = file.ancestors().skip(1).try_for_each(|folder| self.root.remove_dir(folder));
-        KINDS.map(|kind| self.key(file, kind)).iter().try_for_each(|key| self.remove(key))
+    /// Whatever is saved under this path from now on is a new file.
+    pub fn detach(&self, file: &Path) -> io::Result<()> {
+        self.vacate(file)?;
+        self.forget(&self.key(file, ""))
     }
 
-    /// `file` is about to be taken away, with its `base`. An editor may still have it, and save it over another document's.
-    pub fn vacate(&self, file: &Path, base: &Base) -> io::Result<()> {
-        let left = Base { identity: base.identity.clone(), unseen: after_update(base, ""), ..Base::default() };
-        self.write(&key(file, VACATED), file, &left).map(drop)
+    /// The same for every path that has a base, but for these.
+    pub fn detach_all_but<'a>(&self, files: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+        let stems = HashSet::<_>::from_iter(files.map(|file| self.key(file, "")));
+        for name in self.entries()? {
+            let stem = KINDS.into_iter().find_map(|kind| name.strip_suffix(kind));
+            if let Some(stem) = stem.filter(|&stem| !stems.contains(stem) && !self.dir.exists(format!("{stem}new"))) {
+                self.vacate_entries(stem)?;
+                self.forget(stem)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the entries whose names are `stem` and a kind.
+    fn forget(&self, stem: &str) -> io::Result<()> {
+        KINDS.iter().try_for_each(|kind| self.remove(&format!("{stem}{kind}")))
+    }
+
+    fn entries(&self) -> io::Result<Vec<String>> {
+        self.dir.entries()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    /// `file` is about to be taken away. An editor may still have it, and save it over another document's.
+    pub fn vacate(&self, file: &Path) -> io::Result<()> {
+        self.vacate_entries(&self.key(file, ""))
+    }
+
+    fn vacate_entries(&self, stem: &str) -> io::Result<()> {
+        let Some(base) = self.read(&format!("{stem}base")).ok().flatten().filter(|it| it.is_mirrored) else {
+            return Ok(());
+        };
+        let versions = base.all_versions().map(|versions| versions.ending_with(""));
+        let left = Base { identity: base.identity, versions, ..Base::default() };
+        self.write(&format!("{stem}{VACATED}"), Path::new(""), &left).map(drop)
     }
 
     /// What [`Bases::vacate`] has noted, if no other file has had a base there since. It has no text.
@@ -174,71 +219,9 @@ impl Bases {
         hashes.chunks(blake3::OUT_LEN).any(|hash| blake3::hash(text) == *hash)
     }
 
-    /// Durably gives `file` in `root` the text of `base`, and that base, or else leaves both as they were.
-    /// It said `seen`, and whatever has been saved to it since is not destroyed.
-    pub fn replace_file(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<Replaced> {
-        let replace = || {
-            self.prepare(file, seen, base)?;
-            let now = self.root.read(file);
-            let is_unreadable = now.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
-            if now.ok().as_deref() == seen { self.swap_in(file, seen, is_unreadable) } else { Ok(Replaced::No) }
-        };
-        let replaced = replace();
-        let settled = self.settle(&self.key(file, "new"));
-        replaced.and_then(|replaced| settled.map(|()| replaced))
-    }
-
-    fn prepare(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<()> {
-        let old = self.root.metadata(file).ok();
-        let mut draft = self.create(DRAFT, old.is_none())?;
-        old.map_or(Ok(()), |old| draft.set_permissions(old.permissions()))?;
-        draft.write_all(base.text.as_bytes())?;
-        draft.sync_all()?;
-        let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
-        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
-            hashes.write_all(blake3::hash(text).as_bytes())?;
-        }
-        hashes.sync_all()?;
-        self.write(&self.key(file, "new"), file, base)?.sync_all()?;
-        self.sync()
-    }
-
-    /// Ends a replacement, also one that was stopped. The `new` base holds unless its text is still the draft.
-    fn settle(&self, new: &str) -> io::Result<()> {
-        let is_swapped = match self.read(new) {
-            Ok(Some(base)) => match self.dir.read(DRAFT) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                draft => draft.ok().is_none_or(|draft| draft != base.text.as_bytes()),
-            },
-            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error),
-            _ => false,
-        };
-        if is_swapped {
-            self.remove(&new.replace(".new", ".next"))?;
-            self.dir.rename(new, &self.dir, new.replace(".new", ".base"))?;
-            self.sync()?;
-        }
-        self.remove(new)?;
-        let _or_it_is_not_there = self.dir.remove_file(DRAFT);
-        Ok(())
-    }
-
-    /// Another program may still save just before the swap, or just after it through a handle that it had.
-    fn swap_in(&self, file: &Path, seen: Option<&[u8]>, is_unreadable: bool) -> io::Result<Replaced> {
-        let folder = folder_of(file);
-        self.root.create_dir_all(&folder)?;
-        let (parent, name) = (self.root.open_dir(&folder)?, Path::new(file.file_name().unwrap_or_default()));
-        // There may be nothing to swap with, or the file system may not know how. And `settle` has to read the draft.
-        if is_unreadable || exchange(&self.dir, DRAFT, &parent, name).is_err() {
-            self.dir.rename(DRAFT, &self.root, file)?;
-        }
-        sync_folder(&self.root, &folder)?;
-        let Some(saved) = self.dir.read(DRAFT).ok().filter(|saved| Some(&saved[..]) != seen) else {
-            return Ok(Replaced::Yes);
-        };
-        let kept = file.with_file_name(format!("saved-during-export-{}", &blake3::hash(&saved).to_hex()[..8]));
-        self.dir.rename(DRAFT, &self.root, &kept)?;
-        sync_folder(&self.root, &folder).map(|()| Replaced::AndKept(kept))
+    /// Whether `export` has ever written `file`.
+    pub fn is_from_an_export(&self, file: &Path) -> bool {
+        self.dir.exists(self.key(file, "exported"))
     }
 
     /// Notes that this folder is a salvage, whose files may have text that others have deleted since.
@@ -297,7 +280,7 @@ impl Bases {
 /// Locks `lock`, and says so if it has to wait for the `other`.
 pub fn take_turn(lock: &std::fs::File, other: &str) -> io::Result<()> {
     if let Err(TryLockError::WouldBlock) = lock.try_lock() {
-        eprintln!("note: waiting for {other} to end");
+        super::note(&format!("waiting for {other} to end"));
         lock.lock()?;
     }
     Ok(())
@@ -310,56 +293,4 @@ fn folder_of(file: &Path) -> PathBuf {
 fn key(file: &Path, kind: &str) -> String {
     let parts: Vec<_> = file.iter().map(|part| part.as_encoded_bytes()).collect();
     format!("{}.{kind}", &blake3::hash(&parts.join(&b'/')).to_hex()[..32])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn base(text: &str) -> Base {
-        Base { text: text.into(), ..Base::default() }
-    }
-
-    #[test]
-    fn a_file_keeps_the_right_base_wherever_its_export_is_stopped() {
-        for (is_swapped, text) in [(false, "old"), (true, "new")] {
-            let folder = tempfile::tempdir().unwrap();
-            let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
-            let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
-            bases.replace_file(file, None, &base("old")).unwrap();
-            bases.prepare(file, seen, &base("new")).unwrap();
-            if is_swapped {
-                bases.swap_in(file, seen, false).unwrap();
-            }
-            drop(bases);
-            assert_eq!(root.read_to_string(file).unwrap(), text);
-            root.write(file, "edited").unwrap();
-            assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, text);
-        }
-    }
-
-    #[test]
-    fn a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable() {
-        let folder = tempfile::tempdir().unwrap();
-        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
-        // Not even root can read this one.
-        std::os::unix::fs::symlink("/", folder.path().join("log")).unwrap();
-        let file = Path::new("log");
-        assert_eq!(Bases::open(&root).unwrap().replace_file(file, None, &base("new")).unwrap(), Replaced::Yes);
-        assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, "new");
-    }
-
-    #[test]
-    fn what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed() {
-        let folder = tempfile::tempdir().unwrap();
-        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
-        let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
-        root.write(file, "old and mine").unwrap();
-        assert_eq!(bases.replace_file(file, seen, &base("new")).unwrap(), Replaced::No);
-        assert!(root.read(file).unwrap() == b"old and mine" && !bases.was_exported(file, b"old and mine"));
-
-        bases.dir.write(DRAFT, "new").unwrap();
-        let Replaced::AndKept(kept) = bases.swap_in(file, seen, false).unwrap() else { panic!("it is gone") };
-        assert_eq!([file, &kept].map(|it| root.read_to_string(it).unwrap()), ["new", "old and mine"]);
-    }
 }

@@ -1,0 +1,242 @@
+//! Replacing and removing files, so that no byte is destroyed which has not been imported.
+//!
+//! Another program may write to a file just before it is taken from its place, or long after, through a handle or a hard
+//! link. Such a file is **kept** beside its place, with the base that it had, so that an import brings those bytes in.
+
+use super::{Bases, DRAFT, folder_of, key};
+use crate::files::base::{Base, digest};
+use crate::platform::{creating, exchange, has_other_names, has_writer, rename_to_new, sync_folder};
+use driftline_node::{hex, random};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+const KEPT: &str = "saved-during-export-";
+
+#[derive(Debug, PartialEq)]
+pub enum Replaced {
+    Yes,
+    /// It was saved to meanwhile.
+    No,
+    /// It was saved to at the last moment, or may yet be, and is now this file.
+    AndKept(PathBuf),
+}
+
+pub fn has_a_kept_name(file: &Path) -> bool {
+    file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(KEPT.as_bytes()))
+}
+
+/// A document may have such a name too.
+pub fn is_kept(file: &Path, base: &Base) -> bool {
+    has_a_kept_name(file) && base.place.as_deref().is_some_and(|place| Path::new(place) != file)
+}
+
+impl Bases {
+    /// Durably gives `file` in `root` the text of `base`, and that base, or else leaves both as they were.
+    /// It said `seen`, and whatever has been saved to it since is not destroyed.
+    pub fn replace_file(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<Replaced> {
+        let new = self.key(file, "new");
+        self.settle(&new)?;
+        let replace = || {
+            self.prepare(file, seen, base)?;
+            let now = self.root.read(file);
+            let is_unreadable = now.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
+            if now.ok().as_deref() == seen { self.swap_in(file, is_unreadable) } else { Ok(Replaced::No) }
+        };
+        let replaced = replace();
+        let kept = self.settle(&new)?;
+        let _or_it_is_not_there = self.root.remove_file(draft_of(file));
+        replaced.map(|replaced| kept.map_or(replaced, Replaced::AndKept))
+    }
+
+    /// Takes away a file that has no changes, and its base. Returns where it is kept, if it has some after all.
+    pub fn remove_file(&self, file: &Path, base: &Base) -> io::Result<Option<PathBuf>> {
+        let kept = self.keep(file, file, Some(base))?;
+        self.detach(file)?;
+        self.remove_if_spent(&kept, base).map(|is_removed| (!is_removed).then_some(kept))
+    }
+
+    /// Removes a file that was kept, if all of it is imported and nothing more can come. Returns whether it has.
+    pub fn remove_if_spent(&self, kept: &Path, base: &Base) -> io::Result<bool> {
+        // In this order, since a writer may add its last bytes and then close.
+        if self.may_be_written_to(kept, base) || !self.is_in_step(kept, &self.root.read(kept)?) {
+            return Ok(false);
+        }
+        self.root.remove_file(kept)?;
+        self.forget(&self.key(kept, "")).map(|()| true)
+    }
+
+    /// Gives a file the name of one that is kept, and no base, so that it stays until its user removes it.
+    pub fn set_aside(&self, file: &Path) -> io::Result<PathBuf> {
+        let kept = self.keep(file, file, None)?;
+        self.detach(file).map(|()| kept)
+    }
+
+    /// By a program that does not look for it under its name. Where the system does not tell, any file may be that is
+    /// not of Driftline's own making.
+    pub fn may_be_written_to(&self, file: &Path, base: &Base) -> bool {
+        const A_MONTH_IN_SECONDS: u64 = 31 * 86_400;
+        let Ok(it) = self.root.symlink_metadata(file) else { return false };
+        let age = it.modified().ok().and_then(|time| time.into_std().elapsed().ok());
+        let is_recent = age.is_none_or(|age| age.as_secs() < A_MONTH_IN_SECONDS);
+        // Outside a mirror, hard links are those of a backup's snapshots.
+        has_writer(&self.root, file).unwrap_or(is_recent && base.is_log)
+            || is_recent && base.is_mirrored && has_other_names(&it)
+    }
+
+    fn prepare(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<()> {
+        let old = self.root.metadata(file).ok();
+        self.root.create_dir_all(folder_of(file))?;
+        let _or_it_is_not_there = self.root.remove_file(draft_of(file));
+        let mut draft = self.root.open_with(draft_of(file), &creating(old.is_none()))?;
+        old.map_or(Ok(()), |old| crate::platform::make_like(&draft, &old))?;
+        draft.write_all(base.text.as_bytes())?;
+        draft.sync_all()?;
+        let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
+        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
+            hashes.write_all(&digest(text))?;
+        }
+        hashes.sync_all()?;
+        sync_folder(&self.root, &folder_of(file))?;
+        let base = Base { place: Some(spelt(file)), ..base.clone() };
+        self.write(&self.key(file, "new"), file, &base)?.sync_all()?;
+        self.sync()
+    }
+
+    /// Afterwards the old file has the draft's name, if the file system can swap two files.
+    fn swap_in(&self, file: &Path, is_unreadable: bool) -> io::Result<Replaced> {
+        let (folder, draft, mut replaced) = (folder_of(file), draft_of(file), Replaced::Yes);
+        if self.root.symlink_metadata(file).is_err() {
+            match rename_to_new(&self.root, &draft, file) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Replaced::No),
+                renamed => renamed?,
+            }
+        } else if is_unreadable || exchange(&self.root, &draft, file).is_err() {
+            if let Some(old) = self.read(&self.key(file, "base")).ok().flatten()
+                && self.may_be_written_to(file, &old)
+            {
+                replaced = Replaced::AndKept(self.keep(file, file, Some(&old))?);
+            }
+            self.root.rename(&draft, &self.root, file)?;
+        }
+        sync_folder(&self.root, &folder).map(|()| replaced)
+    }
+
+    /// Ends a replacement, also one that was stopped. The `new` base holds unless its text is still the draft.
+    /// Returns where the old file is kept, if it is.
+    pub(super) fn settle(&self, new: &str) -> io::Result<Option<PathBuf>> {
+        let base = match self.read(new) {
+            Ok(Some(base)) => base,
+            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error),
+            _ => return self.remove(new).map(|()| None),
+        };
+        // Up to format 4, a base had no place, and its draft lay among the bases.
+        let file = base.place.as_deref().map(Path::new);
+        let draft = file.map_or_else(|| Path::new(super::BASES).join(DRAFT), draft_of);
+        let displaced = match self.root.read(&draft) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            bytes => Some(bytes?),
+        };
+        let is_old = |file: &Path| {
+            self.root.read(file).is_ok_and(|bytes| bytes != base.text.as_bytes() && self.was_exported(file, &bytes))
+        };
+        let mut kept = None;
+        if displaced.as_ref().map_or_else(|| !file.is_some_and(is_old), |bytes| bytes != base.text.as_bytes()) {
+            if let Some(file) = file.filter(|_| displaced.is_some()) {
+                kept = self.keep_if_needed(&draft, file)?;
+            }
+            self.remove(&new.replace(".new", ".next"))?;
+            self.dir.rename(new, &self.dir, new.replace(".new", ".base"))?;
+            self.sync()?;
+        }
+        self.remove(new)?;
+        let _or_it_is_not_there = self.root.remove_file(draft);
+        Ok(kept)
+    }
+
+    fn keep_if_needed(&self, displaced: &Path, file: &Path) -> io::Result<Option<PathBuf>> {
+        let old = self.read(&self.key(file, "base")).ok().flatten();
+        let is_in_use = self.may_be_written_to(displaced, old.as_ref().unwrap_or(&Base::default()));
+        if !is_in_use && self.was_exported(file, &self.root.read(displaced)?) {
+            return Ok(None);
+        }
+        // Changes that `--replace` was to drop must not be imported after all.
+        let hashes = self.dir.read(self.key(file, "exported"))?;
+        self.keep(displaced, file, old.as_ref().filter(|old| hashes.starts_with(&old.digest))).map(Some)
+    }
+
+    /// Gives `displaced` a new name beside its `place`. No editor has loaded it under that.
+    fn keep(&self, displaced: &Path, place: &Path, base: Option<&Base>) -> io::Result<PathBuf> {
+        let kept = place.with_file_name(format!("{KEPT}{}", hex(&random::<4>())));
+        if let Some(base) = base {
+            let base = Base { place: Some(spelt(place)), versions: None, ..base.clone() };
+            self.write(&key(&kept, "base"), displaced, &base)?.sync_all()?;
+            self.sync()?;
+        }
+        self.root.rename(displaced, &self.root, &kept)?;
+        sync_folder(&self.root, &folder_of(place)).map(|()| kept)
+    }
+}
+
+/// Beside its place, which may be on another volume than the bases.
+fn draft_of(file: &Path) -> PathBuf {
+    file.with_file_name(format!(".driftline-{}", key(file, DRAFT)))
+}
+
+/// Alike on every system.
+fn spelt(file: &Path) -> String {
+    Vec::from_iter(file.iter().map(|part| part.to_string_lossy())).join("/")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cap_std::fs::Dir;
+
+    fn base(text: &str) -> Base {
+        Base { text: text.into(), ..Base::default() }
+    }
+
+    #[test]
+    fn a_file_keeps_the_right_base_wherever_its_export_is_stopped() {
+        for (is_swapped, text) in [(false, "old"), (true, "new")] {
+            let folder = tempfile::tempdir().unwrap();
+            let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+            let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
+            bases.replace_file(file, None, &base("old")).unwrap();
+            bases.prepare(file, seen, &base("new")).unwrap();
+            if is_swapped {
+                bases.swap_in(file, false).unwrap();
+            }
+            drop(bases);
+            assert_eq!(root.read_to_string(file).unwrap(), text);
+            root.write(file, "edited").unwrap();
+            assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, text);
+        }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_replaced_and_leaves_the_bases_usable() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        // Not even root can read this one.
+        std::os::unix::fs::symlink("/", folder.path().join("log")).unwrap();
+        let file = Path::new("log");
+        assert_eq!(Bases::open(&root).unwrap().replace_file(file, None, &base("new")).unwrap(), Replaced::Yes);
+        assert_eq!(Bases::open(&root).unwrap().get(file).unwrap().unwrap().text, "new");
+    }
+
+    #[test]
+    fn what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        let (bases, file, seen) = (Bases::open(&root).unwrap(), Path::new("log"), Some(&b"old"[..]));
+        root.write(file, "old and mine").unwrap();
+        assert_eq!(bases.replace_file(file, seen, &base("new")).unwrap(), Replaced::No);
+        assert!(root.read(file).unwrap() == b"old and mine" && !bases.was_exported(file, b"old and mine"));
+
+        bases.prepare(file, seen, &base("new")).unwrap();
+        bases.swap_in(file, false).unwrap();
+        let kept = bases.settle(&key(file, "new")).unwrap().expect("it is gone");
+        assert_eq!([file, &kept].map(|it| root.read_to_string(it).unwrap()), ["new", "old and mine"]);
+    }
+}

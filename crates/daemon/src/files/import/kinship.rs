@@ -1,0 +1,72 @@
+//! Whether a file is still that of its base's document. A base is found by its path, where a new file may stand by now.
+
+use super::{Importer, Walk};
+use crate::files::base::Base;
+use crate::files::bases::is_kept;
+use crate::files::names::{composed, document_of};
+use crate::files::warn;
+use crate::http::documents::Compared;
+use anyhow::{Result, bail};
+use driftline_protocol::naming::parts_of;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
+
+impl Importer<'_> {
+    /// Takes its base from a file that says `text`, if that leads to a document of another name, which is not the file's
+    /// own. Returns whether it has.
+    pub(super) fn part_from_a_stale_base(&self, base: &Base, held: &Compared, text: &str) -> Result<bool> {
+        let (name, file) = (composed(self.name), self.file.display());
+        let Some(now) = held.name.as_deref().filter(|now| composed(now) != name) else { return Ok(false) };
+        if is_kept(self.file, base) {
+            return Ok(false);
+        }
+        let is_bound_elsewhere = self.options.into.is_some()
+            && parts_of(&held.identity).0 != name
+            && !self.bases.is_some_and(|bases| bases.is_from_an_export(self.file));
+        let cause = if let Some(own) = self.file_in_the_place_of(held) {
+            format!("the file of {now} is {}", own.display())
+        } else if is_bound_elsewhere {
+            format!("it went to {now} before, and --into says otherwise")
+        } else if are_unrelated(&base.text, text) {
+            format!("it has nothing of {now}, whose file had that path")
+        } else if let Some(other) = self.other_files_of(held).next() {
+            bail!("{} is a file of {now} too; remove one of them, or export again", other.display())
+        } else {
+            return Ok(false);
+        };
+        self.require_writable()?;
+        warn(&format!("{file} is taken for a new file, since {cause}"));
+        self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
+    }
+
+    /// Another file of this document, whose path stands for its present name.
+    pub(super) fn file_in_the_place_of(&self, held: &Compared) -> Option<&PathBuf> {
+        let name = composed(held.name.as_deref()?);
+        self.other_files_of(held).find(|file| document_of(file).is_some_and(|it| composed(&it) == name))
+    }
+
+    pub(super) fn other_files_of(&self, held: &Compared) -> impl Iterator<Item = &PathBuf> + use<'_> {
+        let all = self.bases.map(|bases| {
+            bases.files_by_identity.get_or_init(|| {
+                let mut all = HashMap::<_, Vec<_>>::new();
+                for file in Walk::of(&bases.root, Path::new(""), Some(bases)).unwrap_or_default().files {
+                    let base = bases.get(&file).ok().flatten().filter(|it| it.fleet == self.destination.fleet.id);
+                    if let Some((base, name)) = base.filter(|base| !is_kept(&file, base)).zip(document_of(&file)) {
+                        all.entry(base.document(&name)).or_default().push(file);
+                    }
+                }
+                all
+            })
+        });
+        let own = self.file;
+        all.and_then(|all| all.get(&held.identity)).into_iter().flatten().filter(move |file| *file != own)
+    }
+}
+
+/// Whether both have words, and none in common.
+fn are_unrelated(old: &str, new: &str) -> bool {
+    let [old, new] = [old, new].map(|text| {
+        HashSet::<_>::from_iter(text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()))
+    });
+    !old.is_empty() && !new.is_empty() && old.is_disjoint(&new)
+}

@@ -1,0 +1,241 @@
+//! What a save means, given that its editor may have loaded any version of the file.
+//!
+//! Two questions are kept apart. The version that the save is nearest to is a guess, and only decides which lines are
+//! new. The version that its editor has *surely* had decides which lines it may delete. Whatever else the save would
+//! undo is a [doubt](Doubts): the document keeps its text there, under a conflict whose other side is the save's.
+
+use super::{Entry, Source, Versions, hash, hashes};
+use crate::files::common::{Pair, Stretch, common};
+use crate::files::lines::{Line, Lines};
+use crate::files::origins::{Origin, Origins};
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+/// So many of the likeliest versions are compared line by line.
+const MAX_COMPARED: usize = 16;
+/// A longer block is not one that two people have each filled in.
+const LONGEST_FORM: usize = 40;
+/// Stands for an earlier wording that both sides have replaced.
+const UNKNOWN_WORDING: Line = Line { words: "\u{fffc}", end: "\n" };
+
+pub struct Reading {
+    /// The text that the save has changed: what its editor had, without the lines that it may not delete.
+    pub text: String,
+    pub origins: Origins,
+    pub doubts: Doubts,
+    /// The lines of those doubts.
+    pub overruled: Vec<String>,
+    /// With the save as the last.
+    pub versions: Versions,
+}
+
+/// The lines that a save would delete or bring back, perhaps only because its editor has an older text.
+#[derive(Default)]
+pub struct Doubts(HashSet<u64>);
+
+impl Doubts {
+    pub fn are_about(&self, lines: &[Line]) -> bool {
+        !self.0.is_empty() && lines.iter().any(|line| self.0.contains(&hash(line)))
+    }
+}
+
+/// One version, held against another text.
+struct Comparison {
+    version: u32,
+    /// The places of its lines among the entries.
+    lines: Vec<usize>,
+    pairs: Vec<Pair>,
+    others: usize,
+}
+
+impl Comparison {
+    fn stretches(&self) -> impl Iterator<Item = (Stretch, Option<Pair>)> {
+        Stretch::whole(self.lines.len(), self.others).split(self.pairs.iter().copied())
+    }
+
+    fn hunks(&self) -> Vec<Stretch> {
+        self.stretches().map(|(hunk, _)| hunk).filter(|it| !it.old.is_empty() || !it.new.is_empty()).collect()
+    }
+}
+
+/// Whether one of these hunks replaces some of the old `lines`. Where either has none, it is enough that they meet.
+fn any_touches(hunks: &[Stretch], lines: &Range<usize>) -> bool {
+    let near = hunks[hunks.partition_point(|it| it.old.end < lines.start)..].iter().map(|it| &it.old);
+    let mut near = near.take_while(|it| it.start <= lines.end);
+    near.any(|it| it.is_empty() || lines.is_empty() || it.start < lines.end && lines.start < it.end)
+}
+
+impl Versions {
+    /// `file` has been saved over the text of its `base`.
+    pub fn read(self, base: (&str, &Origins), file: &str) -> Reading {
+        let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
+        let saved = hashes(&new);
+        let mut loaded = versions.past_own_saves(versions.nearest(&saved), &saved);
+        let surely_had = versions.surely_had(&loaded);
+        let is_sure = versions.may_be_deleted(&loaded, surely_had);
+        versions.keep_forms_apart(&mut loaded, &is_sure, &new);
+
+        let present = versions.lines_of(versions.last);
+        let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
+        let (mut lines, mut overruled, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
+        let undone = versions.entries.iter().filter(|it| it.died > Some(surely_had) && !it.is_deleted);
+        let undone = HashSet::<_>::from_iter(undone.map(|it| it.hash));
+        for (Stretch { old: gone, new: typed }, same) in loaded.stretches() {
+            for line in gone {
+                match line_of_base(line) {
+                    Some(at) if is_sure[line] => {
+                        lines.push((old.all[at], Some(at)));
+                        deleted.push(loaded.lines[line]);
+                    }
+                    None if !typed.is_empty() => lines.push((UNKNOWN_WORDING, None)),
+                    _ => {}
+                }
+            }
+            overruled.extend(typed.filter(|&line| undone.contains(&saved[line])).map(|line| new.all[line]));
+            if let Some((at, twin)) = same.map(|(line, twin)| (line_of_base(line), new.all[twin])) {
+                lines.push((at.map_or(twin, |at| old.all[at]), at));
+                overruled.extend(at.is_none().then_some(twin));
+            }
+        }
+        let accounted_for = HashSet::<_>::from_iter(lines.iter().filter_map(|(_, at)| *at));
+        overruled.extend((0..old.count()).filter(|at| !accounted_for.contains(at)).map(|at| old.all[at]));
+        overruled.retain(|line| !line.is_blank());
+
+        deleted.into_iter().for_each(|at| versions.entries[at].is_deleted = true);
+        let known = HashSet::<_>::from_iter(versions.entries.iter().map(|it| it.hash));
+        let is_first = |line: usize| new.all[line].says_something() && !known.contains(&saved[line]);
+        versions.saves.push(versions.last + 1);
+        versions.saves.drain(..versions.saves.len().saturating_sub(super::MAX_SAVES));
+        let source = |line| if is_first(line) { Source::TypedFirst } else { Source::Typed };
+        versions.add(&loaded.lines, &loaded.pairs, &saved, source);
+
+        let (text, origins) = joined(&lines, (&old, base.1), &new);
+        let doubts = Doubts(overruled.iter().map(hash).collect());
+        Reading { text, origins, doubts, overruled: overruled.iter().map(|it| it.words.into()).collect(), versions }
+    }
+
+    fn compare(&self, version: u32, others: &[u64]) -> Comparison {
+        let lines = self.lines_of(version);
+        Comparison { version, pairs: common(&self.hashes_of(&lines), others), lines, others: others.len() }
+    }
+
+    /// The version that has most of the `saved` lines, and then the fewest others. Of several, the newest.
+    fn nearest(&self, saved: &[u64]) -> Comparison {
+        let rank = |version: u32, lines: usize, pairs: usize| (Reverse(pairs), lines, Reverse(version));
+        let mut lacking = HashMap::<u64, i64>::new();
+        saved.iter().for_each(|&hash| *lacking.entry(hash).or_default() += 1);
+        let own = self.entries.iter().filter(|it| it.source == Source::TypedFirst && lacking.contains_key(&it.hash));
+        let oldest = own.map(|it| it.born).max().unwrap_or(0);
+
+        // First without regard to their order, which can be done for all versions in one pass.
+        let births = self.entries.iter().map(|it| (it.born, true, it.hash));
+        let deaths = self.entries.iter().filter_map(|it| Some((it.died?, false, it.hash)));
+        let mut events = Vec::from_iter(births.chain(deaths));
+        events.sort_unstable();
+        let (mut events, mut lines, mut pairs, mut ranks) = (events.into_iter().peekable(), 0, 0, Vec::new());
+        for version in oldest..=self.last {
+            while let Some((_, is_born, hash)) = events.next_if(|it| it.0 <= version) {
+                let lacking = lacking.entry(hash).or_default();
+                (*lacking, lines, pairs) = match is_born {
+                    true => (*lacking - 1, lines + 1, pairs + usize::from(*lacking > 0)),
+                    false => (*lacking + 1, lines - 1, pairs - usize::from(*lacking >= 0)),
+                };
+            }
+            ranks.push(rank(version, lines, pairs));
+        }
+        ranks.sort_unstable();
+        let true_rank = |it: &Comparison| rank(it.version, it.lines.len(), it.pairs.len());
+        let mut best = self.compare(ranks[0].2.0, saved);
+        for at_best in ranks.into_iter().take(MAX_COMPARED).skip(1) {
+            if at_best < true_rank(&best) {
+                best = std::cmp::min_by_key(best, self.compare(at_best.2.0, saved), true_rank);
+            }
+        }
+        best
+    }
+
+    /// Someone who takes their last saves back, or rewords what those wrote, is nearest to the version from before them.
+    /// So is a second editor that has never had them, but that one leaves their places alone and changes others.
+    fn past_own_saves(&self, nearest: Comparison, saved: &[u64]) -> Comparison {
+        let changes = nearest.hunks();
+        let is_taken_back = |&version: &u32| {
+            let lines = self.lines_of(version);
+            self.compare(nearest.version, &self.hashes_of(&lines)).hunks().into_iter().all(|Stretch { old, new }| {
+                lines[new].iter().all(|&at| self.entries[at].is_typed())
+                    && nearest.lines[old.clone()].iter().all(|&at| self.entries[at].is_deleted)
+                    && (changes.is_empty() || any_touches(&changes, &old))
+            })
+        };
+        let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));
+        let mut later = later.filter(|version| (nearest.version + 1..=self.last).contains(version));
+        let found = later.find(is_taken_back);
+        found.map_or(nearest, |version| self.compare(version, saved))
+    }
+
+    /// The last save whose own change this one has too. A line from the document proves nothing: anyone may type it.
+    fn surely_had(&self, loaded: &Comparison) -> u32 {
+        let kept = loaded.pairs.iter().map(|&(line, _)| self.entries[loaded.lines[line]]);
+        let typed = kept.filter(|it| it.source == Source::TypedFirst).map(|it| it.born).max().unwrap_or(0);
+        let changes = loaded.hunks();
+        let deleted = self.entries.iter().enumerate().filter(|&(at, entry)| {
+            entry.is_deleted && entry.born <= typed && {
+                let place = loaded.lines.partition_point(|&line| line < at);
+                !any_touches(&changes, &(place..place))
+            }
+        });
+        deleted.filter_map(|(_, it)| it.died).filter(|&died| died <= loaded.version).fold(typed, u32::max)
+    }
+
+    /// For each line of the `loaded` version.
+    fn may_be_deleted(&self, loaded: &Comparison, surely_had: u32) -> Vec<bool> {
+        let entries = || loaded.lines.iter().map(|&at| self.entries[at]);
+        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had || it.is_typed()));
+        // What a logger added just after a save was taken for part of that.
+        if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {
+            let last_lines = entries().rev().take_while(Entry::is_typed).count();
+            all[loaded.lines.len() - last_lines..].fill(false);
+        }
+        all
+    }
+
+    /// Two people who fill in one form write blocks that share lines. So where a save has a block that it may never have
+    /// loaded, but under another heading or with other words in several places, it is taken to have typed all of it.
+    fn keep_forms_apart(&self, loaded: &mut Comparison, is_sure: &[bool], file: &Lines) {
+        let hunks = Vec::from_iter(loaded.hunks().into_iter().filter(|it| !it.new.is_empty()).filter_map(|it| {
+            let mut unsure = it.old.filter(|&line| !is_sure[line]);
+            let first = unsure.next()?;
+            Some(first..unsure.next_back().unwrap_or(first) + 1)
+        }));
+        let mut parted = HashSet::new();
+        for places in hunks.chunk_by(|one, next| !is_sure[one.end..next.start].contains(&true)) {
+            let (first, last) = (places[0].start, places[places.len() - 1].end - 1);
+            let born = |line: usize| self.entries[loaded.lines[line]].born;
+            let above = (0..first).rev().take_while(|&line| born(line) == born(first)).count();
+            let below = (last + 1..loaded.lines.len()).take_while(|&line| born(line) == born(last)).count();
+            let heading = &loaded.pairs[loaded.pairs.partition_point(|it| it.0 < first - above)..];
+            let has_heading = heading.iter().take_while(|it| it.0 < first).any(|it| file.all[it.1].says_something());
+            let block = first - above..last + 1 + below;
+            if block.len() <= LONGEST_FORM && (places.len() > 1 || !has_heading) {
+                parted.extend(block);
+            }
+        }
+        loaded.pairs.retain(|(line, _)| !parted.contains(line));
+    }
+}
+
+/// These `lines` as one text. Each has its place in the `base`, or else is from the `file`.
+fn joined(lines: &[(Line, Option<usize>)], (base, of_base): (&Lines, &Origins), file: &Lines) -> (String, Origins) {
+    let (mut text, mut origins, mut position) = (String::new(), Origins::default(), 0);
+    for (at, (Line { words, end }, line)) in lines.iter().enumerate() {
+        let is_open = at + 1 == lines.len() && if *line == base.count().checked_sub(1) { base } else { file }.is_open();
+        let end = if is_open { "" } else { end };
+        origins.push(position, line.map_or(Origin::Unknown, |line| of_base.at(base.position(line))));
+        position += words.chars().count() + end.len();
+        if let Some(line) = line.filter(|_| !end.is_empty()) {
+            origins.push(position - 1, of_base.at(base.position(line + 1) - 1));
+        }
+        text.extend([words, end]);
+    }
+    (text, origins)
+}

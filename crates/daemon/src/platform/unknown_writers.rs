@@ -1,0 +1,32 @@
+//! What `writers.rs` has for Linux. Other systems tell less.
+
+use cap_std::fs::Dir;
+use std::path::Path;
+
+#[cfg(windows)]
+pub fn has_writer(root: &Dir, file: &Path) -> Option<bool> {
+    use cap_std::fs::{OpenOptions, OpenOptionsExt};
+    use windows_sys::Win32::Foundation::ERROR_SHARING_VIOLATION;
+    use windows_sys::Win32::Storage::FileSystem::{FILE_SHARE_DELETE, FILE_SHARE_READ};
+    match root.open_with(file, OpenOptions::new().read(true).share_mode(FILE_SHARE_READ | FILE_SHARE_DELETE)) {
+        Ok(_) => Some(false),
+        Err(error) => (error.raw_os_error() == Some(ERROR_SHARING_VIOLATION as i32)).then_some(true),
+    }
+}
+
+#[cfg(not(windows))]
+pub fn has_writer(_: &Dir, _: &Path) -> Option<bool> {
+    None
+}
+
+pub enum Tripwire {}
+
+impl Tripwire {
+    pub fn lay(_: &Dir, _: &Path) -> Option<Tripwire> {
+        None
+    }
+
+    pub fn is_intact(&self, _: &Dir, _: &Path) -> bool {
+        match *self {}
+    }
+}

@@ -16,5 +16,10 @@ That is a guess: it is wrong if the user typed that very line at the same place.
 
 **Wrong guess.** At first only the hashes of removed lines were kept. A stale line beside a changed one then came out on its wrong side, so each now has its place too.
 
+**That guess lost text, and is gone.** A moved line, an undone delete or an equal entry passed for proof, and exports, saves, the trash and a reused name cleared the record.
+A base now keeps all versions of its path as one list of line hashes (`files/versions`). The nearest version only decides which lines are new. A line may be deleted only if an earlier
+save had it, and this save keeps that one's own change. The price is a conflict at every stale save, and at each correction to a colleague's line that came since one's last save. It has not been counted.
+Two local editors that write at one place cannot be told from one person who rewords a line, so the later save wins. On Linux `echo >>` can be told, since emptying a file drops a private copy of its page.
+
 **Polling.** It looks four times a second, and takes a file for whole once it has stood still for one look. That needs no watches, and works on any file system. With 2,000 files of 22 kB,
 one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. Notifications would save that, and were not tried.

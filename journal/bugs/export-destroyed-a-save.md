@@ -4,7 +4,7 @@
 - State: mended
 - Found by: a tester of the clients
 - Cases: none
-- Test: `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` in `crates/daemon/src/files/bases.rs`
+- Test: `what_is_saved_to_a_file_while_it_is_replaced_is_not_destroyed` in `crates/daemon/src/files/bases/replacing.rs`
 
 **How it showed.** A script added five lines a second to a file that a loop imported and exported. 67 of 201 ended in neither the file nor the document.
 

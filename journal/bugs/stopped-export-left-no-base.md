@@ -4,7 +4,7 @@
 - State: mended
 - Found by: a tester of the clients
 - Cases: none
-- Test: `a_file_keeps_the_right_base_wherever_its_export_is_stopped` in `crates/daemon/src/files/bases.rs`
+- Test: `a_file_keeps_the_right_base_wherever_its_export_is_stopped` in `crates/daemon/src/files/bases/replacing.rs`
 
 **How it showed.** Ctrl C nearly always left one file with no base. Once that was edited, `import` asked for an export and `export` for an import.
 

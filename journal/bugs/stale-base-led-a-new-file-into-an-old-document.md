@@ -1,0 +1,11 @@
+# A new file took a stale base, and replaced another document
+
+- Class: lost
+- State: mended
+- Found by: an independent test of the clients
+- Cases: none
+- Test: none yet
+
+**Cause.** Bases were found by path alone, outlived their files, and won over `--into`.
+
+**Fix.** `export` and `mirror` share one layout by identity (`files/layout.rs`), and `import` parts a file from a base that is not its own (`files/import/kinship.rs`). The steps that first showed it no longer do.

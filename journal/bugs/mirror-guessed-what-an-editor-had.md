@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: none yet
+- Test: `a_stale_buffer_deletes_nothing_of_a_new_document_that_has_taken_its_name` in `crates/daemon/tests/processes/editors.rs`
 
 **Cause.** One long line counted as proof that an editor had all earlier updates, and several steps cleared the record of those.
 

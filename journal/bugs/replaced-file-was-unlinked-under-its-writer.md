@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: none yet
+- Test: `a_logger_that_holds_its_file_open_loses_no_reading` in `crates/daemon/tests/processes/habits.rs`
 
 **Cause.** The replaced file was unlinked, or renamed back over the new one.
 

@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: none yet
+- Test: `a_new_file_never_goes_into_the_document_of_an_old_one` in `crates/daemon/tests/processes/habits.rs`
 
 **Cause.** Bases were found by path alone, outlived their files, and won over `--into`.
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 /// It reads its commands from standard input.
 const VIM: &str = "vim -u NONE -i NONE -N -es";
 
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Running {
     fn type_in(&self, keys: &str) {
@@ -27,12 +27,12 @@ impl Drop for Running {
     }
 }
 
-fn mirror(station: &Station) -> Running {
+pub fn mirror(station: &Station) -> Running {
     let log = fs::File::options().create(true).append(true).open(station.path("stderr")).unwrap();
     Running(station.command("mirror work").stdout(Stdio::null()).stderr(log).spawn().unwrap())
 }
 
-async fn has(station: &Station, file: &str, text: Option<&str>) {
+pub async fn has(station: &Station, file: &str, text: Option<&str>) {
     let read = || fs::read_to_string(station.path(file)).ok();
     until(&format!("{file} has {text:?}"), async || (read().as_deref() == text).then_some(())).await
 }

@@ -17,6 +17,7 @@ mod fleet;
 mod folder_history;
 mod folders;
 mod guide;
+mod habits;
 mod history;
 mod hostile;
 mod import_conflicts;

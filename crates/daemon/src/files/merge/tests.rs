@@ -167,7 +167,18 @@ fn a_new_section_does_not_split_one_that_a_colleague_wrote_in_the_place_of_anoth
 #[test]
 fn a_rule_is_not_taken_for_its_twin() {
     check("{---\nHut a\n|}---\nHut b\n", "---\nHut a\n", "", &[(Beside, 1)]);
-    check("{---\nHut a\n|}---\nHut b\n", "===\nHut a\n---\nHut b\n", "===\nHut a\n---\nHut b\n", &[(Conflict, 1)]);
+    let (theirs, file) = ("{---\nHut a\n|}---\nHut b\n", "===\nHut a\n---\nHut b\n");
+    check(theirs, file, "===\n---\nHut b\n", &[(Conflict, 1)]);
+    let passages = edited(theirs).import(file).passages;
+    let [Passage { was, text, rival: Some(rival), .. }] = &passages[..] else { panic!("{passages:?}") };
+    assert_eq!([was, text, rival], ["---\nHut a\n", "===\nHut a\n", ""]);
+}
+
+#[test]
+fn lines_that_only_a_colleague_has_touched_stay_deleted() {
+    let theirs = "Top\n{a\nb\nc\nd\n|}End\n";
+    check(theirs, "Top\na\nb\nc\nEnd\n", "Top\nEnd\n", &[]);
+    check(theirs, "Top\na\nb\nnote\nc\nd\nEnd\n", "Top\nnote\nEnd\n", &[(Conflict, 2)]);
 }
 
 #[test]

@@ -12,4 +12,5 @@
 **Mended.** After a start or a sleep a peer asks the voters, with a nonce, for their checkpoint and the ids beyond it, and must have what half of them name. A preview that hides edits holds confirmation up.
 A folder is arriving until a neighbour owes nothing. Asking only for the checkpoint would have missed the last half minute, and waiting for the next would have delayed every start.
 
-**Cost.** A round trip to the voters, and up to 128 spans from each. Beyond those, and on a peer with only some folders, the proof covers only the checkpoint. One new slot.
+**Cost.** A round trip to the voters, and up to 128 spans from each. A voter that has more names each stream's newest edits. On a peer with only some folders, the proof covers only the checkpoint. One new slot.
+At first the spans went as they are, 1,666 bytes from each overloaded ship. That took `a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work` to 59 bytes a second, against its bound of 30. Encoded like a cut, the same spans take 208.

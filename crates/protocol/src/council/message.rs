@@ -51,7 +51,7 @@ pub(super) enum Message {
     HasReadFurther(bool),
     /// From a peer that is not confirmed to a voter, with a nonce. See `testimony`.
     AskForTestimony(u32),
-    Testimony(u32, Testimony),
+    Testimony(u32, Testimony<Vec<u8>>),
     /// To a voter whose message was ignored: another process with its key has taken this later fence.
     Superseded(u64),
     /// From a starved voter, if some member lacks folders. One answers once its parent has all that it can give. See `lost_cut`.

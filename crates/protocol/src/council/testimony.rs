@@ -6,9 +6,10 @@
 use super::message::Message;
 use super::turn::Turn;
 use crate::change::Index;
+use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
 use crate::time::Time;
-use driftline_text::Span;
+use driftline_text::Version;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,32 +20,42 @@ const LAST_REPEAT: Duration = Duration::from_secs(60);
 /// What a voter has named may have died since, or gone with its disk. So it is asked again after this long, at first.
 const RENEWAL: Duration = Duration::from_secs(20);
 const LAST_RENEWAL: Duration = Duration::from_secs(600);
-/// A voter with more than this beyond its checkpoint names the newest checkpoint, and only so many of the rest.
+/// A voter with more than this beyond its checkpoint names the newest checkpoint. If that leaves more too, it names only the
+/// newest edits of so many streams.
 const MOST_SPANS: usize = 128;
+/// More than so many spans can take.
+const MOST_BYTES: usize = 40 * MOST_SPANS;
 
-/// One voter's answer.
+/// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct Testimony<Ids = Version> {
     /// It may vote, or its disk has shown no sign of being old.
     pub is_sound: bool,
     pub checkpoint: Index,
     /// The edits that it has besides.
-    pub beyond: Vec<Span>,
+    pub beyond: Ids,
 }
 
-impl Testimony {
-    pub(super) fn give(turn: &Turn, may_vote: bool) -> Testimony {
-        let is_far_behind = turn.cx.have.spans_not_in(turn.cx.held_cut).nth(MOST_SPANS).is_some();
+impl Testimony<Vec<u8>> {
+    pub(super) fn give(turn: &Turn, may_vote: bool) -> Self {
+        let fits = |cut: &Version| turn.cx.have.spans_not_in(cut).nth(MOST_SPANS).is_none();
         let newest = turn.ledger.newest();
         let (checkpoint, cut) =
-            if is_far_behind { (newest.index, &*newest.cut) } else { (turn.cx.held, turn.cx.held_cut) };
-        let beyond = turn.cx.have.spans_not_in(cut).take(MOST_SPANS).collect();
+            if fits(turn.cx.held_cut) { (turn.cx.held, turn.cx.held_cut) } else { (newest.index, &*newest.cut) };
+        let spans = turn.cx.have.spans_not_in(cut);
+        let beyond: Version = if fits(cut) {
+            spans.collect()
+        } else {
+            BTreeMap::from_iter(spans.map(|ids| (ids.start.stream, ids))).into_values().take(MOST_SPANS).collect()
+        };
+        let beyond = encode_version(&beyond, &Version::default());
         Testimony { is_sound: may_vote || !turn.has_forgotten(), checkpoint, beyond }
     }
 
-    fn is_well_formed(&self) -> bool {
-        self.beyond.len() <= MOST_SPANS
-            && self.beyond.iter().all(|ids| ids.len > 0 && ids.start.counter.checked_add(ids.len).is_some())
+    fn decode(self) -> Option<Testimony> {
+        let bytes = Some(self.beyond).filter(|bytes| bytes.len() <= MOST_BYTES)?;
+        let beyond = decode_version(&bytes, &Version::default()).ok()?;
+        Some(Testimony { is_sound: self.is_sound, checkpoint: self.checkpoint, beyond })
     }
 }
 
@@ -69,8 +80,10 @@ impl Inquiry {
         self.answers.values()
     }
 
-    pub fn hear(&mut self, voter: PeerId, nonce: u32, testimony: Testimony) {
-        if self.nonce == Some(nonce) && testimony.is_well_formed() {
+    pub fn hear(&mut self, voter: PeerId, nonce: u32, testimony: Testimony<Vec<u8>>) {
+        if self.nonce == Some(nonce)
+            && let Some(testimony) = testimony.decode()
+        {
             self.answers.insert(voter, testimony);
         }
     }

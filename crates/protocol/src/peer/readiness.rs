@@ -13,7 +13,7 @@ use crate::ledger::{Epoch, EpochKind};
 use crate::network::Network;
 use crate::replication::{Freshness, Gathered, Replication, Witness};
 use crate::time::Time;
-use driftline_text::{Span, Version};
+use driftline_text::Version;
 use std::time::Duration;
 
 /// How long an old disk that has company holds back its answers for someone who can vouch. After a power cut, a site's
@@ -234,11 +234,10 @@ impl Situation<'_> {
         let documents = &self.replica.documents;
         let shown = documents.progress.shown();
         // An id does not say which folder it is of, so a peer that lacks some can go only by the checkpoint.
-        let has = |&ids: &Span| {
-            !documents.holding.selection().is_all()
-                || shown.cut.includes(&Version::from_iter([ids]).without(documents.have()))
+        let has = |ids: &Version| {
+            !documents.holding.selection().is_all() || shown.cut.includes(&ids.without(documents.have()))
         };
-        self.half_testify(|it| it.checkpoint <= shown.index && it.beyond.iter().all(has))
+        self.half_testify(|it| it.checkpoint <= shown.index && has(&it.beyond))
     }
 
     fn is_vouched_for(&self) -> bool {

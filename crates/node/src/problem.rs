@@ -149,6 +149,7 @@ impl From<Rejection> for Problem {
                 Code::NoSuchDocument
             }
             Rejection::NotHeld => Code::NotHeld,
+            Rejection::EditedUnseen => Code::Denied,
             Rejection::NoSuchEdit => Code::NoSuchEdit,
             Rejection::BadName | Rejection::OddName => Code::BadName,
             Rejection::NameTaken(_) | Rejection::LooksLike(_) => Code::NameTaken,

@@ -279,6 +279,9 @@ pub enum Rejection {
     /// The trash has no such document, or has been emptied of it.
     #[error("that is not in the trash")]
     NotInTrash,
+    /// An emptying would take an edit that its operator has not been shown.
+    #[error("it has an edit that came after you last listed the trash; look at the trash again")]
+    EditedUnseen,
     /// The document takes no more edits.
     #[error("the document has been deleted, and the trash emptied")]
     Emptied,
@@ -661,6 +664,8 @@ pub enum Lost {
     MaybeDoubled(Span),
     /// A neighbour with the same edits had another text. This is the one that was shown here.
     Differed(String),
+    /// The trash was emptied of a document that was edited, renamed or restored here meanwhile. This is what it read here.
+    Emptied(String),
 }
 
 /// What a machine's clocks show if it has been reverted to a snapshot with its memory.

@@ -53,6 +53,10 @@ pub enum Rule {
     LeaveUnstranded,
     /// Dropping a folder takes the ids of its journals out of those that the peer says it has.
     ForgetIds,
+    /// An emptying takes only the characters that a person has thrown away, and no others that read the same.
+    EmptyOnlyWhatWasSeen,
+    /// A peer that an emptying did not wait for gets back its text of a document that it has worked on.
+    HandBackEmptied,
     /// A voter holds every folder.
     VotersHoldAll,
     /// A commit counts as durable only once it is synced to disk.

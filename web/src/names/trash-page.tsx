@@ -16,6 +16,7 @@ import { docLink } from "../route";
 import { NoAnswer } from "../status/no-answer";
 import "./names.css";
 
+const LIST = "/trash?viewer=page";
 const trashPath = (identity: string) => `/trash/${encodeURIComponent(identity)}`;
 
 type Filled = [folder: string, documents: number];
@@ -28,7 +29,7 @@ interface Doomed {
 }
 
 export function TrashPage() {
-  const trash = usePolled<Trashed[]>("/trash", 4000);
+  const trash = usePolled<Trashed[]>(LIST, 4000);
   const isOperator = useComputed(() => status.value!.operator).value;
   const [doomed, setDoomed] = useState<Doomed>();
   const [folders, setFolders] = useState<Filled[]>();
@@ -54,7 +55,7 @@ export function TrashPage() {
       <Some name="trash" of={trash} first={50}>
         {(shown) => (
           <ul class="filed card">
-            {shown.map(({ name, identity, by, at, edited }) => (
+            {shown.map(({ name, identity, by, at, edited, contents }) => (
               <li key={identity}>
                 <div>
                   <a href={docLink(identity)}>{name}</a>{" "}
@@ -64,7 +65,7 @@ export function TrashPage() {
                   </small>
                 </div>
                 {isOperator && (
-                  <button class="quiet" onClick={() => setDoomed({ what: name, path: trashPath(identity) })}>
+                  <button class="quiet" onClick={() => setDoomed({ what: name, path: `${trashPath(identity)}?seen=${contents ?? 0}` })}>
                     Delete for good
                   </button>
                 )}
@@ -136,7 +137,7 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
 function EmptyDialog({ what, path, seen, onClose }: Doomed & { onClose: () => void }) {
   async function run() {
     const known = new Set(seen?.map(({ identity }) => identity));
-    if (seen && (await ask<Trashed[]>("GET", path)).some(({ identity }) => !known.has(identity)))
+    if (seen && (await ask<Trashed[]>("GET", LIST)).some(({ identity }) => !known.has(identity)))
       throw new Problem("busy", "More has been put in the trash since you asked. Cancel, and look at it again.");
     await ask("DELETE", path).then(pollAgain).then(onClose);
   }

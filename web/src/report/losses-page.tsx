@@ -36,7 +36,7 @@ export function LossesPage() {
   return (
     <div class="page report">
       <div class="heading">
-        <h1>What a damaged disk has cost</h1>
+        <h1>What has been lost</h1>
         <button onClick={once(() => action.run(dismiss))} onBlur={() => setAskedThrough(undefined)}>
           {isAsking ? "Dismiss, and drop the text for good" : more ? `Dismiss these ${shown.length}` : "Dismiss"}
         </button>
@@ -70,7 +70,7 @@ function LossCard({ group }: { group: Loss[] }) {
       <div class="passage refused">
         <div class="about">
           <span class="tag">
-            {kind === "edit" ? count(group.length, "edit") : kind.endsWith("doubled") ? "Twice" : "Damage"}
+            {kind === "edit" ? count(group.length, "edit") : kind.endsWith("doubled") ? "Twice" : kind === "emptied" ? "Deleted for good" : "Damage"}
           </span>
           <span class="faint">
             Found on {utc(at)}. {detail}

@@ -12,6 +12,9 @@ use driftline_protocol::naming::pinned;
 use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
+/// Only for a list that is printed: the peer takes it for what the operator has seen.
+const LIST: &str = "/v1/trash?viewer=terminal";
+
 #[derive(Args)]
 pub struct Move {
     /// A document, or a folder
@@ -46,7 +49,7 @@ enum Action {
     },
     /// Delete what is in the trash for good, on every peer; operators only
     Empty {
-        /// Only these. A document that was edited in the trash goes only if it is named
+        /// Only these. A document that was edited in the trash goes only if it is named, and `driftline trash` has listed it since
         #[arg(value_name = "DOC")]
         docs: Vec<String>,
         /// Go ahead, though it cannot be undone
@@ -128,18 +131,21 @@ pub async fn remove(peer: &Client, Remove { docs, recursive }: Remove) -> Result
 
 pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()> {
     match action {
-        None => format.print(&peer.get::<Vec<Trashed>>("/v1/trash").await?, |all| list_of(all)),
+        None => format.print(&peer.get::<Vec<Trashed>>(LIST).await?, |all| list_of(all)),
         Some(Action::Restore { docs }) => for_each(&docs, "restore", async |doc| restore(peer, doc).await).await,
         Some(Action::Empty { yes: false, .. }) => {
             bail!("this deletes for good, on every peer; look at `driftline trash`, and then add `--yes`")
         }
         Some(Action::Empty { docs, .. }) if docs.is_empty() => {
             say(empty(peer, "/v1/trash").await?)?;
-            let left: Vec<Trashed> = peer.get("/v1/trash").await?;
+            let left: Vec<Trashed> = peer.get(LIST).await?;
             if left.is_empty() { Ok(()) } else { say(format!("These stay, unless you name them:\n{}", list_of(&left))) }
         }
         Some(Action::Empty { docs, .. }) => {
-            for_each(&docs, "delete", async |doc| empty(peer, &format!("/v1/trash/{}", segment(doc))).await).await
+            for_each(&docs, "delete", async |doc| {
+                empty(peer, &format!("/v1/trash/{}?viewer=terminal", segment(doc))).await
+            })
+            .await
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct Loss {
     pub kind: LossKind,
     /// For an `edit`, the client's id for it.
     pub id: Option<String>,
-    /// For `text` and `given-up`, what could be read. For `doubled` and `maybe-doubled`, the text of the edit.
+    /// For `text`, `given-up` and `emptied`, what could be read. For `doubled` and `maybe-doubled`, the text of the edit.
     /// For `undeleted`, the text that is back.
     pub text: String,
     /// What it means, in words.
@@ -40,6 +40,7 @@ pub enum LossKind {
     MaybeDoubled,
     Undeleted,
     Differed,
+    Emptied,
 }
 
 impl Loss {
@@ -70,6 +71,7 @@ impl Loss {
             Lost::Doubled(_) => (LossKind::Doubled, None, String::new()),
             Lost::MaybeDoubled(_) => (LossKind::MaybeDoubled, None, String::new()),
             Lost::Differed(text) => (LossKind::Differed, None, text),
+            Lost::Emptied(text) => (LossKind::Emptied, None, text),
             Lost::Undeleted(text) => (LossKind::Undeleted, None, text),
         };
         let detail = match kind {
@@ -81,6 +83,10 @@ impl Loss {
                 "A disk, here or elsewhere, was damaged or lost. Some of this text may not be in the document."
             }
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
+            LossKind::Emptied => {
+                "The trash was emptied of this document while it was in use here. This is what it read here. Enter again \
+                 whatever is still needed."
+            }
             LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
             LossKind::Doubled => "The same edit was saved twice under one id. If one was a retry, delete one copy.",
             LossKind::MaybeDoubled => {
@@ -98,7 +104,7 @@ impl Loss {
     }
 }
 
-pub(super) const HARM: &str = "damage to a disk may have cost edits";
+pub(super) const HARM: &str = "damage to a disk, or an emptying of the trash, may have cost edits";
 
 /// For [`Status::problem`](super::status::Status::problem).
 pub(super) fn problem(losses: usize) -> Option<String> {

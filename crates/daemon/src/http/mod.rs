@@ -54,6 +54,7 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 struct App {
     engine: Handle,
     guard: Arc<Guard>,
+    shown_trash: names::Shown,
 }
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -67,7 +68,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Description;
 
 pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Router {
-    let app = App { engine, guard: Arc::new(guard) };
+    let app = App { engine, guard: Arc::new(guard), shown_trash: Default::default() };
     let mut api = api();
     if adjustable_clock {
         api = api.routes(routes!(status::set_clock));

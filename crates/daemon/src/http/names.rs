@@ -3,13 +3,15 @@
 use super::documents::Named;
 use super::{Answer, App, Body};
 use axum::Json;
-use axum::extract::{Path, State};
-use driftline_node::problem::Problem;
+use axum::extract::{Path, Query, State};
+use driftline_node::problem::{Code, Problem};
 use driftline_node::schema;
 use driftline_protocol::Registry;
 use driftline_protocol::api::{self, Collided, Filing, Known, Reply, Request};
 use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use utoipa::{IntoParams, ToSchema};
 
 /// A document that a request was about.
@@ -107,24 +109,58 @@ pub struct Trashed {
     pub at: u64,
     /// It has an edit that that peer had not seen, and stays until someone decides.
     pub edited: bool,
+    /// Changes with every edit. Give it as `seen` to delete an edited document. None if the document is damaged.
+    pub contents: Option<String>,
+}
+
+/// Who lists the trash. What one of them was shown says nothing of what another has seen.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Viewer {
+    #[default]
+    Program,
+    Terminal,
+    Page,
+}
+
+/// The contents of the edited documents in each viewer's last list of the trash.
+pub(super) type Shown = Arc<Mutex<HashMap<Viewer, Vec<u64>>>>;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Viewing {
+    /// Scripts leave it out.
+    #[param(inline)]
+    viewer: Option<Viewer>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HavingSeen {
+    /// The `contents` that the list gave. By default, those in the last list that this viewer got.
+    seen: Option<String>,
 }
 
 /// List the trash, the last to be put there first
-#[utoipa::path(get, path = "/v1/trash", responses((status = OK, body = [Trashed])))]
-pub(super) async fn trash(State(app): State<App>) -> Answer<Vec<Trashed>> {
+#[utoipa::path(get, path = "/v1/trash", params(Viewing), responses((status = OK, body = [Trashed])))]
+pub(super) async fn trash(State(app): State<App>, Query(Viewing { viewer }): Query<Viewing>) -> Answer<Vec<Trashed>> {
     let trash = app.engine.inspect(|node| {
         node.peer.may_list()?;
-        let all =
-            Registry::of(&mut node.peer).trash().into_iter().map(|api::Trashed { doc, by, at, is_edited }| Trashed {
-                name: doc.name.to_string(),
-                identity: doc.identity.to_string(),
-                by: node.name_of(by),
-                at: at.unix_seconds,
-                edited: is_edited,
-            });
-        Ok(all.collect())
+        let all = Registry::of(&mut node.peer).trash();
+        let edited = Vec::from_iter(all.iter().filter(|it| it.is_edited).filter_map(|it| it.contents));
+        let all = all.into_iter().map(|api::Trashed { doc, by, at, is_edited, contents }| Trashed {
+            name: doc.name.to_string(),
+            identity: doc.identity.to_string(),
+            by: node.name_of(by),
+            at: at.unix_seconds,
+            edited: is_edited,
+            contents: contents.map(|it| format!("{it:016x}")),
+        });
+        Ok((all.collect(), edited))
     });
-    trash.await.map(Json)
+    let (all, edited) = trash.await?;
+    app.shown_trash.lock().expect("nothing panics with it").insert(viewer.unwrap_or_default(), edited);
+    Ok(Json(all))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -149,13 +185,30 @@ pub(super) async fn take_back(
 /// Delete what is in the trash for good, but for documents that were edited there
 #[utoipa::path(delete, path = "/v1/trash", responses((status = OK, body = Refiled)))]
 pub(super) async fn empty(State(app): State<App>) -> Answer<Refiled> {
-    refile(&app, None, Filing::Empty { doc: None }).await
+    refile(&app, None, Filing::Empty { doc: None, seen: Vec::new() }).await
 }
 
-/// Delete a document in the trash for good
-#[utoipa::path(delete, path = "/v1/trash/{name}", params(Named), responses((status = OK, body = Refiled)))]
-pub(super) async fn empty_one(State(app): State<App>, Path(named): Path<Named>) -> Answer<Refiled> {
-    refile(&app, None, Filing::Empty { doc: Some(named.name) }).await
+/// Delete a document in the trash for good, unless it has an edit that the caller has not seen
+#[utoipa::path(
+    delete, path = "/v1/trash/{name}", params(Named, Viewing, HavingSeen), responses((status = OK, body = Refiled))
+)]
+pub(super) async fn empty_one(
+    State(app): State<App>,
+    Path(named): Path<Named>,
+    Query(Viewing { viewer }): Query<Viewing>,
+    Query(HavingSeen { seen }): Query<HavingSeen>,
+) -> Answer<Refiled> {
+    let seen = match seen.map(|it| u64::from_str_radix(&it, 16)) {
+        Some(Ok(seen)) => vec![seen],
+        Some(Err(_)) => {
+            return Err(Code::Malformed.because("`seen` must be the `contents` that the trash lists"));
+        }
+        None => {
+            let shown = app.shown_trash.lock().expect("nothing panics with it");
+            shown.get(&viewer.unwrap_or_default()).cloned().unwrap_or_default()
+        }
+    };
+    refile(&app, None, Filing::Empty { doc: Some(named.name), seen }).await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

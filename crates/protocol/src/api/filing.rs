@@ -41,6 +41,8 @@ pub enum Filing {
     Empty {
         /// As for a restoration. None for all. One that has been edited in the trash goes only if it is named by itself.
         doc: Option<Arc<str>>,
+        /// The [contents](Trashed::contents) that the operator was shown. An edited document with any others is refused.
+        seen: Vec<u64>,
     },
 }
 
@@ -66,6 +68,8 @@ pub struct Trashed {
     pub at: Wall,
     /// Its text is not the one that that peer saw.
     pub is_edited: bool,
+    /// Stands for the very characters that it has now. None if it is damaged.
+    pub contents: Option<u64>,
 }
 
 /// What people who were apart have done to one document's name.

@@ -1,12 +1,14 @@
-//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age`, with tabs between.
+//! One line of the names: `state, identity, name, former name, who, when, hash of the text, age, hash of its ids`, with tabs between.
 
 use crate::change::is_valid_name;
 use crate::identity::PeerId;
 use crate::ledger::Age;
 use crate::naming::{has_the_names, is_hidden, is_valid_identity};
+use crate::store;
 use crate::time::Wall;
+use driftline_text::{Span, Version};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 /// Of two lines for one document, the one with the greater state counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,13 +21,26 @@ pub enum State {
 
 const WORDS: [(State, &str); 3] = [(State::Emptying, "emptying"), (State::Trashed, "trashed"), (State::Live, "live")];
 
-/// Stands for the text that somebody meant to throw away.
+/// Stands for the very characters that somebody meant to throw away. The same words, typed again, are other characters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TextHash(u64);
+pub struct Seen {
+    /// A hash of how they read.
+    pub text: u64,
+    /// A hash of their first ids. Builds before folder format 10 did not write it.
+    pub ids: Option<u64>,
+}
 
-impl TextHash {
-    pub fn of(text: &str) -> TextHash {
-        TextHash(u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")))
+impl Seen {
+    /// `runs` are the ids of `text`, from left to right.
+    pub fn of(text: &str, runs: Vec<Span>) -> Seen {
+        let hash = |bytes| u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer"));
+        let ids = store::encode(&Vec::from_iter(Version::from_iter(runs).spans()));
+        Seen { text: hash(text.as_bytes()), ids: Some(hash(&ids)) }
+    }
+
+    pub fn is_nothing(self) -> bool {
+        static NOTHING: LazyLock<Seen> = LazyLock::new(|| Seen::of("", Vec::new()));
+        self.text == NOTHING.text
     }
 }
 
@@ -40,7 +55,7 @@ pub struct Entry {
     /// By its author's clock, and only for people to read.
     pub at: Wall,
     /// Zero if it is live.
-    pub text: TextHash,
+    pub seen: Seen,
     /// Makes it the leader's copy of a trash line, which only says when the fleet got that.
     pub arrived: Option<Age>,
 }
@@ -54,25 +69,31 @@ impl Entry {
         let former = if former.is_empty() { name } else { former };
         (is_valid_identity(identity) && !is_hidden(identity) && is_valid_name(name) && is_valid_name(former))
             .then_some(())?;
+        let (by, at) = (PeerId(next()?.parse().ok()?), Wall { unix_seconds: next()?.parse().ok()? });
+        let text = u64::from_str_radix(next()?, 16).ok()?;
+        let arrived = next()?.parse().ok().map(|seconds| Age { seconds });
+        let seen = Seen { text, ids: next().and_then(|ids| u64::from_str_radix(ids, 16).ok()) };
+        let state = WORDS.iter().find(|it| it.1 == word)?.0;
         Some(Entry {
-            state: WORDS.iter().find(|it| it.1 == word)?.0,
+            state,
             identity: identity.into(),
             name: name.into(),
             former: former.into(),
-            by: PeerId(next()?.parse().ok()?),
-            at: Wall { unix_seconds: next()?.parse().ok()? },
-            text: TextHash(u64::from_str_radix(next()?, 16).ok()?),
-            arrived: next()?.parse().ok().map(|seconds| Age { seconds }),
+            by,
+            at,
+            seen,
+            arrived,
         })
     }
 }
 
 impl fmt::Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Entry { state, identity, name, former, by: PeerId(by), at, text: TextHash(text), arrived } = self;
+        let Entry { state, identity, name, former, by: PeerId(by), at, seen: Seen { text, ids }, arrived } = self;
         let (word, former) = (WORDS[*state as usize].1, if former == name { "" } else { former });
         write!(f, "{word}\t{identity}\t{name}\t{former}\t{by}\t{}\t{text:x}\t", at.unix_seconds)?;
-        arrived.iter().try_for_each(|age| write!(f, "{}", age.seconds))
+        arrived.iter().try_for_each(|age| write!(f, "{}", age.seconds))?;
+        ids.iter().try_for_each(|ids| write!(f, "\t{ids:x}"))
     }
 }
 
@@ -94,6 +115,8 @@ pub fn wording_of(identity: &str, text: String) -> String {
 #[test]
 fn a_line_reads_back_and_a_torn_one_is_skipped() {
     let line = "trashed\tlog\u{1f}2\told/log\tlog\t7\t1800000000\tbeef\t86400";
-    assert_eq!(Entry::parse(line).unwrap().to_string(), line);
+    for line in [line, &format!("{line}\tf00d")] {
+        assert_eq!(Entry::parse(line).unwrap().to_string(), line);
+    }
     assert_eq!((Entry::parse(&line[1..]), Entry::parse(&line[..30])), (None, None));
 }

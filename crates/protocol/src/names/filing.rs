@@ -1,15 +1,16 @@
 //! What a rename, a trashing, a restoration or an emptying does to the lines. Each is one change, however many documents it moves.
 
-use super::entry::{Entry, State, TextHash};
+use super::entry::{Entry, Seen, State};
 use super::spelling::{composed, with_suffix};
 use super::state::Names;
 use super::trash;
-use crate::api::{Filing, Known, Rejection};
+use crate::api::{Filing, Known, Rejection, Trashed};
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::hidden::{self, Line};
 use crate::naming::{Identity, unpinned};
+use driftline_rules::Rule;
 use driftline_text::{Id, Span, Splice};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -52,15 +53,7 @@ pub fn plan(
             let moves = restorable(env, documents, names, doc)?;
             (State::Live, under_free_names(documents, names, moves))
         }
-        Filing::Empty { doc } => {
-            let mut doomed = trash::list(env, documents, names, |it| doc.as_ref().is_none_or(|doc| is_meant(doc, it)));
-            // What was written after the deletion goes only if the operator can mean no other document.
-            if doc.as_ref().is_none_or(|doc| doc.ends_with('/')) || doomed.iter().any(|(_, it)| !it.is_edited) {
-                doomed.retain(|(_, it)| !it.is_edited);
-            }
-            (doc.is_none() || !doomed.is_empty()).then_some(()).ok_or(Rejection::NotInTrash)?;
-            (State::Emptying, doomed.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect())
-        }
+        Filing::Empty { doc, seen } => (State::Emptying, doomed(env, documents, names, doc.as_deref(), seen)?),
     };
     let docs = moves.iter().map(|&(doc, _)| doc).collect();
     // To trash it a second time would pass over what has been written in it since.
@@ -69,9 +62,9 @@ pub fn plan(
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
     for (doc, name) in moves {
-        let text = if state == State::Live { TextHash::default() } else { names.hash_of(env, documents, doc)? };
+        let seen = if state == State::Live { Seen::default() } else { names.hash_of(env, documents, doc)? };
         let (identity, former) = (documents.identity(doc).text(), names.name_of(documents.identity(doc)).into());
-        lines.push(Entry { state, identity, name, former, by, at: env.wall, text, arrived: None }.to_string());
+        lines.push(Entry { state, identity, name, former, by, at: env.wall, seen, arrived: None }.to_string());
     }
     let is_replaced = |line: &Line| {
         Entry::parse(&line.text).is_some_and(|entry| identities.contains(names.closings().current(&entry.identity)))
@@ -101,8 +94,8 @@ fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Resu
         Filing::MoveFolder { to, .. } if prefix_of(to).is_empty() => !held.includes(names.chosen()),
         Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
         Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
-        Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc) } => awaits(doc),
-        Filing::Empty { doc: None } => !held.includes(names.chosen()),
+        Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc), .. } => awaits(doc),
+        Filing::Empty { doc: None, .. } => !held.includes(names.chosen()),
     };
     if must_wait { Err(Rejection::Joining) } else { Ok(()) }
 }
@@ -151,6 +144,30 @@ fn checked(documents: &Documents, names: &mut Names, moves: Moves) -> Result<Mov
 fn is_meant(doc: &str, it: &Known) -> bool {
     let (meant, name) = (composed(doc), composed(&it.name));
     *it.identity == *doc || name == meant || meant.ends_with('/') && name.starts_with(&*meant)
+}
+
+/// What an emptying takes. The operator has `seen` these [contents](crate::api::Trashed::contents).
+fn doomed(
+    env: &mut Env,
+    documents: &mut Documents,
+    names: &mut Names,
+    doc: Option<&str>,
+    seen: &[u64],
+) -> Result<Moves, Rejection> {
+    let mut doomed = trash::list(env, documents, names, |it| doc.is_none_or(|doc| is_meant(doc, it)));
+    // What was written after the deletion goes only if the operator can mean no other document.
+    if doc.is_none_or(|doc| doc.ends_with('/')) || doomed.iter().any(|(_, it)| !it.is_edited) {
+        doomed.retain(|(_, it)| !it.is_edited);
+    }
+    (doc.is_none() || !doomed.is_empty()).then_some(()).ok_or(Rejection::NotInTrash)?;
+    // Nobody can tell whether a damaged one was edited, so it stays.
+    doomed.retain(|(_, it)| it.contents.is_some());
+    (doc.is_none() || !doomed.is_empty()).then_some(()).ok_or(Rejection::Damaged)?;
+    let is_unseen = |it: &Trashed| it.is_edited && it.contents.is_some_and(|it| !seen.contains(&it));
+    if doomed.iter().any(|(_, it)| is_unseen(it)) && Rule::EmptyOnlyWhatWasSeen.holds() {
+        return Err(Rejection::EditedUnseen);
+    }
+    Ok(doomed.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect())
 }
 
 /// Of several that had one name, the last to be trashed.

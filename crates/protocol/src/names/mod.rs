@@ -15,11 +15,13 @@
 //! | `state` | That table, kept up to date |
 //! | `filing` | What a rename, a trashing, a restoration or an emptying does to the lines |
 //! | `trash` | What is in the trash, and how its text goes in the end |
+//! | `rescue` | Handing back the text of a document that was emptied while this peer worked on it |
 //! | `collisions` | What people who were apart have left for someone to settle |
 
 pub mod collisions;
 mod entry;
 pub mod filing;
+pub mod rescue;
 mod spelling;
 mod state;
 mod table;

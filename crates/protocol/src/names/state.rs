@@ -1,6 +1,6 @@
 //! The table of names, kept in step with the documents and the ledger. Nothing here is saved.
 
-use super::entry::{Entry, State, TextHash};
+use super::entry::{Entry, Seen, State};
 use super::spelling::{check_form, composed, looks};
 use super::table::{Place, Table};
 use crate::api::{Known, Rejection, Revision};
@@ -43,7 +43,7 @@ pub struct Names {
     /// See [`Names::not_live`]. It is made when that is first asked.
     not_live: Option<Arc<[(DocId, Entry)]>>,
     /// Of the documents in the trash, each as of a revision.
-    hashes: FxHashMap<DocId, (Revision, TextHash)>,
+    hashes: FxHashMap<DocId, (Revision, Seen)>,
 }
 
 fn hashes_of(looks: &[String; 2]) -> [u32; 2] {
@@ -254,17 +254,13 @@ impl Names {
     }
 
     /// Of the text that is visible now.
-    pub(super) fn hash_of(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        doc: DocId,
-    ) -> Result<TextHash, Rejection> {
+    pub(super) fn hash_of(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> Result<Seen, Rejection> {
         let revision = documents.catalog[doc].revision;
         if let Some(&(_, hash)) = self.hashes.get(&doc).filter(|known| known.0 == revision) {
             return Ok(hash);
         }
-        let hash = look_at(env, documents, doc, |document| TextHash::of(&document.text()))?;
+        let (text, runs) = look_at(env, documents, doc, |it| (it.text(), it.runs(0..it.len())))?;
+        let hash = Seen::of(&text, documents.renumberings.first_runs(runs));
         self.hashes.insert(doc, (revision, hash));
         Ok(hash)
     }

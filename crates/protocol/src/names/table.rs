@@ -34,6 +34,11 @@ impl Place {
     pub fn state(&self) -> State {
         self.entries.first().map_or(State::Live, |(_, entry)| entry.state)
     }
+
+    /// Whether somebody has had the trash emptied of it, even if another line counts.
+    pub fn has_an_emptying(&self) -> bool {
+        self.entries.iter().any(|(_, entry)| entry.state == State::Emptying)
+    }
 }
 
 #[derive(Default)]

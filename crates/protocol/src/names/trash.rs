@@ -1,11 +1,11 @@
 //! What is in the trash, and how its text goes in the end.
 //!
-//! A trash line has the hash of the text that its author saw. A document with any other text has been *edited* since, and is
+//! A trash line names the characters that its author saw, by their ids. A document with any others has been *edited* since, and is
 //! never emptied unasked. Emptying takes two steps. First an operator, or the leader after a month, writes a line that says so,
 //! and peers that have the line refuse to edit or restore. Once every member has acknowledged it, whatever any of them did
 //! before has reached the leader. If that was nothing, the leader deletes the text by an ordinary edit.
 
-use super::entry::{Entry, State, TextHash};
+use super::entry::{Entry, Seen, State};
 use super::state::Names;
 use crate::api::{Known, Rejection, Trashed};
 use crate::change::{DocId, Index, TARGET_BYTES};
@@ -15,9 +15,9 @@ use crate::hidden::{self, Line};
 use crate::ledger::Ledger;
 use crate::naming::seals_of;
 use crate::recovery::Recovery;
+use driftline_rules::Rule;
 use driftline_text::{Document, Id, Splice};
 use rustc_hash::FxHashSet;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 /// By the fleet's age, from when the fleet got the line. So neither a wrong clock nor a long voyage shortens it.
@@ -36,9 +36,10 @@ pub fn list(
     for (doc, entry) in names.not_live(&documents.catalog).iter() {
         let known = names.known(documents.identity(*doc));
         let is_wanted = wanted(&known) && names.require_chosen(&known.name).is_ok();
-        let is_edited = is_wanted && is_edited(env, documents, names, *doc, entry);
+        let is_edited = is_wanted && is_edited(env, documents, names, *doc);
         if is_edited || is_wanted && entry.state == State::Trashed {
-            all.push((*doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited }));
+            let contents = names.hash_of(env, documents, *doc).ok().and_then(|it| it.ids);
+            all.push((*doc, Trashed { doc: known, by: entry.by, at: entry.at, is_edited, contents }));
         }
     }
     all
@@ -47,7 +48,7 @@ pub fn list(
 /// The documents that have been edited in the trash. Every status asks, and thousands may have been emptied.
 pub(super) fn edited(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<DocId> {
     let all = names.not_live(&documents.catalog);
-    all.iter().filter(|(doc, entry)| is_edited(env, documents, names, *doc, entry)).map(|&(doc, _)| doc).collect()
+    all.iter().filter(|(doc, _)| is_edited(env, documents, names, *doc)).map(|&(doc, _)| doc).collect()
 }
 
 /// The documents of which emptying has left nothing here, each with the id of the line that says so.
@@ -61,12 +62,23 @@ pub fn emptied(documents: &Documents, names: &mut Names) -> Vec<(DocId, Id)> {
     all.filter_map(|&(doc, _)| Some((doc, names.place(documents.identity(doc))?.entries[0].0))).collect()
 }
 
-fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId, entry: &Entry) -> bool {
-    static EMPTY: LazyLock<TextHash> = LazyLock::new(|| TextHash::of(""));
-    let Ok(text) = names.hash_of(env, documents, doc) else { return false };
-    let is_as_expected = text == entry.text || entry.state == State::Emptying && text == *EMPTY;
-    !is_as_expected
-        && names.place(documents.identity(doc)).is_some_and(|it| it.entries.iter().all(|(_, it)| it.text != text))
+fn is_edited(env: &mut Env, documents: &mut Documents, names: &mut Names, doc: DocId) -> bool {
+    names.hash_of(env, documents, doc).is_ok_and(|now| !was_thrown_away(names, documents.identity(doc), now))
+}
+
+/// Whether a person has deleted the document with just the characters that it has `now`. The list and the sweeper both go by
+/// this, so a document is either shown or emptied.
+fn was_thrown_away(names: &Names, identity: &str, now: Seen) -> bool {
+    let names_them = |entry: &Entry| match entry.state {
+        _ if entry.seen.ids == now.ids || !Rule::EmptyOnlyWhatWasSeen.holds() => true,
+        // An older build wrote no ids, and a give-up's successor has new ones. It is in plain sight for a month.
+        State::Trashed => entry.seen.ids.is_none() || *entry.identity != *identity,
+        _ => false,
+    };
+    names.place(identity).is_some_and(|place| {
+        now.is_nothing() && place.has_an_emptying()
+            || place.entries.iter().any(|(_, entry)| entry.seen.text == now.text && names_them(entry))
+    })
 }
 
 /// The leader's part. Two peers that both take themselves for the leader only do it twice.
@@ -100,17 +112,17 @@ impl Sweeper {
             let place = names.place(documents.identity(doc)).expect("it has a line");
             let (id, arrived) = (place.entries[0].0, place.arrived);
             let is_due = match entry.state {
-                State::Emptying => documents.progress.purged().cut.contains(id) && entry.text != TextHash::of(""),
+                State::Emptying => documents.progress.purged().cut.contains(id),
                 _ => arrived.is_some_and(|at| ledger.age().since(at) >= KEPT_FOR),
             };
+            let now = (is_due && is_sound(documents, doc)).then(|| names.hash_of(env, documents, doc).ok()).flatten();
+            let doomed = now.filter(|&now| was_thrown_away(names, documents.identity(doc), now));
             if entry.state == State::Trashed && arrived.is_none() && ledger.newest().cut.contains(id) {
                 lines.push(Entry { arrived: Some(ledger.age()), ..entry }.to_string());
-            } else if !is_due || !is_sound(documents, doc) || names.hash_of(env, documents, doc) != Ok(entry.text) {
-                continue;
-            } else if entry.state == State::Trashed {
+            } else if let Some(seen) = doomed.filter(|_| entry.state == State::Trashed) {
                 replaced.insert(documents.identity(doc).clone());
-                lines.push(Entry { state: State::Emptying, ..entry }.to_string());
-            } else {
+                lines.push(Entry { state: State::Emptying, seen, ..entry }.to_string());
+            } else if doomed.is_some_and(|it| !it.is_nothing()) {
                 env.counts.bump("trashed document emptied");
                 emptied += 1;
                 for doc in [Some(doc), documents.catalog.find(&seals_of(documents.identity(doc)))].into_iter().flatten()

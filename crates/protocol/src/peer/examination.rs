@@ -151,7 +151,7 @@ impl Examination {
         });
         let lost = reports.losses.iter(documents).filter(|loss| !loss.doc.as_deref().is_some_and(is_hidden));
         let lost = lost.filter_map(|loss| match &loss.what {
-            Lost::Text(text) | Lost::GivenUp(text) | Lost::Differed(text) => {
+            Lost::Text(text) | Lost::GivenUp(text) | Lost::Differed(text) | Lost::Emptied(text) => {
                 Some((loss.doc.clone().unwrap_or("nameless".into()), text.clone()))
             }
             _ => None,

@@ -3,7 +3,7 @@
 //! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
-use crate::api::Observation;
+use crate::api::{Lost, Observation};
 use crate::catch_up::{Installed, Installing, NetChanges, PartId, Unfit};
 use crate::change::{DocId, Index};
 use crate::cleanup::{Cleanup, LargeBases};
@@ -14,6 +14,7 @@ use crate::erasures::Eraser;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
 use crate::names::Names;
+use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
@@ -35,6 +36,7 @@ pub(super) struct Replica {
     pub(super) seals: Seals,
     pub(super) names: Names,
     pub(super) sweeper: Sweeper,
+    pub(super) rescuer: Rescuer,
     pub(super) eraser: Eraser,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
@@ -63,6 +65,7 @@ impl Replica {
             seals,
             names,
             sweeper,
+            rescuer: Rescuer::open(&mut env.store),
             eraser,
             net_changes,
         }
@@ -112,6 +115,7 @@ impl Replica {
         }
         documents.finish_reading(&mut env.store, ledger.index(), admitted);
         cleanup.read_ledger(documents);
+        self.rescuer.put_aside(env, documents, &mut self.names);
     }
 
     fn read_closings(&mut self, env: &mut Env, ledger: &Ledger) {
@@ -158,8 +162,13 @@ impl Replica {
         while recovery.compare_lives(env, documents, &reports.stubs, &is_fresh) {
             reports.listen(env, documents);
         }
+        self.rescuer.put_aside(env, documents, &mut self.names);
         let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
         reports.listen(env, documents);
+        for (doc, text) in self.rescuer.take_emptied(env, documents, &mut self.names) {
+            env.counts.bump("emptied text handed back");
+            reports.losses.report_once(env, documents.identity(doc), Lost::Emptied(text));
+        }
         if advance.has_reissued {
             self.cleanup.acknowledger.renew_row();
         }

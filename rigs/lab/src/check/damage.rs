@@ -57,6 +57,7 @@ impl Damage {
             | Lost::Doubled(_)
             | Lost::MaybeDoubled(_)
             | Lost::Undeleted(_)
+            | Lost::Emptied(_)
             | Lost::Differed(_) => false,
         };
         let last_blow = self.blows.iter().rfind(|(spoilt, _)| spoilt.covers(ids));
@@ -75,6 +76,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
             match loss.what {
                 Lost::Text(_) | Lost::Undeleted(_) => !has_written_off,
                 Lost::GivenUp(_) => !is_given_up,
+                Lost::Emptied(_) => !loss.doc.as_ref().is_some_and(|doc| evidence.fleet_record.is_emptied(doc)),
                 Lost::MaybeDoubled(_) => !evidence.records[peer].lost_a_disk,
                 Lost::Unknown if has_written_off && evidence.records[peer].has_lacked_folders => false,
                 Lost::Edit { .. } | Lost::Unknown | Lost::Records | Lost::Doubled(_) | Lost::Differed(_) => true,

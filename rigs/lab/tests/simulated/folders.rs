@@ -630,7 +630,7 @@ fn only_the_names_in_a_folder_that_is_yet_to_come_wait_for_it() {
         Filing::Trash { doc: CREW.into() },
         Filing::TrashFolder { folder: "crew".into() },
         Filing::Restore { doc: "crew/".into() },
-        Filing::Empty { doc: None },
+        Filing::Empty { doc: None, seen: vec![] },
     ] {
         assert_eq!(fleet.file(camp, filing.clone()), Some(Err(Rejection::Joining)), "{filing:?}");
     }

@@ -11,6 +11,7 @@ mod crews;
 mod damage;
 mod dates;
 mod elections;
+mod emptying;
 mod evidence;
 mod figures;
 mod folders;

@@ -11,19 +11,19 @@ use std::time::Duration;
 const BASE: usize = SHORE[0];
 const DAY: Duration = Duration::from_secs(86_400);
 
-fn file(fleet: &mut Fleet, peer: usize, filing: Filing) -> Vec<String> {
+pub fn file(fleet: &mut Fleet, peer: usize, filing: Filing) -> Vec<String> {
     fleet.file(peer, filing).unwrap().unwrap().iter().map(|name| name.to_string()).collect()
 }
 
-fn rename(fleet: &mut Fleet, peer: usize, doc: &str, to: &str) {
+pub fn rename(fleet: &mut Fleet, peer: usize, doc: &str, to: &str) {
     file(fleet, peer, Filing::Rename { doc: doc.into(), to: to.into() });
 }
 
-fn trash(fleet: &mut Fleet, peer: usize, doc: &str) {
+pub fn trash(fleet: &mut Fleet, peer: usize, doc: &str) {
     file(fleet, peer, Filing::Trash { doc: doc.into() });
 }
 
-fn write(fleet: &mut Fleet, peer: usize, name: &str, text: &str) {
+pub fn write(fleet: &mut Fleet, peer: usize, name: &str, text: &str) {
     fleet.create(peer, name);
     let identity = fleet.shelves(peer).unwrap().listed[name].clone();
     let now = fleet.read(peer, &identity).unwrap();
@@ -31,25 +31,25 @@ fn write(fleet: &mut Fleet, peer: usize, name: &str, text: &str) {
 }
 
 /// As "name: text".
-fn list(fleet: &mut Fleet, peer: usize) -> Vec<String> {
+pub fn list(fleet: &mut Fleet, peer: usize) -> Vec<String> {
     let names = fleet.shelves(peer).unwrap().listed.into_keys();
     names
         .map(|name| format!("{name}: {}", fleet.inspect(peer, |it| it.by_name().peek(&name)).unwrap().unwrap()))
         .collect()
 }
 
-fn collisions(fleet: &mut Fleet, peer: usize) -> Vec<Collided> {
+pub fn collisions(fleet: &mut Fleet, peer: usize) -> Vec<Collided> {
     fleet.shelves(peer).unwrap().collisions.iter().map(|it| it.what).collect()
 }
 
-fn meet(fleet: &mut Fleet) {
+pub fn meet(fleet: &mut Fleet) {
     fleet.heal();
     fleet.settle();
     assert!(fleet.run_until(Fleet::is_at_rest));
 }
 
 /// Cleanup then goes on without the ship, so all that it does dies, and must be issued again.
-fn leave_the_ship_behind(fleet: &mut Fleet) {
+pub fn leave_the_ship_behind(fleet: &mut Fleet) {
     fleet.agree(BASE, Order::Remove(vec![SHIP, MATE]));
     fleet.delete(BASE, " Fog.");
     fleet.settle();
@@ -163,12 +163,12 @@ fn an_emptying_waits_for_every_member_and_spares_a_document_that_one_has_edited(
     let mut fleet = at_sea("Day 1.");
     fleet.append(SHIP, " Soundings.");
     trash(&mut fleet, BASE, "log");
-    assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: None }), ["log"]);
+    assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: None, seen: vec![] }), ["log"]);
     fleet.settle();
     assert_eq!(fleet.file(SHORE[1], Filing::Restore { doc: "log".into() }), Some(Err(Rejection::NotInTrash)));
     meet(&mut fleet);
     assert_eq!(collisions(&mut fleet, BASE), [Collided::EditedInTrash]);
-    assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: None }).len(), 0);
+    assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: None, seen: vec![] }).len(), 0);
     file(&mut fleet, BASE, Filing::Restore { doc: "log".into() });
     meet(&mut fleet);
     assert_eq!(list(&mut fleet, MATE), ["log: Day 1. Soundings."]);
@@ -184,7 +184,8 @@ fn emptying_by_name_spares_an_edited_namesake() {
     trash(&mut fleet, BASE, "log");
     meet(&mut fleet);
     for left in [vec![Collided::EditedInTrash], vec![]] {
-        assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: Some("log".into()) }), ["log"]);
+        let seen = fleet.shelves(BASE).unwrap().trash.iter().filter_map(|it| it.contents).collect();
+        assert_eq!(file(&mut fleet, BASE, Filing::Empty { doc: Some("log".into()), seen }), ["log"]);
         assert_eq!(collisions(&mut fleet, BASE), left);
     }
 }
@@ -195,7 +196,7 @@ fn an_emptied_document_leaves_no_text_and_is_listed_again_for_a_removed_ships_ed
     fleet.append(SHIP, " Soundings.");
     leave_the_ship_behind(&mut fleet);
     trash(&mut fleet, BASE, "log");
-    file(&mut fleet, BASE, Filing::Empty { doc: None });
+    file(&mut fleet, BASE, Filing::Empty { doc: None, seen: vec![] });
     write(&mut fleet, BASE, "log", "Anew.");
     (0..2).for_each(|_| fleet.settle());
     assert_eq!((fleet.text(SHORE[1]), fleet.markers(SHORE[1])), (String::new(), 0));

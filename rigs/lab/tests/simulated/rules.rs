@@ -32,7 +32,7 @@ fn the_fuzzer_needs(rule: Rule) {
     fs::write(Path::new(env!("CARGO_TARGET_TMPDIR")).join(file), history.to_string()).unwrap();
 }
 
-fn the_story_needs(rule: Rule, story: fn()) {
+pub fn the_story_needs(rule: Rule, story: fn()) {
     story();
     assert!(rule.dropped(|| catch_unwind(story)).is_err(), "the story does not need {rule:?}");
 }

@@ -1,0 +1,131 @@
+//! An emptying takes what its operator saw, and nothing else.
+
+use crate::damage::{MATE, SHIP, SHORE, at_sea};
+use crate::names::{collisions, file, leave_the_ship_behind, list, meet, rename, trash, write};
+use crate::rules::the_story_needs;
+use driftline_lab::fleet::{Crash, Fleet};
+use driftline_protocol::api::{Collided, Filing, Lost, Rejection};
+use driftline_rules::Rule;
+use std::time::Duration;
+
+const BASE: usize = SHORE[0];
+
+fn empty(fleet: &mut Fleet, peer: usize, doc: &str) {
+    trash(fleet, peer, doc);
+    assert_eq!(file(fleet, peer, Filing::Empty { doc: None, seen: vec![] }), [doc]);
+    (0..2).for_each(|_| fleet.settle());
+}
+
+fn handed_back(fleet: &mut Fleet, peer: usize) -> Vec<Lost> {
+    fleet.inspect(peer, |it| it.losses().map(|loss| loss.what.clone()).collect()).unwrap()
+}
+
+#[test]
+fn an_old_emptying_spares_a_new_document_with_the_same_name_and_text() {
+    the_story_needs(Rule::EmptyOnlyWhatWasSeen, || {
+        let mut fleet = at_sea("Day 1. Fog.");
+        leave_the_ship_behind(&mut fleet);
+        write(&mut fleet, BASE, "checklist", "Close valve 3.");
+        empty(&mut fleet, BASE, "checklist");
+        write(&mut fleet, SHIP, "checklist", "Close valve 3.");
+        (0..2).for_each(|_| meet(&mut fleet));
+        assert_eq!(collisions(&mut fleet, BASE), [Collided::EditedInTrash]);
+        file(&mut fleet, BASE, Filing::Restore { doc: "checklist".into() });
+        assert_eq!(list(&mut fleet, BASE), ["checklist: Close valve 3.", "log: Day 1."]);
+        assert_eq!(handed_back(&mut fleet, SHIP), []);
+        fleet.assert_promises_kept();
+    });
+}
+
+#[test]
+fn emptying_by_name_is_refused_for_an_edit_that_came_after_the_list() {
+    the_story_needs(Rule::EmptyOnlyWhatWasSeen, || {
+        let mut fleet = at_sea("Day 1.");
+        let look = |fleet: &mut Fleet| Filing::Empty {
+            doc: Some("log".into()),
+            seen: Vec::from_iter(fleet.shelves(BASE).unwrap().trash[0].contents),
+        };
+        trash(&mut fleet, BASE, "log");
+        for text in [" Soundings.", " Ice."] {
+            let stale = look(&mut fleet);
+            fleet.append(SHIP, text);
+            meet(&mut fleet);
+            assert_eq!(fleet.file(BASE, stale), Some(Err(Rejection::EditedUnseen)));
+        }
+        let fresh = look(&mut fleet);
+        assert_eq!(file(&mut fleet, BASE, fresh), ["log"]);
+        (0..2).for_each(|_| meet(&mut fleet));
+        assert_eq!(fleet.text(SHIP), "");
+    });
+}
+
+#[test]
+fn a_document_that_two_operators_empty_apart_loses_its_text_whoever_had_more_of_it() {
+    for writer in [BASE, SHIP] {
+        let mut fleet = at_sea("Day 1.");
+        fleet.append(writer, " More.");
+        [BASE, SHIP].into_iter().for_each(|peer| empty(&mut fleet, peer, "log"));
+        (0..2).for_each(|_| meet(&mut fleet));
+        assert_eq!((fleet.text(MATE), fleet.shelves(MATE).unwrap().trash), (String::new(), vec![]));
+        fleet.assert_promises_kept();
+    }
+}
+
+/// The ship does its `work` while the shore empties the log, and loses power so long after it is back in reach.
+fn cross_an_emptying(work: fn(&mut Fleet), power_cut: Duration) -> Vec<Lost> {
+    let mut fleet = at_sea("Day 1. Fog.");
+    work(&mut fleet);
+    leave_the_ship_behind(&mut fleet);
+    empty(&mut fleet, BASE, "log");
+    assert_eq!(fleet.text(BASE), "");
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| {
+        fleet.inspect(BASE, |it| it.ledger().unwrap().roster().members().count()) > Some(SHORE.len())
+    });
+    fleet.run_for(power_cut);
+    fleet.crash(SHIP, Crash::PowerLoss);
+    fleet.start(SHIP);
+    meet(&mut fleet);
+    let back = handed_back(&mut fleet, SHIP);
+    fleet.assert_promises_kept();
+    back
+}
+
+#[test]
+fn a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited() {
+    the_story_needs(Rule::HandBackEmptied, || {
+        for seconds in [0, 1, 2, 3, 5, 8, 600] {
+            let back = cross_an_emptying(|fleet| _ = fleet.append(SHIP, " Ice."), Duration::from_secs(seconds));
+            assert_eq!(back, [Lost::Emptied("Day 1. Fog. Ice.".into())]);
+        }
+    });
+}
+
+#[test]
+fn a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_renamed() {
+    the_story_needs(Rule::HandBackEmptied, || {
+        for seconds in [0, 1, 2, 3, 5, 8, 600] {
+            let back = cross_an_emptying(|fleet| rename(fleet, SHIP, "log", "kept"), Duration::from_secs(seconds));
+            assert_eq!(back, [Lost::Emptied("Day 1. Fog.".into())]);
+        }
+    });
+}
+
+#[test]
+fn a_removed_ship_keeps_nothing_of_an_emptied_document_that_it_has_left_alone() {
+    assert_eq!(cross_an_emptying(|fleet| write(fleet, SHIP, "ice", "Floes."), Duration::from_secs(600)), []);
+}
+
+#[test]
+fn a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied() {
+    let (mut fleet, [hut]) = Fleet::with_text([0], "Day 1.");
+    write(&mut fleet, hut, "ice", "Floes and bergs.");
+    ["log", "ice"].into_iter().for_each(|doc| trash(&mut fleet, hut, doc));
+    fleet.run_for(Duration::from_secs(2 * 86_400));
+    fleet.flip_a_bit(hut, "Floes and bergs.");
+    fleet.start(hut);
+    fleet.run_for(Duration::from_secs(600));
+    let named = Filing::Empty { doc: Some("ice".into()), seen: vec![] };
+    assert_eq!(fleet.file(hut, named), Some(Err(Rejection::Damaged)));
+    assert_eq!(file(&mut fleet, hut, Filing::Empty { doc: None, seen: vec![] }), ["log"]);
+}

@@ -51,6 +51,8 @@ pub enum Rule {
     LeaveWhenCut,
     /// Nor is it dropped while any change to it is stranded.
     LeaveUnstranded,
+    /// Nor before a confirmed peer that holds every folder has said, just now, that it has as much.
+    LeaveOnWord,
     /// Dropping a folder takes the ids of its journals out of those that the peer says it has.
     ForgetIds,
     /// An emptying takes only the characters that a person has thrown away, and no others that read the same.

@@ -110,6 +110,7 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
         Reach::Everyone if !status.carries_for.is_empty() => {
             "Yours have left, but others' that it carries may not have".into()
         }
+        Reach::Everyone if status.folders.is_some() => "Every member that holds their folder has them".into(),
         Reach::Everyone => "Every member has them".into(),
     };
     if status.losses > 0 || !status.damaged.is_empty() {

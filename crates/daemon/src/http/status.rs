@@ -172,7 +172,8 @@ impl Status {
         let sites = BTreeSet::from_iter(reached.map(|member| &member.profile.site).chain([&node.profile.site]));
         let carries_for = node.peer.carries_for();
         let mut authors = carries_for.iter().filter_map(|&author| ledger.roster().get(author));
-        let are_authors_elsewhere = authors.all(|it| it.is_member() && it.profile.site != node.profile.site);
+        let are_authors_elsewhere =
+            authors.all(|it| it.is_member() && it.holds_all() && it.profile.site != node.profile.site);
         let status = Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
@@ -250,7 +251,7 @@ fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -
     }
     if !status.carries_for.is_empty() {
         let authors = list(&status.carries_for);
-        let keep = "Keep it until they have reached another site";
+        let keep = "Keep it until they have reached another site that holds every folder";
         let (topic, advice) = match status.state {
             State::Retired | State::Revoked => {
                 (Topic::LastCopy, "It cannot send them, so `driftline export` the documents and keep those")
@@ -258,7 +259,13 @@ fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -
             _ if are_authors_elsewhere => (Topic::Carried, keep),
             _ => (Topic::LastCopy, keep),
         };
-        warn(topic, format!("This disk may have the only copy of edits by {authors}. {advice}."));
+        let subject = match topic {
+            Topic::Carried => {
+                "Some edits are known to be only here and with their authors, who are out of contact. Should those laptops be lost, this disk"
+            }
+            _ => "This disk",
+        };
+        warn(topic, format!("{subject} may have the only copy of edits by {authors}. {advice}."));
     }
     if status.reads_wait {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \

@@ -17,7 +17,7 @@ use driftline_text::{Document, Span, Version};
 use std::collections::BTreeMap;
 
 /// A row of [`Record`]s.
-const TEXTS: Slot = Kind::Losses.slot(2);
+const TEXTS: Slot = Kind::Losses.slot(9);
 
 /// A document, those ids of its text that the fleet had, and all its text.
 type Record = (DocId, Vec<Span>, String);

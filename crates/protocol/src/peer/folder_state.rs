@@ -1,5 +1,6 @@
 //! What a peer keeps in order to decide which folders to hold.
 
+use super::safekeeping::Inquiry;
 use crate::api::FolderSize;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -27,6 +28,7 @@ pub(super) struct FolderState {
     pub detour_at: Option<Time>,
     /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in. With what it had then.
     pub spare_since: Option<(Index, Version)>,
+    pub inquiry: Inquiry,
     /// As the parent last gave them.
     pub sizes: Option<Vec<FolderSize>>,
     pub needs_sizes: bool,

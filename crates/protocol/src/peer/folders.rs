@@ -5,7 +5,7 @@
 
 use super::folder_state::CARRIED;
 use super::replica::Replica;
-use super::{Inspector, Peer};
+use super::{Inspector, Peer, safekeeping};
 use crate::api::{FolderSize, Output};
 use crate::change::{DocId, Index};
 use crate::clients::read;
@@ -177,6 +177,9 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
                 || !Rule::LeaveWhenCut.holds())
     };
     let is_spare = doomed.iter().all(is_spare);
+    if peer.folders.spare_since.is_none() {
+        peer.folders.inquiry = Default::default();
+    }
     let since = &mut peer.folders.spare_since;
     *since = is_spare.then(|| since.take().unwrap_or_else(|| (ledger.news(), documents.have().clone())));
     let Some((since, had)) = since else { return false };
@@ -184,11 +187,19 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     let is_with_the_council = council_holds(ledger, *since);
     // The author of another site's change may have lost its disk. What has come since, a neighbour had after that time.
     let is_cut = documents.progress.held().cut.includes(&had.intersection(documents.have()));
-    let is_safe = is_with_the_council
-        && (doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty())
-            || (is_cut || !Rule::LeaveWhenCut.holds())
-                && peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network)));
-    is_safe && peer.env.now >= peer.folders.wanted_since + LINGER
+    let is_at_rest = doomed.iter().all(|&doc| documents.catalog[doc].journal.is_empty());
+    let is_taken = is_at_rest || peer.links.iter().any(|link| on_link::has_taken_all(link, &peer.network));
+    let is_fetched = |&doc: &DocId| {
+        documents.is_whole(doc) && peer.links.iter().any(|link| on_link::is_owed(link, doc, &peer.network))
+    };
+    // The word is about the cut, so a test that drops the one rule drops the other too.
+    let needs_word = Rule::LeaveOnWord.holds() && Rule::LeaveWhenCut.holds();
+    let is_being_fetched = doomed.iter().any(is_fetched);
+    is_with_the_council
+        && (is_at_rest || is_cut || !Rule::LeaveWhenCut.holds())
+        && peer.env.now >= peer.folders.wanted_since + LINGER
+        && (!needs_word || !is_being_fetched && safekeeping::is_assured(peer, &doomed))
+        && is_taken
 }
 
 /// Whether most of the voters that have chosen every folder have acknowledged this checkpoint. Or else one of them has, and

@@ -2,6 +2,7 @@
 
 use super::Peer;
 use super::gate::Commit;
+use super::holders::has_copies;
 use super::lookup::Lookup;
 use super::replica::Replica;
 use crate::api::{
@@ -13,7 +14,7 @@ use crate::council::Council;
 use crate::documents::Documents;
 use crate::first::First;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Ledger, Standing, is_cut_beyond_both};
+use crate::ledger::{Ledger, Standing};
 use crate::naming::{is_hidden, sealed_by};
 use crate::network::Network;
 use crate::reports::{ReportCount, place};
@@ -273,74 +274,6 @@ impl Inspector<'_> {
         self.1.find(self.0, doc).is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
     }
 
-    /// Never more than this peer knows for sure.
-    pub fn reach(&self, ids: Span) -> Reach {
-        let ids = self.0.replica.documents.renumberings.current(First(ids));
-        let (peer, site) = (&*self.0, &self.0.config.profile.site);
-        let Some(ledger) = self.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
-            return Reach::ThisPeer;
-        };
-        // Until a move is agreed, this peer's own row and seat count for the site that it has left. And one that is
-        // retired or revoked is not told where the others are.
-        let knows_sites = || peer.me().is_none_or(|me| me.profile.site == *site && !me.standing.is_final());
-        // One whose folders are still arriving names ids that it has yet to get.
-        let holds_all = |id: Option<PeerId>| id.and_then(|id| ledger.roster().get(id)).is_some_and(|it| it.holds_all());
-        if peer.is_alone()
-            || (ledger.all_acknowledged_stable()
-                && ledger.stable().cut.covers(ids)
-                && has_copies(ledger, self.me(), site))
-        {
-            Reach::Everyone
-        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && knows_sites())
-            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids) && holds_all(link.neighbour))
-        {
-            Reach::AnotherSite
-        } else {
-            Reach::ThisPeer
-        }
-    }
-
-    /// The absent and the retired peers of whose edits this disk may have the last copy.
-    pub fn carries_for(&self) -> Vec<PeerId> {
-        let (peer, documents, contact) = (&*self.0, &self.0.replica.documents, self.0.network.contact());
-        let (Some(ledger), me) = (self.ledger(), self.me()) else { return Vec::new() };
-        let is_by_itself = me.is_some_and(|me| contact.iter().all(|other| other == me));
-        let may_be_last = |ids: &Span| {
-            let Some(author) = ledger.roster().get(PeerId::author_of(ids.start.stream)) else { return false };
-            let is_gone = match author.standing {
-                _ if Some(author.id) == me => false,
-                Standing::Revoked => false,
-                Standing::Retired => true,
-                _ => !contact.contains(author.id),
-            };
-            if !is_gone {
-                return false;
-            }
-            // Every member has them. But the author's site may have removed all who were elsewhere.
-            if ledger.stable().cut.covers(*ids) {
-                let elsewhere = ledger.roster().iter().filter(|it| it.profile.site != author.profile.site);
-                let has = |standing| elsewhere.clone().any(|it| Some(it.id) != me && it.standing == standing);
-                return is_by_itself && author.is_member() && has(Standing::Removed) && !has(Standing::Member);
-            }
-            // The council may sit at this site, so its newest cut does not show that a shipmate's edits have left.
-            if author.profile.site == peer.config.profile.site && !peer.situation().is_out_for_good() {
-                return self.reach(*ids) == Reach::ThisPeer;
-            }
-            // Nor need any other disk have them but those at the author's site, which may all have gone with it.
-            !ledger.newest().cut.covers(*ids)
-                || is_by_itself && me.is_some_and(|me| !is_cut_beyond_both(ledger, &author.profile.site, me))
-        };
-        // Of all an author's stable edits the answer is the same, and it is no unless this peer is by itself.
-        let (have, stable, mut asked) = (documents.have(), &ledger.stable().cut, BTreeSet::new());
-        let old = have.spans().take_while(|_| is_by_itself);
-        let old = old.filter(|&ids| {
-            !asked.contains(&ids.start.stream.author()) && stable.covers(ids) && asked.insert(ids.start.stream.author())
-        });
-        let held = have.spans_not_in(stable).chain(old).chain(documents.stranded.iter().flat_map(|it| it.ids.spans()));
-        let authors = held.filter(may_be_last).map(|ids| PeerId::author_of(ids.start.stream));
-        BTreeSet::from_iter(authors).into_iter().collect()
-    }
-
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {
@@ -404,13 +337,6 @@ impl Inspector<'_> {
 
 fn has_stranded_own(documents: &Documents) -> bool {
     documents.stranded.docs().any(|doc| documents.has_stranded_own(doc))
-}
-
-/// Whether "every member that holds its folder" is sure to be more than this peer, and more than its site if there are others.
-fn has_copies(ledger: &Ledger, me: Option<PeerId>, site: &str) -> bool {
-    let others = || ledger.roster().members().filter(|it| Some(it.id) != me);
-    let is_one_site = others().all(|it| it.profile.site == site);
-    others().next().is_none() || others().any(|it| it.holds_all() && (is_one_site || it.profile.site != site))
 }
 
 /// The fleet has members at other sites, and none of them is in contact, unless it has moved here since.

@@ -7,6 +7,7 @@ use crate::network::Network;
 pub(super) enum Addressee {
     Council,
     Vouching,
+    Safekeeping,
 }
 
 pub(super) fn send(network: &mut Network, to: PeerId, addressee: Addressee, mut bytes: Vec<u8>) {
@@ -16,5 +17,5 @@ pub(super) fn send(network: &mut Network, to: PeerId, addressee: Addressee, mut 
 
 pub(super) fn open(bytes: &[u8]) -> Option<(Addressee, &[u8])> {
     let (&last, message) = bytes.split_last()?;
-    Some((*[Addressee::Council, Addressee::Vouching].get(usize::from(last))?, message))
+    Some((*[Addressee::Council, Addressee::Vouching, Addressee::Safekeeping].get(usize::from(last))?, message))
 }

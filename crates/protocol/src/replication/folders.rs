@@ -7,7 +7,7 @@ use super::link::Link;
 use super::message::{FolderMessage, Message};
 use super::trust::Trust;
 use crate::api::FolderSize;
-use crate::change::Index;
+use crate::change::{DocId, Index};
 use crate::network::{Channel, Network};
 use crate::selection::Selection;
 use driftline_rules::Rule;
@@ -32,6 +32,11 @@ pub fn has_taken_all(link: &Link, network: &Network) -> bool {
         && link.feed.as_ref().is_some_and(|feed| feed.owed.is_empty() && !feed.overlap.they_lack_ours)
         && link.batcher.batch_bytes() == 0
         && network.undelivered(link.id(), Channel::Live).is_empty()
+}
+
+/// Whether a neighbour that can be heard is yet to be sent this document.
+pub fn is_owed(link: &Link, doc: DocId, network: &Network) -> bool {
+    link.freshness(network).is_some() && link.feed.as_ref().is_some_and(|feed| feed.owed.contains_key(&doc))
 }
 
 /// Whether the neighbour lacks some of this peer's folders. Or it `may_be_joining` them, and waits for a base.

@@ -2,6 +2,7 @@
 
 mod backups;
 mod corrections;
+pub mod deletions;
 mod history;
 mod places;
 mod readers;

@@ -12,12 +12,12 @@ use driftline_rules::Rule;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-const BASE: usize = 0;
+pub const BASE: usize = 0;
 const ICE: &str = "ice/core";
-const CREW: &str = "crew/rota";
+pub const CREW: &str = "crew/rota";
 
 /// The base is the whole council. Each of the `camps` has come to hold only `ice`.
-fn fleet(sites: &[usize], camps: &[usize]) -> Fleet {
+pub fn fleet(sites: &[usize], camps: &[usize]) -> Fleet {
     let documents = [(ICE, "12 m"), (CREW, "Bo")].map(|(name, text)| (name.to_owned(), text.to_owned())).into();
     let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
     let mut fleet = Fleet::new(Plan { documents, policy, ..Plan::new(sites, "") });
@@ -27,12 +27,12 @@ fn fleet(sites: &[usize], camps: &[usize]) -> Fleet {
     fleet
 }
 
-fn append(fleet: &mut Fleet, peer: usize, doc: &str, text: &str) {
+pub fn append(fleet: &mut Fleet, peer: usize, doc: &str, text: &str) {
     let now = fleet.read(peer, doc).expect("it is held");
     assert!(fleet.append_to(peer, &now, text));
 }
 
-fn text(fleet: &mut Fleet, peer: usize, doc: &str) -> Option<String> {
+pub fn text(fleet: &mut Fleet, peer: usize, doc: &str) -> Option<String> {
     fleet.read(peer, doc).map(|it| it.text)
 }
 
@@ -156,7 +156,7 @@ fn a_removed_peer_issues_its_edits_again_before_it_drops_their_folder() {
 
 #[test]
 fn leave_when_cut() {
-    the_story_needs(Rule::LeaveWhenCut, || {
+    let story = || {
         let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
         let backup = fleet.backup(hub);
         fleet.isolate(&[BASE]);
@@ -169,7 +169,11 @@ fn leave_when_cut() {
         fleet.settle();
         assert_eq!(text(&mut fleet, BASE, ICE).unwrap(), "12 m, cold");
         fleet.assert_promises_kept();
-    });
+    };
+    story();
+    // The cut alone guards this drop, without a keeper's word.
+    Rule::LeaveOnWord.dropped(story);
+    the_story_needs(Rule::LeaveWhenCut, story);
 }
 
 #[test]

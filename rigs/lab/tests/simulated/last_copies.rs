@@ -9,7 +9,7 @@ use std::time::Duration;
 
 type Expel = fn(Vec<usize>) -> Order;
 
-fn carries_for(fleet: &mut Fleet, peer: usize) -> Vec<usize> {
+pub fn carries_for(fleet: &mut Fleet, peer: usize) -> Vec<usize> {
     fleet.inspect(peer, |it| Vec::from_iter(it.carries_for().iter().map(|author| author.0 as usize))).unwrap()
 }
 
@@ -196,4 +196,19 @@ fn a_carrier_names_its_author_if_their_ship_had_removed_the_shore() {
         fleet.run_for(Duration::from_secs(600));
         assert_eq!(carries_for(&mut fleet, carrier), [dead]);
     }
+}
+
+#[test]
+fn a_carrier_names_its_author_though_the_shore_and_then_the_author_are_retired() {
+    let (mut fleet, [base, dead, tender]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.seat(base, &[tender]);
+    fleet.stop(base);
+    fleet.agree(tender, Order::Retire(vec![base]));
+    fleet.append(dead, " Soundings.");
+    fleet.settle();
+    fleet.crash(dead, Crash::PowerLoss);
+    assert!(fleet.run_until(|fleet| carries_for(fleet, tender).contains(&dead)));
+    fleet.agree(tender, Order::Retire(vec![dead]));
+    fleet.settle();
+    assert!(carries_for(&mut fleet, tender).contains(&dead));
 }

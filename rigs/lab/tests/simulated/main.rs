@@ -10,6 +10,7 @@ mod council;
 mod crews;
 mod damage;
 mod dates;
+mod dropping;
 mod elections;
 mod emptying;
 mod evidence;

@@ -11,4 +11,7 @@
 
 **Fix.** In `peer/holders.rs`, only a peer that holds every folder counts.
 
-**Cost.** A fleet's only full peer warns for as long as it is that, even if the camp has kept the folder.
+**Cost.** A fleet's only full peer warns for as long as it is that, even if the camp has kept the folder. The warning names the remedy: a backup, or a second full peer.
+Such a peer already said of its own edits, for good, that they had not left.
+
+**Rejected.** Warning only after this peer has given its word for a drop. A disk that was restored or refilled since, or another keeper that has become the only one, does not know of the drop, and would stay silent.

@@ -65,7 +65,10 @@ export function TrashPage() {
                   </small>
                 </div>
                 {isOperator && (
-                  <button class="quiet" onClick={() => setDoomed({ what: name, path: `${trashPath(identity)}?seen=${contents ?? 0}` })}>
+                  <button
+                    class="quiet"
+                    onClick={() => setDoomed({ what: name, path: `${trashPath(identity)}?seen=${contents ?? 0}` })}
+                  >
                     Delete for good
                   </button>
                 )}

@@ -103,7 +103,16 @@ export type FromPeer =
 export type Hold = "held" | "arriving" | "leaving" | "kept" | "not-held";
 
 export type LossKind =
-  "unknown" | "edit" | "text" | "given-up" | "records" | "doubled" | "maybe-doubled" | "undeleted" | "differed";
+  | "unknown"
+  | "edit"
+  | "text"
+  | "given-up"
+  | "records"
+  | "doubled"
+  | "maybe-doubled"
+  | "undeleted"
+  | "differed"
+  | "emptied";
 
 export type ReorderingKind = "swapped" | "guessed";
 
@@ -713,6 +722,7 @@ export interface TopFolders {
 export interface Trashed {
   at: number;
   by: string;
+  contents: string | null;
   edited: boolean;
   identity: string;
   name: string;

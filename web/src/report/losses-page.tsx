@@ -70,7 +70,13 @@ function LossCard({ group }: { group: Loss[] }) {
       <div class="passage refused">
         <div class="about">
           <span class="tag">
-            {kind === "edit" ? count(group.length, "edit") : kind.endsWith("doubled") ? "Twice" : kind === "emptied" ? "Deleted for good" : "Damage"}
+            {kind === "edit"
+              ? count(group.length, "edit")
+              : kind.endsWith("doubled")
+                ? "Twice"
+                : kind === "emptied"
+                  ? "Deleted for good"
+                  : "Damage"}
           </span>
           <span class="faint">
             Found on {utc(at)}. {detail}

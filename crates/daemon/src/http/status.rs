@@ -171,9 +171,12 @@ impl Status {
         let reached = ledger.roster().members().filter(|member| node.peer.network().contact().contains(member.id));
         let sites = BTreeSet::from_iter(reached.map(|member| &member.profile.site).chain([&node.profile.site]));
         let carries_for = node.peer.carries_for();
-        let mut authors = carries_for.iter().filter_map(|&author| ledger.roster().get(author));
-        let are_authors_elsewhere =
-            authors.all(|it| it.is_member() && it.holds_all() && it.profile.site != node.profile.site);
+        let whereabouts = carries_for.iter().filter_map(|&author| ledger.roster().get(author)).map(|it| match it {
+            _ if it.is_member() && !it.holds_all() => Authors::Partial,
+            _ if it.is_member() && it.profile.site != node.profile.site => Authors::Elsewhere,
+            _ => Authors::Gone,
+        });
+        let whereabouts = whereabouts.max().unwrap_or(Authors::Gone);
         let status = Status {
             name: me.map_or(node.profile, |me| &me.profile).name.clone(),
             site: node.profile.site.clone(),
@@ -231,13 +234,49 @@ impl Status {
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,
         };
-        let warnings = warnings(&status, are_authors_elsewhere, &problems).into_iter().chain(usage::warning(node));
+        let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(usage::warning(node));
         Status { warnings: warnings.collect(), ..status }
     }
 }
 
-/// The gravest first. `problems` are clauses, and the authors are those of [`Status::carries_for`].
-fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -> Vec<Warning> {
+/// Why those in [`Status::carries_for`] do not count as a copy of their own edits. The gravest is last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Authors {
+    /// They are members at another site, and out of contact.
+    Elsewhere,
+    /// They may have dropped the folder.
+    Partial,
+    Gone,
+}
+
+fn last_copy_warning(status: &Status, whereabouts: Authors) -> (Topic, String) {
+    let risk = format!("may have the only copy of edits by {}", list(&status.carries_for));
+    let keep = "Keep it until they have reached another site";
+    match whereabouts {
+        _ if matches!(status.state, State::Retired | State::Revoked) => (
+            Topic::LastCopy,
+            format!("This disk {risk}. It cannot send them, so `driftline export` the documents and keep those."),
+        ),
+        Authors::Elsewhere => (
+            Topic::Carried,
+            format!(
+                "Some edits are known to be only here and with their authors, who are out of contact. \
+                 Should those laptops be lost, this disk {risk}. {keep}."
+            ),
+        ),
+        Authors::Partial => (
+            Topic::LastCopy,
+            format!(
+                "This disk {risk}: a peer that holds only some folders does not count as a copy. \
+                 Keep it, and back it up, until a second peer that holds every folder has them."
+            ),
+        ),
+        Authors::Gone => (Topic::LastCopy, format!("This disk {risk}. {keep}.")),
+    }
+}
+
+/// The gravest first. `problems` are clauses.
+fn warnings(status: &Status, whereabouts: Authors, problems: &[String]) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut warn = |topic: Topic, text: String| warnings.push(Warning { topic, text });
     for problem in problems {
@@ -250,22 +289,8 @@ fn warnings(status: &Status, are_authors_elsewhere: bool, problems: &[String]) -
         warn(Topic::Damaged, format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
     }
     if !status.carries_for.is_empty() {
-        let authors = list(&status.carries_for);
-        let keep = "Keep it until they have reached another site that holds every folder";
-        let (topic, advice) = match status.state {
-            State::Retired | State::Revoked => {
-                (Topic::LastCopy, "It cannot send them, so `driftline export` the documents and keep those")
-            }
-            _ if are_authors_elsewhere => (Topic::Carried, keep),
-            _ => (Topic::LastCopy, keep),
-        };
-        let subject = match topic {
-            Topic::Carried => {
-                "Some edits are known to be only here and with their authors, who are out of contact. Should those laptops be lost, this disk"
-            }
-            _ => "This disk",
-        };
-        warn(topic, format!("{subject} may have the only copy of edits by {authors}. {advice}."));
+        let (topic, text) = last_copy_warning(status, whereabouts);
+        warn(topic, text);
     }
     if status.reads_wait {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \

@@ -74,15 +74,15 @@ impl Rescuer {
             may_be_emptied && !is_hidden(identity) && documents.shown(doc).index >= stable
         });
         for doc in Vec::from_iter(edited.chain(self.kept.1.iter().copied())) {
-            if !self.aside.contains_key(&doc) {
+            self.aside.entry(doc).or_insert_with(|| {
                 let (runs, text) =
                     look_at(env, documents, doc, |it| (it.runs(0..it.len()), it.text())).unwrap_or_default();
                 let shared = shared_part(documents, doc, runs);
                 if !shared.is_empty() {
                     env.store.push(TEXTS, &(doc, &shared, text));
                 }
-                self.aside.insert(doc, Aside { shared, ..Aside::default() });
-            }
+                Aside { shared, ..Aside::default() }
+            });
         }
     }
 

@@ -192,13 +192,11 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     let is_fetched = |&doc: &DocId| {
         documents.is_whole(doc) && peer.links.iter().any(|link| on_link::is_owed(link, doc, &peer.network))
     };
-    // The word is about the cut, so a test that drops the one rule drops the other too.
-    let needs_word = Rule::LeaveOnWord.holds() && Rule::LeaveWhenCut.holds();
     let is_being_fetched = doomed.iter().any(is_fetched);
     is_with_the_council
         && (is_at_rest || is_cut || !Rule::LeaveWhenCut.holds())
         && peer.env.now >= peer.folders.wanted_since + LINGER
-        && (!needs_word || !is_being_fetched && safekeeping::is_assured(peer, &doomed))
+        && (!Rule::LeaveOnWord.holds() || !is_being_fetched && safekeeping::is_assured(peer, &doomed))
         && is_taken
 }
 

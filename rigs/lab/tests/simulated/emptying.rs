@@ -95,7 +95,7 @@ fn cross_an_emptying(work: fn(&mut Fleet), power_cut: Duration) -> Vec<Lost> {
 fn a_removed_ship_gets_back_the_whole_of_an_emptied_document_that_it_has_edited() {
     the_story_needs(Rule::HandBackEmptied, || {
         for seconds in [0, 1, 2, 3, 5, 8, 600] {
-            let back = cross_an_emptying(|fleet| _ = fleet.append(SHIP, " Ice."), Duration::from_secs(seconds));
+            let back = cross_an_emptying(|fleet| fleet.append(SHIP, " Ice."), Duration::from_secs(seconds));
             assert_eq!(back, [Lost::Emptied("Day 1. Fog. Ice.".into())]);
         }
     });

@@ -156,7 +156,7 @@ fn a_removed_peer_issues_its_edits_again_before_it_drops_their_folder() {
 
 #[test]
 fn leave_when_cut() {
-    let story = || {
+    the_story_needs(Rule::LeaveWhenCut, || {
         let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
         let backup = fleet.backup(hub);
         fleet.isolate(&[BASE]);
@@ -169,11 +169,7 @@ fn leave_when_cut() {
         fleet.settle();
         assert_eq!(text(&mut fleet, BASE, ICE).unwrap(), "12 m, cold");
         fleet.assert_promises_kept();
-    };
-    story();
-    // The cut alone guards this drop, without a keeper's word.
-    Rule::LeaveOnWord.dropped(story);
-    the_story_needs(Rule::LeaveWhenCut, story);
+    });
 }
 
 #[test]

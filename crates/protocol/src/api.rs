@@ -67,6 +67,7 @@ pub enum Request {
         patches: Vec<Splice>,
     },
     /// An `Edit` that brings back an earlier text. If another user does the same unseen, the two end with one copy of it.
+    /// It may be of any size. It gets `BaseTooOld` if an edit since `base` has touched a place where it inserts.
     Restore {
         /// The document's name.
         doc: Arc<str>,
@@ -76,8 +77,6 @@ pub enum Request {
         base: Revision,
         /// Each refers to the text that the one before it left.
         patches: Vec<Splice>,
-        /// Otherwise it is rejected if the text has changed since `base`, as by another reader who restored it first.
-        may_rebase: bool,
     },
     /// Operators only: has every peer forget the document's earlier texts, and answers `Done`.
     EraseHistory {

@@ -1,6 +1,6 @@
 //! The unit that is saved, sent, cut and claimed: all the edits of one client request.
 
-use driftline_text::{Document, Edit, Span};
+use driftline_text::{Document, Edit, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -65,6 +65,23 @@ impl Change {
         for edit in &self.edits {
             let _garbage = document.apply(edit);
         }
+    }
+
+    /// Adds it to the `hidden` if it needs one of those, or a marker that this preview lacks. Says whether it did.
+    pub(crate) fn hide_unless_it_fits(&self, preview: &Document, hidden: &mut Version) -> bool {
+        let span = self.span();
+        let made_here = |named: Span| named.start.stream == span.start.stream && named.start >= span.start;
+        let can_apply = |edit: &Edit| match edit {
+            Edit::Insert { anchor, .. } => {
+                anchor.is_none_or(|id| made_here(id.into()) || preview.position_of(id).is_some())
+            }
+            Edit::Delete { .. } => !edit.names().any(|target| hidden.touches(target)),
+        };
+        let must_hide = hidden.has_stream(span.start.stream) || !self.edits.iter().all(can_apply);
+        if must_hide {
+            hidden.insert(span);
+        }
+        must_hide
     }
 
     /// The highest clock of any character that it inserts.

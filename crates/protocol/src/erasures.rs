@@ -1,14 +1,15 @@
 //! Having every peer forget a document's history: at an operator's word, or once the trash is emptied of it.
 //!
 //! An order is a line of a [hidden](crate::hidden) document, so it reaches ships at sea too. It names no secret, only the
-//! document and the last changes that its author had. A peer may get the order before those changes, or still have them in
-//! its journal. So it forgets at once, shows no history for a while, and forgets again when they have gone into its base.
+//! document and the edits that its author was shown. It is *due* once this peer shows them all, and until then no history is
+//! shown. The driver notes in the history itself which orders that has obeyed, so to tell it of one again takes nothing more.
 
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
-use crate::chronicle::Note;
-use crate::documents::Documents;
+use crate::chronicle::{Erasure, Note, Shown};
+use crate::documents::{Documents, Visible, shown_now, shows, tips_of_visible};
 use crate::env::Env;
+use crate::first::First;
 use crate::hidden::{self, Line};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
@@ -18,16 +19,37 @@ use crate::recovery::Recovery;
 use crate::seals::Seals;
 use crate::store;
 use driftline_text::{Id, StreamId};
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// One line: the document's identity, and then the ids of those changes, with tabs between.
-fn parse(line: &Line) -> Option<(&str, Vec<Id>)> {
-    let id = |text: &str| {
-        let (stream, counter) = text.split_once(':')?;
-        Some(Id { stream: StreamId(u64::from_str_radix(stream, 16).ok()?), counter: counter.parse().ok()? })
+/// One line: the document's identity, the `tips` and the `bound`, with tabs between.
+#[derive(Clone)]
+struct Order {
+    line: Id,
+    /// The last changes that its author had, beyond its checkpoint.
+    tips: Vec<Id>,
+    /// That checkpoint, and a number that names the order. An emptying has neither, nor has a line of folder format 9.
+    bound: Option<(Index, u64)>,
+}
+
+fn parse(line: &Line) -> Option<(&str, Order)> {
+    let pair = |text: &str| {
+        let (name, number) = text.split_once(':')?;
+        Some((u64::from_str_radix(name, 16).ok()?, number.parse().ok()?))
     };
-    let mut fields = line.text.split('\t');
-    Some((fields.next()?, fields.map(id).collect::<Option<_>>()?))
+    let (rest, bound) = match line.text.split_once("\t@") {
+        Some((rest, bound)) => (rest, Some(pair(bound).map(|(name, level)| (Index(level), name))?)),
+        None => (line.text.as_str(), None),
+    };
+    let mut fields = rest.split('\t');
+    let identity = fields.next()?;
+    let tips = fields.map(|it| pair(it).map(|(stream, counter)| Id { stream: StreamId(stream), counter }));
+    Some((identity, Order { line: line.id, tips: tips.collect::<Option<_>>()?, bound }))
+}
+
+/// The newest checkpoint whose edits the user sees.
+fn level_seen(documents: &Documents, doc: DocId) -> Index {
+    if let Visible::OldCopy(old) = documents.visible(doc) { old.provenance.level } else { documents.shown(doc).index }
 }
 
 /// Gives the order, in place of any earlier one for this document.
@@ -39,11 +61,65 @@ pub fn order(
     doc: DocId,
 ) -> Result<(), Rejection> {
     let (identity, mut line) = (documents.identity(doc).clone(), documents.identity(doc).to_string());
-    let uncut = documents.catalog[doc].journal.tips.iter().filter(|&&tip| !documents.level(doc).cut.contains(tip));
-    line.extend(uncut.map(|tip| format!("\t{:x}:{}", tip.stream.0, tip.counter)));
+    let mut tips = tips_of_visible(documents, doc);
+    tips.retain(|&tip| documents.shows_old_copy(doc) || !documents.shown(doc).cut.contains(tip));
+    let tips = tips.into_iter().map(|tip| documents.renumberings.first(tip.into()).0.start);
+    line.extend(tips.map(|tip| format!("\t{:x}:{}", tip.stream.0, tip.counter)));
+    line += &format!("\t@{:x}:{}", env.rng.random::<u64>(), level_seen(documents, doc).0);
     let orders = documents.intern(env, &Identity::recorded(names.closings().current(ERASURES)));
-    let is_earlier = |line: &Line| parse(line).is_some_and(|(of, _)| *of == *identity);
-    hidden::rewrite(env, documents, recovery, orders, is_earlier, &[line]).map(drop)
+    // An order whose edits have not come here may be about another secret.
+    let mut earlier = hidden::lines(env, documents, orders)?;
+    earlier.retain(|line| parse(line).is_some_and(|(of, it)| *of == *identity && it.is_shown(documents, doc)));
+    hidden::rewrite(env, documents, recovery, orders, |line| earlier.contains(line), &[line]).map(drop)
+}
+
+impl Order {
+    fn has_level(&self, documents: &Documents, doc: DocId) -> bool {
+        self.bound.is_none_or(|(level, _)| level <= level_seen(documents, doc))
+    }
+
+    fn shown_tips(&self, documents: &Documents, doc: DocId) -> impl Iterator<Item = Id> {
+        self.tips.iter().copied().filter(move |&tip| shows(documents, doc, First(tip.into())))
+    }
+
+    fn is_shown(&self, documents: &Documents, doc: DocId) -> bool {
+        self.has_level(documents, doc) && self.shown_tips(documents, doc).count() == self.tips.len()
+    }
+
+    /// An edit that is still missing when the order is stable is dead or stranded. It is not waited for, since it may never come.
+    fn is_due(&self, documents: &Documents, doc: DocId) -> bool {
+        let is_stable = documents.purge_level(doc).cut.contains(self.line);
+        match documents.visible(doc) {
+            Visible::Damaged => false,
+            Visible::Base if is_stable => true,
+            _ if self.bound.is_some() => self.is_shown(documents, doc),
+            Visible::Base => documents.level(doc).cut.contains(self.line) && self.is_shown(documents, doc),
+            Visible::Preview(_) | Visible::OldCopy(_) => false,
+        }
+    }
+}
+
+/// Each edit that an order names has a number of its own. So one that comes after all makes the driver forget up to there.
+fn erasure_of(documents: &Documents, doc: DocId, orders: &[Order]) -> Erasure {
+    let mut erasure = Erasure::default();
+    for (order, (level, name)) in orders.iter().filter_map(|order| Some((order, order.bound?))) {
+        if !order.is_due(documents, doc) {
+            erasure.waiting.push(name);
+            continue;
+        }
+        erasure.due.push(name);
+        erasure.due.extend(order.shown_tips(documents, doc).map(|tip| name ^ hash(&[tip])));
+        erasure.level = erasure.level.max(level);
+        erasure.tips.extend(order.tips.iter().map(|&tip| documents.renumberings.current(First(tip.into())).start));
+    }
+    let unbounded = Vec::from_iter(orders.iter().filter(|order| order.bound.is_none()));
+    if !unbounded.is_empty() {
+        // The histories of folder format 9 know their finished erasures by this number.
+        let name = hash(&Vec::from_iter(unbounded.iter().map(|order| order.line))) | 1;
+        erasure.unbounded = unbounded.iter().all(|order| order.is_due(documents, doc)).then_some(name);
+        if erasure.unbounded.is_some() { &mut erasure.due } else { &mut erasure.waiting }.push(name);
+    }
+    erasure
 }
 
 /// What the work depends on: the held and the purged checkpoint, the orders, and how many documents have become empty.
@@ -53,19 +129,14 @@ type Inputs = (Index, Index, Option<Revision>, u64);
 #[derive(Default)]
 pub struct Eraser {
     reviewed: Option<Inputs>,
-    /// The order that the driver was last told of, for each document.
-    told: BTreeMap<DocId, u64>,
-    /// Those whose journals may have what is to be forgotten, or may yet get it.
-    pending: BTreeSet<DocId>,
+    /// The documents that lack an edit which an order names, as they were when that was found.
+    lacking: BTreeMap<DocId, (Revision, Vec<Order>)>,
+    /// Those whose journals may still have what is forgotten.
+    uncompacted: BTreeSet<DocId>,
 }
 
 impl Eraser {
-    /// Whether the document's history must not be shown.
-    pub fn is_pending(&self, doc: DocId) -> bool {
-        self.pending.contains(&doc)
-    }
-
-    /// It costs next to nothing unless a checkpoint or an order has come.
+    /// It costs next to nothing unless a checkpoint, an order, or an edit that one may wait for has come.
     pub fn advance(
         &mut self,
         env: &mut Env,
@@ -77,49 +148,65 @@ impl Eraser {
         let (source, progress) = (documents.catalog.find(names.closings().current(ERASURES)), &documents.progress);
         let revision = source.map(|doc| documents.catalog[doc].revision);
         let inputs = (progress.held().index, progress.purged().index, revision, env.chronicler.emptyings);
-        if self.reviewed.replace(inputs) == Some(inputs) {
-            return;
-        }
-        // For each document, the lines that call for it, and the changes that those name.
-        let mut orders = BTreeMap::<DocId, (Vec<Id>, Vec<Id>)>::new();
-        for line in source.and_then(|doc| hidden::lines(env, documents, doc).ok()).unwrap_or_default() {
-            let is_operator = ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.is_operator());
-            let Some((identity, changes)) = parse(&line).filter(|_| is_operator) else { continue };
-            let forebears = names.closings().forebears(identity).map(|(closed, _)| &**closed);
-            for doc in forebears.chain([identity]).filter_map(|identity| documents.catalog.find(identity)) {
-                let (lines, awaited) = orders.entry(doc).or_default();
-                lines.push(line.id);
-                awaited.extend(&changes);
-            }
-        }
-        names.refresh(env, documents);
-        for (doc, line) in trash::emptied(documents, names) {
-            orders.entry(doc).or_default().0.push(line);
-        }
-        let is_member = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| me.is_member());
-        let had_been_pending = std::mem::take(&mut self.pending);
-        for (doc, (lines, awaited)) in orders {
-            let (first, last) = (hash(&lines) & !1, hash(&lines) | 1);
-            if self.told.get(&doc) == Some(&last) {
-                continue;
-            }
-            // A change that its author had, and that no cut has once the order is stable, is dead.
-            let has_all = lines.iter().chain(&awaited).all(|&id| documents.level(doc).cut.contains(id))
-                || lines.iter().all(|&id| documents.purge_level(doc).cut.contains(id));
-            let is_done = has_all
-                && (documents.catalog[doc].journal.is_empty() || is_member && documents.compact(env, doc).is_some());
-            self.pending.extend((!is_done).then_some(doc));
-            let order = if is_done { last } else { first };
-            if self.told.insert(doc, order) != Some(order) {
+        let last = self.reviewed.replace(inputs);
+        let orders = if last == Some(inputs) {
+            let changed = self.lacking.extract_if(.., |&doc, (then, _)| *then != documents.catalog[doc].revision);
+            changed.map(|(doc, (_, orders))| (doc, orders)).collect()
+        } else {
+            let orders = all_orders(env, documents, names, ledger, source);
+            env.chronicler.erasures.retain(|doc, _| orders.contains_key(doc));
+            self.lacking.clear();
+            orders
+        };
+        for (doc, orders) in orders {
+            let erasure = erasure_of(documents, doc, &orders);
+            if env.chronicler.erasures.insert(doc, erasure.clone()).is_none_or(|known| known != erasure) {
                 // Its authors' own wordings may quote the secret.
-                if !is_done || had_been_pending.contains(&doc) {
+                if last.is_some() {
                     seals.author.kept.forget_all(&mut env.store, doc);
                 }
-                let (doc, base) = (documents.identity(doc).text(), documents.catalog[doc].base.at);
-                env.chronicler.tell(Note::Forget { doc, order, base });
+                self.uncompacted.insert(doc);
+                if !erasure.due.is_empty()
+                    && env.chronicler.is_attached()
+                    && let Some(shown) = shown_now(env, documents, doc)
+                {
+                    env.chronicler.tell(Note::Shown(Shown { is_for_an_erasure: true, ..shown }.into()));
+                }
+            }
+            let is_member = documents.me().and_then(|me| ledger.roster().get(me)).is_some_and(|me| me.is_member());
+            let is_cut = orders.iter().all(|order| documents.level(doc).cut.contains(order.line));
+            let may_compact = is_member && is_cut && erasure.waiting.is_empty() && self.uncompacted.remove(&doc);
+            if may_compact && !documents.catalog[doc].journal.is_empty() {
+                let _damaged = documents.compact(env, doc);
+            }
+            if !orders.iter().all(|order| order.is_shown(documents, doc)) || !erasure.waiting.is_empty() {
+                self.lacking.insert(doc, (documents.catalog[doc].revision, orders));
             }
         }
     }
+}
+
+/// For each document that is held here. An order covers the documents whose place its own has taken.
+fn all_orders(
+    env: &mut Env,
+    documents: &mut Documents,
+    names: &mut Names,
+    ledger: &Ledger,
+    source: Option<DocId>,
+) -> BTreeMap<DocId, Vec<Order>> {
+    let mut lines = source.and_then(|doc| hidden::lines(env, documents, doc).ok()).unwrap_or_default();
+    lines.retain(|line| ledger.roster().get(PeerId::author_of(line.id.stream)).is_some_and(|it| it.is_operator()));
+    names.refresh(env, documents);
+    let emptied = trash::emptied(documents, names).into_iter();
+    let emptied = emptied.map(|(doc, line)| (&**documents.identity(doc), Order { line, tips: vec![], bound: None }));
+    let mut orders = BTreeMap::<DocId, Vec<Order>>::new();
+    for (identity, order) in lines.iter().filter_map(parse).chain(emptied) {
+        let forebears = names.closings().forebears(identity).map(|(closed, _)| &**closed);
+        let docs = forebears.chain([identity]).filter_map(|identity| documents.catalog.find(identity));
+        docs.filter(|&doc| documents.is_selected(doc))
+            .for_each(|doc| orders.entry(doc).or_default().push(order.clone()));
+    }
+    orders
 }
 
 fn hash(ids: &[Id]) -> u64 {

@@ -118,6 +118,10 @@ export type ReorderingKind = "swapped" | "guessed";
 
 export type Restoral = "unchanged" | "restored" | "newer" | "unknown" | "failed";
 
+export type Restored = Saved & {
+  unchanged?: boolean;
+};
+
 export type Silence = "paused" | "out-of-budget" | "near-budget" | "off-schedule";
 
 export type Topic =
@@ -295,6 +299,7 @@ export interface EarlierVersion {
   added: number;
   at: number;
   authors: string[];
+  began: string;
   deleted: number;
   id: string;
 }
@@ -566,6 +571,12 @@ export interface RestoreOne {
   version?: string;
 }
 
+export interface Saved {
+  ids: Ids;
+  maybe_saved_before?: boolean;
+  version: Version;
+}
+
 export interface RestoredAll {
   docs: RestoredDocument[];
   unchanged: number;
@@ -589,12 +600,6 @@ export interface Sample {
   markers_in_documents: number;
   received_bytes: number;
   sent_bytes: number;
-}
-
-export interface Saved {
-  ids: Ids;
-  maybe_saved_before?: boolean;
-  version: Version;
 }
 
 export interface Schedule {

@@ -69,12 +69,12 @@ fn time(unix_seconds: u64) -> String {
 }
 
 fn list_of(versions: &[EarlierVersion]) -> String {
-    let rows = versions.iter().map(|EarlierVersion { id, at, authors, added, deleted }| {
+    let rows = versions.iter().map(|EarlierVersion { id, at, began, authors, added, deleted }| {
         let changes = [("typed", added), ("deleted", deleted)].into_iter().filter(|(_, number)| **number > 0);
         let changes = Vec::from_iter(changes.map(|(verb, number)| format!("{verb} {}", count(*number, "character"))));
         match authors.is_empty() {
             true => [id.clone(), time(*at), String::new(), "the oldest text that this peer has".into()],
-            false => [id.clone(), time(*at), list(authors), changes.join(", ")],
+            false => [id.clone(), began.clone(), list(authors), changes.join(", ")],
         }
     });
     table(["version", "when", "who", "what"], rows)

@@ -3,8 +3,7 @@
 use super::words::{count, harmless, table};
 use super::{Format, say};
 use crate::client::{Client, document_path};
-use crate::http::documents::Saved;
-use crate::http::restore::{Restoral, RestoreAll, RestoreOne, RestoredAll, RestoredDocument};
+use crate::http::restore::{Restoral, RestoreAll, RestoreOne, Restored, RestoredAll, RestoredDocument};
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftline_node::{hex, random};
@@ -42,13 +41,20 @@ impl Restore {
             format.print(&all, |all| in_words(all, yes))?;
             let failed = all.docs.iter().filter(|it| it.outcome == Restoral::Failed).count();
             ensure!(failed == 0, "{} could not be restored; it is safe to run this again", count(failed, "document"));
+            let unknown = all.docs.iter().filter(|it| yes && it.outcome == Restoral::Unknown).count();
+            ensure!(
+                unknown == 0,
+                "this peer cannot tell what {} said at that time; choose a version, or use another peer",
+                count(unknown, "document")
+            );
             return Ok(());
         };
         let done = if deletion.is_some() { "has that text again" } else { "is restored" };
         let request = RestoreOne { id: format!("restore-{}", hex(&random::<12>())), version, before, deletion };
-        let saved: Saved = peer.post(&format!("{}/restore", document_path(&doc)), &request).await?;
+        let saved: Restored = peer.post(&format!("{}/restore", document_path(&doc)), &request).await?;
         match format.json {
             true => format.print(&saved, |_| String::new()),
+            false if saved.unchanged => say(harmless(&format!("{doc} has that text already. Nothing was changed."))),
             false => say(harmless(&format!("{doc} {done}. What it said before is in its history."))),
         }
     }
@@ -62,7 +68,9 @@ fn in_words(RestoredAll { docs, unchanged }: &RestoredAll, is_done: bool) -> Str
                 format!("{place}{} back, {} out", count(*added, "character"), count(*deleted, "character"))
             }
             Restoral::Newer => "left alone: it had no text here at that time".into(),
-            Restoral::Unknown => "left alone: this peer's history of it begins later".into(),
+            Restoral::Unknown => {
+                format!("left alone: {}", detail.as_deref().unwrap_or("this peer's history of it begins later"))
+            }
             Restoral::Failed => format!("failed: {}", detail.as_deref().unwrap_or_default()),
         };
         [name.clone(), what]

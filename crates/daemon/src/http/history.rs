@@ -4,7 +4,7 @@ use super::documents::Named;
 use super::{Answer, App};
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use driftline_node::chronicle::{Kind, Past, Point, VersionId};
+use driftline_node::chronicle::{Kind, Past, Point, VersionId, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Recent;
 use driftline_protocol::api::Request;
@@ -28,10 +28,6 @@ pub(super) async fn with_past<T: Send + 'static>(
     let mut past = asked.await?.get().await?;
     let done = tokio::task::spawn_blocking(move || read(&mut past)).await;
     done.map_err(|_| Code::Busy.because("the history could not be read"))?
-}
-
-pub(super) fn no_such_version() -> Problem {
-    Code::NoSuchVersion.because("this peer has no such version of the document; each peer has ids of its own")
 }
 
 pub(super) fn version_id(text: &str) -> Result<VersionId, Problem> {
@@ -60,6 +56,8 @@ pub struct EarlierVersion {
     pub id: String,
     /// When its last change reached this peer.
     pub at: u64,
+    /// A time in RFC 3339 to which to go back, to undo this version and keep the one before.
+    pub began: String,
     /// Who made it of the version before. Nobody, for the text with which this peer's history begins.
     pub authors: Vec<String>,
     /// How many characters they typed.
@@ -91,7 +89,16 @@ pub(super) async fn versions(
     let [before, after] = [before, after].map(|id| id.as_deref().map(version_id).transpose());
     let (before, after) = (before?, after?);
     let all = with_past(&app, name, false, move |past| {
-        let older = past.versions().skip_while(|it| before.is_some_and(|before| it.id >= before));
+        let mut older = past.versions().skip_while(|it| before.is_some_and(|before| it.id >= before)).peekable();
+        let older = std::iter::from_fn(|| {
+            let mut it = older.next()?;
+            // The whole second also takes in what a script did to other documents just before.
+            let second = if it.began_ms == 0 { it.at_ms } else { it.began_ms } / 1000 * 1000;
+            if older.peek().is_none_or(|before| before.at_ms < second) || it.began_ms == 0 {
+                it.began_ms = second;
+            }
+            Some(it)
+        });
         Ok(Vec::from_iter(older.take_while(|it| Some(it.id) > after).take(limit.unwrap_or(usize::MAX))))
     });
     let all = all.await?;
@@ -99,6 +106,7 @@ pub(super) async fn versions(
     let listed = all.into_iter().map(|it| EarlierVersion {
         id: it.id.to_string(),
         at: it.at_ms / 1000,
+        began: jiff::Timestamp::from_millisecond(it.began_ms as i64).unwrap_or_default().to_string(),
         authors: it.authors.iter().map(|author| names[author].clone()).collect(),
         added: it.added,
         deleted: it.deleted,
@@ -128,7 +136,7 @@ pub struct EarlierText {
 pub(super) async fn version(State(app): State<App>, Path(it): Path<WhichVersion>) -> Answer<EarlierText> {
     let text = with_past(&app, it.name, false, move |past| {
         let point = Point::At(version_id(&it.id)?);
-        Ok(past.compare(point, point).ok_or_else(no_such_version)?.old_text())
+        Ok(past.compare(point, point)?.old_text())
     });
     Ok(Json(EarlierText { text: text.await? }))
 }
@@ -183,7 +191,7 @@ pub(super) async fn changes(
 ) -> Answer<Changes> {
     let compared = with_past(&app, name, false, move |past| {
         let (old, new) = points(past, which)?;
-        Ok((old, past.compare(old, new).ok_or_else(no_such_version)?.parts))
+        Ok((old, past.compare(old, new)?.parts))
     });
     let (old, parts) = compared.await?;
     let names = names_of(&app, parts.iter().filter_map(|part| Some(part.kind.deed()?.author)).collect()).await?;
@@ -235,7 +243,7 @@ pub struct Look {
 /// Note that this peer's user has seen the document as it is now
 #[utoipa::path(post, path = "/v1/docs/{name}/looks", params(Named), responses((status = OK, body = Look)))]
 pub(super) async fn look(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Look> {
-    let asked = app.engine.inspect(move |node| Ok(node.chronicle.look(Recent::note_look(&mut node.peer, &name)?)));
+    let asked = app.engine.inspect(move |node| Ok(node.chronicle.look(Recent::identity_of(&mut node.peer, &name)?)));
     Ok(Json(Look { before: asked.await?.get().await?.map(|id| id.to_string()) }))
 }
 

@@ -1,27 +1,27 @@
 //! Bringing back an earlier version or one deletion, and taking every document back to a moment. Each is an ordinary edit.
 
 use super::documents::{Named, Saved, save};
-use super::history::{no_such_version, time_ms, version_id, with_past};
+use super::history::{time_ms, version_id, with_past};
 use super::names::file;
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, State};
-use driftline_node::chronicle::{Difference, Kind, Point};
+use driftline_node::chronicle::{Difference, Kind, Point, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::Registry;
 use driftline_protocol::api::{Filing, Request, Revision};
-use driftline_protocol::naming::pinned;
+use driftline_protocol::naming::{pinned, unpinned};
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use utoipa::ToSchema;
 
-/// Well within what one edit may have. A larger restore is several edits.
+/// Well within what one edit may have.
 const MOST_PATCHES: usize = 5000;
-const MOST_BYTES: usize = 4 << 20;
 /// So many documents are restored at a time, and share the disk's syncs.
 const AT_ONCE: usize = 16;
 
@@ -67,18 +67,34 @@ pub struct RestoreOne {
     pub deletion: Option<String>,
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Restored {
+    #[serde(flatten)]
+    pub saved: Saved,
+    /// The document had that text already, and nothing was changed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchanged: bool,
+}
+
+fn no_place(instead: String) -> Problem {
+    let instead = String::from_iter(instead.chars().take(80));
+    Code::NoSuchVersion.because(format!(
+        "the text there has changed since, and now reads {instead:?}; nothing was put back, so copy it from the version"
+    ))
+}
+
 /// Bring back an earlier version, or one deletion. Answers once that is on disk
 #[utoipa::path(
-    post, path = "/v1/docs/{name}/restore", params(Named), request_body = RestoreOne, responses((status = OK, body = Saved))
+    post, path = "/v1/docs/{name}/restore", params(Named), request_body = RestoreOne, responses((status = OK, body = Restored))
 )]
 pub(super) async fn restore_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
     Body(RestoreOne { id, version, before, deletion }): Body<RestoreOne>,
-) -> Answer<Saved> {
+) -> Answer<Restored> {
     // The version may be gone by the time of a retry.
     if let Ok(saved) = save(app.clone(), None, Request::Recall { doc: name.clone(), id: id.clone() }).await {
-        return Ok(saved);
+        return Ok(Json(Restored { saved: saved.0, unchanged: false }));
     }
     let (point, stretch) = match (version, before, deletion) {
         (Some(version), None, None) => (Point::At(version_id(&version)?), None),
@@ -86,11 +102,11 @@ pub(super) async fn restore_one(
         (None, None, Some(it)) => parse_deletion(&it).map(|(at, it)| (at, Some(it))).ok_or_else(no_such_version)?,
         _ => return Err(Code::Malformed.because("give one of version, before and deletion")),
     };
-    let attempt = |may_rebase| {
+    let attempt = || {
         let (app, name, id, stretch) = (&app, name.clone(), id.clone(), stretch.clone());
         async move {
             let plan = with_past(app, name.clone(), true, move |past| {
-                let difference = past.compare(point, Point::Now).ok_or_else(no_such_version)?;
+                let difference = past.compare(point, Point::Now)?;
                 let patches = match (stretch, point) {
                     (Some((stretch, check)), _) => {
                         let passage =
@@ -98,7 +114,7 @@ pub(super) async fn restore_one(
                         if check_of(&passage) != check {
                             return Err(Code::NoSuchVersion.because("this peer has no such deletion in that document"));
                         }
-                        difference.put_back(stretch)
+                        difference.put_back(stretch).map_err(no_place)?
                     }
                     (None, Point::Before(_)) if outcome_of(&difference) == Restoral::Unknown => {
                         return Err(
@@ -113,72 +129,28 @@ pub(super) async fn restore_one(
                 Ok((past.revision, patches))
             });
             let (base, patches) = plan.await?;
-            apply(app, name, id, base, patches, may_rebase).await
+            let unchanged = patches.is_empty();
+            Ok(Json(Restored { saved: apply(app, name, id, base, patches).await?.0, unchanged }))
         }
     };
     on_the_newest_text(attempt).await
 }
 
 /// Another reader's restore may arrive between a plan and its edit, and the text would stand twice. So a plan is made again
-/// if the text has changed. Only the last `attempt` may be rebased, for the sake of a document that never rests.
-async fn on_the_newest_text<T, F: Future<Output = Result<T, Problem>>>(
-    attempt: impl Fn(bool) -> F,
-) -> Result<T, Problem> {
-    const MOST_PLANS: usize = 4;
-    for _ in 1..MOST_PLANS {
-        match attempt(false).await {
+/// if an edit has touched one of its places.
+async fn on_the_newest_text<T, F: Future<Output = Result<T, Problem>>>(attempt: impl Fn() -> F) -> Result<T, Problem> {
+    const MOST_PLANS: usize = 20;
+    for _ in 0..MOST_PLANS {
+        match attempt().await {
             Err(problem) if problem.code == Code::BaseTooOld => {}
             result => return result,
         }
     }
-    attempt(true).await
+    Err(Code::Busy.because("the text keeps changing just where it would be restored; nothing was changed"))
 }
 
-/// Only the last edit has the `id`. A retry after an earlier one finds less to do.
-async fn apply(
-    app: &App,
-    doc: Arc<str>,
-    id: String,
-    base: Revision,
-    patches: Vec<Splice>,
-    mut may_rebase: bool,
-) -> Answer<Saved> {
-    let mut edits = in_edits(patches);
-    let last = edits.pop().unwrap_or_default();
-    // The edits go from the end of the text to its start, so that each fits the one base.
-    for patches in edits {
-        let id = format!("restore-{}", hex(&random::<12>()));
-        save(app.clone(), None, Request::Restore { doc: doc.clone(), id, base, patches, may_rebase })
-            .await
-            .map(drop)?;
-        may_rebase = true;
-    }
-    save(app.clone(), None, Request::Restore { doc, id, base, patches: last, may_rebase }).await
-}
-
-/// Divides patches that go from left to right into edits that each refer to the text before them all, the rightmost first.
-/// An insert stays by its left neighbour, so the pieces of a long one come out in order.
-fn in_edits(patches: Vec<Splice>) -> Vec<Vec<Splice>> {
-    let (mut edits, mut room, mut shift, mut own_shift) = (Vec::<Vec<Splice>>::new(), 0, 0, 0);
-    for Splice { position, mut deleted, inserted } in patches {
-        let (start, mut rest) = (position.strict_sub_signed(shift), inserted.as_str());
-        shift += inserted.chars().count() as isize - deleted as isize;
-        let mut is_first = true;
-        while std::mem::take(&mut is_first) || !rest.is_empty() {
-            if room < char::MAX_LEN_UTF8 || edits.last().is_some_and(|edit| edit.len() == MOST_PATCHES) {
-                edits.push(Vec::new());
-                (room, own_shift) = (MOST_BYTES, 0);
-            }
-            let piece;
-            (piece, rest) = rest.split_at(rest.floor_char_boundary(room));
-            let (position, deleted) = (start.strict_add_signed(own_shift), std::mem::take(&mut deleted));
-            edits.last_mut().expect("one was begun").push(Splice { position, deleted, inserted: piece.into() });
-            own_shift += piece.chars().count() as isize - deleted as isize;
-            room -= piece.len();
-        }
-    }
-    edits.reverse();
-    edits
+async fn apply(app: &App, doc: Arc<str>, id: String, base: Revision, patches: Vec<Splice>) -> Answer<Saved> {
+    save(app.clone(), None, Request::Restore { doc, id, base, patches }).await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -199,7 +171,7 @@ pub enum Restoral {
     Restored,
     /// It had no text here at that time, and is left alone.
     Newer,
-    /// This peer's history of it begins later, and it is left alone.
+    /// This peer cannot tell what it was at that time, and it is left alone.
     Unknown,
     Failed,
 }
@@ -215,7 +187,7 @@ pub struct RestoredDocument {
     pub added: u64,
     /// How many go.
     pub deleted: u64,
-    /// Why it has failed.
+    /// Why it has failed, or is unknown.
     pub detail: Option<String>,
 }
 
@@ -246,11 +218,15 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
         let live = node.peer.names()?.into_iter().filter_map(|name| node.peer.known(&name));
         let mut all = Vec::from_iter(live);
         let trash = Registry::of(&mut node.peer).trash().into_iter();
-        all.extend(trash.filter(|it| it.at.unix_seconds >= time / 1000).map(|it| it.doc));
+        all.extend(trash.map(|it| it.doc));
         Ok(all)
     });
-    let (app, apply) = (&app, it.apply);
-    let each = stream::iter(all.await?).map(|doc| async move {
+    let (app, apply, all) = (&app, it.apply, all.await?);
+    let identities = Vec::from_iter(all.iter().map(|it| Arc::from(unpinned(&it.identity).unwrap_or(&it.identity))));
+    let were_trashed = app.engine.inspect(move |node| Ok(node.chronicle.were_trashed(identities, time))).await?;
+    let mut all = Vec::from_iter(all.into_iter().zip(were_trashed.get().await?));
+    all.retain(|(doc, was_trashed)| !doc.is_trashed || *was_trashed != Some(true));
+    let each = stream::iter(all).map(|(doc, was_trashed)| async move {
         let entry = RestoredDocument {
             name: doc.name.to_string(),
             identity: pinned(&doc.identity).into(),
@@ -260,13 +236,47 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
             deleted: 0,
             detail: None,
         };
-        let result = on_the_newest_text(|may_rebase| take_back(app, entry.clone(), time, apply, may_rebase)).await;
-        result.unwrap_or_else(|problem| RestoredDocument { detail: Some(problem.detail), ..entry })
+        if doc.is_trashed && was_trashed.is_none() {
+            let detail = Some("this peer cannot tell whether it was in the trash at that time".into());
+            return RestoredDocument { outcome: Restoral::Unknown, detail, ..entry };
+        }
+        outcome_for(app, entry, time, apply && !doc.is_trashed).await
     });
     let mut docs: Vec<RestoredDocument> = each.buffer_unordered(AT_ONCE).collect().await;
+    let comes_out = |it: &mut RestoredDocument| apply && it.from_trash && it.outcome == Restoral::Restored;
+    let mut trashed = Vec::from_iter(docs.extract_if(.., comes_out));
+    while !trashed.is_empty() {
+        let mut names = HashSet::new();
+        let batch = trashed.extract_if(.., |it| names.len() < MOST_PATCHES && names.insert(it.name.to_lowercase()));
+        let batch = Vec::from_iter(batch);
+        docs.extend(out_of_the_trash(app, batch, time).await);
+    }
     let unchanged = docs.extract_if(.., |it| it.outcome == Restoral::Unchanged).count();
     docs.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(RestoredAll { docs, unchanged }))
+}
+
+/// All in one filing, since each filing goes through every name.
+async fn out_of_the_trash(app: &App, batch: Vec<RestoredDocument>, time: u64) -> Vec<RestoredDocument> {
+    let docs = batch.iter().map(|it| it.identity.as_str().into()).collect();
+    let filed = &file(app, Request::File { id: None, filing: Filing::RestoreEach { docs } }).await;
+    let each = stream::iter(batch).map(|entry| async move {
+        match filed {
+            Err(problem) => {
+                RestoredDocument { outcome: Restoral::Failed, detail: Some(problem.detail.clone()), ..entry }
+            }
+            Ok(_) if entry.added + entry.deleted == 0 => entry,
+            Ok(_) => outcome_for(app, entry, time, true).await,
+        }
+    });
+    each.buffer_unordered(AT_ONCE).collect().await
+}
+
+async fn outcome_for(app: &App, entry: RestoredDocument, time: u64, applies: bool) -> RestoredDocument {
+    on_the_newest_text(|| take_back(app, entry.clone(), time, applies)).await.unwrap_or_else(|problem| {
+        let outcome = if problem.code == Code::NoSuchVersion { Restoral::Unknown } else { Restoral::Failed };
+        RestoredDocument { outcome, detail: Some(problem.detail), ..entry }
+    })
 }
 
 async fn take_back(
@@ -274,11 +284,10 @@ async fn take_back(
     mut entry: RestoredDocument,
     time: u64,
     applies: bool,
-    may_rebase: bool,
 ) -> Result<RestoredDocument, Problem> {
     let doc = Arc::<str>::from(entry.identity.as_str());
     let plan = with_past(app, doc.clone(), applies, move |past| {
-        let difference = past.compare(Point::Before(time), Point::Now).ok_or_else(no_such_version)?;
+        let difference = past.compare(Point::Before(time), Point::Now)?;
         Ok((outcome_of(&difference), past.revision, difference.back(MOST_PATCHES)))
     });
     let (outcome, base, patches) = plan.await?;
@@ -288,14 +297,8 @@ async fn take_back(
     }
     entry.added = patches.iter().map(|patch| patch.inserted.chars().count() as u64).sum();
     entry.deleted = patches.iter().map(|patch| patch.deleted as u64).sum();
-    // An earlier attempt may have taken it out.
-    let name = doc.clone();
-    let is_in_the_trash = app.engine.inspect(move |node| Ok(node.peer.known(&name).is_none_or(|it| it.is_trashed)));
-    if applies && entry.from_trash && is_in_the_trash.await? {
-        file(app, Request::File { id: None, filing: Filing::Restore { doc: doc.clone() } }).await?;
-    }
     if applies && !patches.is_empty() {
-        apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches, may_rebase).await.map(drop)?;
+        apply(app, doc, format!("restore-{}", hex(&random::<12>())), base, patches).await.map(drop)?;
     }
     Ok(entry)
 }

@@ -40,7 +40,9 @@ async fn history_begins_on_arrival(base: &Station, camp: &mut Station) {
     reads(camp, "crew/rota", "Cy\n").await;
     let after = this_moment().await;
     let is_left_alone = |camp: &Station| {
-        let said = camp.says(&format!("restore --all --before {before} --yes"));
+        let ran = camp.output(&format!("restore --all --before {before} --yes"), "");
+        let said = String::from_utf8_lossy(&ran.stdout);
+        assert!(!ran.status.success(), "{said}");
         assert!(said.contains("history of it begins later") && said.contains("Restored 0 documents"), "{said}");
     };
     is_left_alone(camp);

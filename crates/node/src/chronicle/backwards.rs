@@ -1,6 +1,6 @@
 //! A document's chapters from the newest back, each leading to the text with which the one before it in this order began.
 
-use super::record::{Chapter, Moment, Record, Step, without_undone};
+use super::record::{Chapter, Moment, Record, Step, chapters};
 use driftline_protocol::chronicle::Checksum;
 use driftline_text::{Document, Id, StreamId};
 use std::collections::VecDeque;
@@ -28,18 +28,25 @@ impl Leg {
 
 /// `records` come newest first, and lead to the `newest` chapter.
 pub fn legs(newest: Chapter, records: impl Iterator<Item = Record>) -> impl Iterator<Item = Leg> {
-    let kept = without_undone(records.take_while(|record| !matches!(record, Record::Erased(..))));
-    let chapters = kept.filter_map(|record| if let Record::Chapter(it, _) = record { Some(it) } else { None });
-    let (mut chapters, mut wanted, mut earlier) = (chapters.peekable(), newest.after, 0);
+    let (mut chapters, mut wanted, mut earlier, mut known) = (chapters(records).peekable(), newest.after, 0, [0u64; 2]);
     let mut ahead = VecDeque::from([newest]);
     std::iter::from_fn(move || {
         let Some(chapter) = ahead.pop_front().or_else(|| chapters.next_if(|it| it.after == wanted)) else {
             let text;
             (ahead, text) = next_readable(&mut chapters)?;
-            let moment = Moment::at_serial(earlier).beginning_a_version(true);
+            // Format 9 did not note when a gap ended, so there it lasts until the next moment.
+            let from = ahead[0].told_ms + 1;
+            let (until, from) = (known[usize::from(known[0] <= from)], from.min(earlier));
+            let moment = Moment {
+                serial: earlier,
+                lead_ms: earlier - from,
+                span_ms: until.saturating_sub(from),
+                begins_version: true,
+            };
             return Some(Leg::Gap { moment, text, earlier: ahead[0].latest() });
         };
         (wanted, earlier) = (chapter.before, chapter.earlier);
+        known = [chapter.since_ms, chapter.moments.first().map_or(chapter.told_ms, |(it, _)| it.earliest_ms())];
         Some(Leg::Chapter(chapter))
     })
 }

@@ -115,35 +115,68 @@ impl Difference {
 
     /// The patches that give the new text whatever it lacks of this stretch of the old one, and keep all later work.
     /// Only what its deleter put in its place within a line goes, since "45" before "48" is a number that nobody wrote.
-    pub fn put_back(&self, stretch: Range<usize>) -> Vec<Splice> {
-        let (mut patches, mut old, mut new, mut replaced) = (Vec::<Splice>::new(), 0, 0, 0);
-        for (at, Part { kind, text }) in self.parts.iter().enumerate() {
-            let len = text.chars().count();
-            let wanted = stretch.start.max(old) - old..stretch.end.clamp(old, old + len) - old;
-            if let Kind::Deleted(deed) = kind
-                && !wanted.is_empty()
-            {
-                let inserted = String::from_iter(text.chars().skip(wanted.start).take(wanted.len()));
-                let mut beside = self.parts[at..].iter().take_while(|part| part.kind != Kind::Same);
-                let is_back = |part: &Part| matches!(part.kind, Kind::Added(_)) && part.text.starts_with(&inserted);
-                let is_in_its_place = |next: &&Part| {
-                    let Kind::Added(it) = next.kind else { return false };
-                    let is_theirs = it.author == deed.author && it.at_ms.abs_diff(deed.at_ms) <= ONE_DEED_MS;
-                    let is_reworded = it == *deed && !next.text.contains('\n') && !text.contains('\n');
-                    let is_one_word = !text.ends_with(char::is_whitespace) && !next.text.contains(char::is_whitespace);
-                    wanted.end == len && (is_reworded || is_theirs && is_one_word)
-                };
-                if !beside.any(is_back) {
-                    let deleted =
-                        self.parts.get(at + 1).filter(is_in_its_place).map_or(0, |it| it.text.chars().count());
-                    patches.push(Splice { position: new - replaced, deleted, inserted: inserted.into() });
-                    (new, replaced) = (new + wanted.len(), replaced + deleted);
+    /// If its place is gone, or has somebody else's words, the error is what stands there now.
+    pub fn put_back(&self, stretch: Range<usize>) -> Result<Vec<Splice>, String> {
+        let (mut patches, mut old, mut new, mut begins_line) = (Vec::<Splice>::new(), 0, 0, true);
+        let mut runs = self.parts.chunk_by(|a, b| (a.kind == Kind::Same) == (b.kind == Kind::Same)).peekable();
+        while let Some(parts) = runs.next() {
+            let side =
+                |has: fn(Kind) -> bool| String::from_iter(parts.iter().filter(|it| has(it.kind)).map(|it| &*it.text));
+            let (was, is) = (side(|it| !matches!(it, Kind::Added(_))), side(|it| !matches!(it, Kind::Deleted(_))));
+            let byte = |at: usize| was.char_indices().nth(at.saturating_sub(old)).map_or(was.len(), |(byte, _)| byte);
+            let wanted = byte(stretch.start)..byte(stretch.end);
+            let mut len = is.chars().count();
+            if let Some(first) = parts[0].kind.deed().filter(|_| !wanted.is_empty()) {
+                let ends_line = runs.peek().is_none_or(|next| next[0].text.starts_with('\n'));
+                let place = Place { was: &was, is: &is, begins_line, ends_line };
+                let added = parts.iter().filter(|it| matches!(it.kind, Kind::Added(_)));
+                let theirs = added.take_while(|it| it.kind.deed().is_some_and(|deed| deed.author == first.author));
+                if let Some(patch) = place.put_back(wanted, theirs.map(|it| it.text.len()).sum())? {
+                    len = len + patch.inserted.chars().count() - patch.deleted;
+                    patches.push(Splice { position: new + patch.position, ..patch });
                 }
             }
-            old += if matches!(kind, Kind::Added(_)) { 0 } else { len };
-            new += if matches!(kind, Kind::Deleted(_)) { 0 } else { len };
+            (old, new, begins_line) = (old + was.chars().count(), new + len, is.ends_with('\n'));
         }
-        patches
+        Ok(patches)
+    }
+}
+
+/// What the two texts have between two neighbours that both have.
+struct Place<'a> {
+    was: &'a str,
+    is: &'a str,
+    begins_line: bool,
+    ends_line: bool,
+}
+
+impl Place<'_> {
+    /// None if those bytes are back already. The deleter typed the first `theirs` bytes of what is here now.
+    fn put_back(&self, wanted: Range<usize>, theirs: usize) -> Result<Option<Splice>, String> {
+        let Place { was, is, begins_line, ends_line } = *self;
+        let (left, text, right) = (&was[..wanted.start], &was[wanted.clone()], &was[wanted.end..]);
+        let patch = |after: &str, deleted: &str| {
+            Ok(Some(Splice {
+                position: after.chars().count(),
+                deleted: deleted.chars().count(),
+                inserted: text.into(),
+            }))
+        };
+        let is_lines = begins_line && text.ends_with('\n') && (left.is_empty() || left.ends_with('\n'));
+        let in_the_line = is.split('\n').next().unwrap_or_default();
+        let is_all = left.is_empty() && right.is_empty();
+        let is_bounded = is_all && (in_the_line == is || ends_line);
+        if is_lines && format!("\n{is}").contains(&format!("\n{text}")) || is_bounded && in_the_line == text {
+            Ok(None)
+        } else if is.strip_prefix(left) == Some(right) {
+            patch(left, "")
+        } else if is_lines {
+            patch("", "")
+        } else if is_bounded && in_the_line.len() <= theirs {
+            patch("", in_the_line)
+        } else {
+            Err(is.into())
+        }
     }
 }
 

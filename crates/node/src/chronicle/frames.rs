@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 const MAGIC: [u8; 4] = *b"\xffDH1";
+const PAGE_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 20;
 
 /// Where a frame is.
@@ -50,7 +51,7 @@ pub fn read(mut file: &File, place: Place) -> io::Result<Vec<u8>> {
 
 /// Visits the sound frames within the first `len` bytes.
 pub fn scan(file: impl Read + Seek, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
-    let (mut reader, mut offset, mut frame) = (BufReader::with_capacity(64 << 10, file), 0, Vec::new());
+    let (mut reader, mut offset, mut frame) = (BufReader::with_capacity(64 << 10, Forgiving(file)), 0, Vec::new());
     reader.rewind()?;
     while offset + HEADER_BYTES as u64 <= len {
         frame.resize(HEADER_BYTES, 0);
@@ -69,4 +70,27 @@ pub fn scan(file: impl Read + Seek, len: u64, mut visit: impl FnMut(DocKey, Plac
         offset += 1;
     }
     Ok(())
+}
+
+/// Gives zeros for each page that cannot be read, so that a bad sector is like any other damage.
+struct Forgiving<R>(R);
+
+impl<R: Read + Seek> Read for Forgiving<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let start = self.0.stream_position()?;
+        self.0.read(out).or_else(|_| {
+            let len = out.len().min(PAGE_BYTES - start as usize % PAGE_BYTES);
+            self.0.seek(SeekFrom::Start(start))?;
+            self.0.read(&mut out[..len]).or_else(|_| {
+                out[..len].fill(0);
+                self.0.seek(SeekFrom::Start(start + len as u64)).map(|_| len)
+            })
+        })
+    }
+}
+
+impl<R: Seek> Seek for Forgiving<R> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.0.seek(to)
+    }
 }

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
-/// The first frame has this key. It holds the batch, and when the history began.
+/// The first frame has this key. It holds the batch, when the history began, and since format 10 one more byte.
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
@@ -27,19 +27,24 @@ pub struct Intake {
     pub begun_ms: u64,
     /// What has been added since it was begun.
     pub new_bytes: u64,
+    /// Only a build of format 9 had written to it.
+    pub is_old: bool,
 }
 
 impl Intake {
-    /// Hands `visit` each record that can be read.
-    pub fn open(folder: &Path, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> Intake {
+    /// Hands `visit` each record that can be read. Fails if there is a file, and it cannot be opened.
+    pub fn open(folder: &Path, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> io::Result<Intake> {
         let mut intake = Intake::empty(folder.join("intake"), now_ms);
-        intake.file = File::options().read(true).write(true).open(&intake.path).ok();
+        intake.file = match File::options().read(true).write(true).open(&intake.path) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => None,
+            opened => Some(opened?),
+        };
         let mut has_head = false;
         if let Some(file) = &intake.file {
-            intake.written = file.metadata().map_or(0, |metadata| metadata.len());
+            intake.written = file.metadata()?.len();
             let scanned = frames::scan(file, intake.written, |key, place, contents| {
-                if let Some(Ok(head)) = (key == HEAD).then(|| postcard::from_bytes(contents)) {
-                    ((intake.batch, intake.begun_ms), has_head) = (head, true);
+                if let Some(Ok((head, rest))) = (key == HEAD).then(|| postcard::take_from_bytes(contents)) {
+                    ((intake.batch, intake.begun_ms), has_head, intake.is_old) = (head, true, rest.is_empty());
                 } else if let Ok(record) = postcard::from_bytes(contents) {
                     visit(key, &record);
                     if is_read_back(&record) {
@@ -50,19 +55,19 @@ impl Intake {
             });
             scanned.unwrap_or_else(|error| tracing::warn!(%error, "some of the history cannot be read"));
         }
-        if !has_head {
+        if !has_head || intake.is_old {
             intake.push_head();
         }
-        intake
+        Ok(intake)
     }
 
     fn empty(path: PathBuf, begun_ms: u64) -> Intake {
         let (batch, (file, written, unwritten, places, new_bytes)) = (u64::from_le_bytes(random()), Default::default());
-        Intake { path, file, written, unwritten, places, batch, begun_ms, new_bytes }
+        Intake { path, file, written, unwritten, places, batch, begun_ms, new_bytes, is_old: false }
     }
 
     fn push_head(&mut self) {
-        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms)));
+        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms, 10u8)));
     }
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
@@ -113,6 +118,9 @@ impl Intake {
     pub fn write(&mut self) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
+            None if self.path.extension().is_none() && self.path.exists() => {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
             None => self.file.insert(create(&self.path)?),
         };
         file.seek(SeekFrom::Start(self.written))?;
@@ -131,9 +139,8 @@ impl Intake {
         let mut next = Intake::empty(self.path.with_extension("new"), self.begun_ms);
         next.push_head();
         documents.iter().for_each(|(&key, progress)| next.push(key, &Record::Progress(Box::new(progress.clone()))));
-        next.write()?;
-        next.sync()?;
-        disk::rename(&next.path, &self.path)?;
+        let done = next.write().and_then(|()| next.sync()).and_then(|()| disk::rename(&next.path, &self.path));
+        done.inspect_err(|_| drop(std::fs::remove_file(&next.path)))?;
         *self = Intake { path: self.path.clone(), new_bytes: 0, ..next };
         Ok(())
     }
@@ -141,7 +148,10 @@ impl Intake {
 
 /// The others are most of the records, and only add up to a document's progress.
 fn is_read_back(record: &Record) -> bool {
-    matches!(record, Record::Chapter(..) | Record::Undone(_) | Record::Erased(..))
+    matches!(
+        record,
+        Record::Chapter(..) | Record::Spilled(_) | Record::OldChapter(..) | Record::Undone(_) | Record::Erased(..)
+    )
 }
 
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

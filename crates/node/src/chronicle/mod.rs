@@ -1,6 +1,6 @@
 //! The documents' history: who wrote or deleted what, and when. `docs/history.md` is its manual.
 //!
-//! The peer [tells](driftline_protocol::chronicle) what each compaction does to a text. A thread of its own dates that, and
+//! The peer [tells](driftline_protocol::chronicle) what it shows. A thread of its own dates that, and
 //! writes it to files beside the peer's data. The peer never waits for that thread or reads those files, so a slow disk, a
 //! full one or damage can cost some history, and never a save.
 //!
@@ -10,14 +10,18 @@
 //! | File | Has |
 //! |---|---|
 //! | `record`, `frames` | What is written, and how it is told from damage |
-//! | `progress` | What stays in memory about one document, and the dating of its chapters |
+//! | `progress` | What stays in memory about one document |
+//! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
+//! | `format_9` | What an earlier build wrote |
 //! | `intake`, `shelves` | The one file to which all is appended, and the compressed ones to which that is moved |
 //! | `recorder` | What the thread does with each note |
 //! | `backwards`, `past` | Reading a document's chapters, and listing its versions |
 //! | `weave`, `difference` | Comparing two versions, and the patches that bring one back |
 
 mod backwards;
+mod dating;
 mod difference;
+mod format_9;
 mod frames;
 mod intake;
 mod past;
@@ -25,19 +29,19 @@ mod progress;
 mod record;
 mod recorder;
 mod shelves;
+mod stamping;
 #[cfg(test)]
 mod tests;
 mod weave;
 
 pub use difference::{Difference, Part};
-pub use past::{Past, Version, VersionId};
+pub use past::{Past, Version, VersionId, no_such_version};
 pub use weave::{Deed, Kind, Point};
 
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
 use driftline_protocol::chronicle::{Note, Sink};
-use driftline_text::Id;
 use recorder::Recorder;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -55,13 +59,8 @@ const MOST_LINGERING_BYTES: usize = 1 << 20;
 const USUAL_JOBS: usize = 1024;
 
 enum Job {
-    /// Nearly all notes are of this kind, so the rest are boxed to keep the queue small.
-    Arrived {
-        doc: Arc<str>,
-        change: Id,
-        begins_version: bool,
-    },
-    Note(Box<Note>),
+    Note(Note),
+    WereTrashed(Vec<Arc<str>>, u64, oneshot::Sender<Vec<Option<bool>>>),
     Read(Box<Recent>, oneshot::Sender<Past>),
     Look(Arc<str>, oneshot::Sender<Option<VersionId>>),
 }
@@ -75,10 +74,16 @@ struct Queue {
     /// The thread has found nothing to do after lingering, and must be woken for any job.
     is_asleep: bool,
     is_closed: bool,
+    /// When a note was last dropped.
+    dropped_ms: u64,
     wall_offset_seconds: i64,
 }
 
 impl Queue {
+    fn oldest_ms(&self) -> u64 {
+        self.jobs.first().map_or_else(|| self.now_ms(), |(at, _)| *at)
+    }
+
     fn now_ms(&self) -> u64 {
         (since_1970().as_millis() as u64).saturating_add_signed(self.wall_offset_seconds.saturating_mul(1000))
     }
@@ -98,10 +103,23 @@ impl Keeper {
     /// Whatever is wrong with `folder` costs only history.
     pub fn start(folder: PathBuf, cap_bytes: u64) -> std::io::Result<Keeper> {
         let chronicle = Chronicle::default();
-        let (theirs, started_ms) = (chronicle.clone(), chronicle.queue().now_ms());
+        let theirs = chronicle.clone();
         let keep = move || {
-            let work = || theirs.work(Recorder::open(&folder, cap_bytes, started_ms));
-            while catch_unwind(AssertUnwindSafe(work)).is_err() && !theirs.queue().is_closed {
+            let mut has_warned = false;
+            loop {
+                let work = || {
+                    let started_ms = theirs.queue().oldest_ms();
+                    Recorder::open(&folder, cap_bytes, started_ms).map(|recorder| theirs.work(recorder))
+                };
+                if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(work))
+                    && !std::mem::replace(&mut has_warned, true)
+                {
+                    tracing::warn!(%error, "the history cannot be written or read for now; edits are saved all the same");
+                }
+                theirs.queue().jobs.retain(|(_, job)| matches!(job, Job::Note(_)));
+                if theirs.queue().is_closed {
+                    break;
+                }
                 thread::sleep(LINGER);
             }
         };
@@ -120,15 +138,15 @@ impl Drop for Keeper {
 impl Chronicle {
     pub(crate) fn sink(&self) -> Sink {
         let chronicle = self.clone();
-        Box::new(move |note| match note {
-            Note::Arrived { doc, change, begins_version, is_large_delete } => {
-                chronicle.push(Job::Arrived { doc, change, begins_version }, size_of::<Job>(), is_large_delete)
-            }
-            Note::Chapter(ref it) => {
-                let (bytes, is_urgent) = (it.text.len() + it.words.len() + size_of_val(&*it.steps), it.is_logged());
-                chronicle.push(Job::Note(note.into()), bytes, is_urgent)
-            }
-            _ => chronicle.push(Job::Note(note.into()), 0, true),
+        Box::new(move |note| {
+            let (bytes, is_urgent) = match &note {
+                Note::Arrived(_, arrival) => (size_of::<Job>(), arrival.deleted > 1),
+                Note::Shown(it) => (it.copy.bytes() + it.next.as_ref().map_or(0, |next| next.bytes()), true),
+                _ => (0, true),
+            };
+            // An erasure is told only once in a run.
+            let must_stay = matches!(&note, Note::Shown(it) if it.is_for_an_erasure);
+            chronicle.push(Job::Note(note), if must_stay { 0 } else { bytes }, is_urgent)
         })
     }
 
@@ -146,6 +164,11 @@ impl Chronicle {
         self.ask(|answer| Job::Look(identity, answer))
     }
 
+    /// Whether each of the documents with these identities was in this peer's trash just before a time. None if it cannot tell.
+    pub fn were_trashed(&self, identities: Vec<Arc<str>>, time_ms: u64) -> Answer<Vec<Option<bool>>> {
+        self.ask(|answer| Job::WereTrashed(identities, time_ms, answer))
+    }
+
     fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> Answer<T> {
         let (answer, answered) = oneshot::channel();
         self.push(job(answer), 0, true);
@@ -160,6 +183,7 @@ impl Chronicle {
     fn push(&self, job: Job, bytes: usize, is_urgent: bool) {
         let mut queue = self.queue();
         if bytes > 0 && queue.bytes > MOST_QUEUED_BYTES {
+            queue.dropped_ms = queue.now_ms();
             return;
         }
         let is_urgent = is_urgent || queue.bytes + bytes > MOST_LINGERING_BYTES;
@@ -188,14 +212,19 @@ impl Chronicle {
             std::mem::swap(&mut jobs, &mut queue.jobs);
             (queue.bytes, queue.is_urgent, queue.is_asleep) = (0, false, false);
             let is_closed = queue.is_closed;
+            recorder.note_loss(queue.dropped_ms);
             drop(queue);
             for (now_ms, job) in jobs.drain(..) {
                 match job {
-                    Job::Arrived { doc, change, begins_version } => {
-                        recorder.stamp(now_ms, &doc, change, begins_version)
+                    Job::Note(note) => recorder.take(now_ms, note),
+                    Job::WereTrashed(docs, time, answer) => {
+                        drop(answer.send(docs.iter().map(|doc| recorder.was_trashed(doc, time)).collect()))
                     }
-                    Job::Note(note) => recorder.take(now_ms, *note),
-                    Job::Read(recent, answer) => drop(answer.send(recorder.read(now_ms, *recent))),
+                    Job::Read(recent, answer) => {
+                        let past = recorder.read(now_ms, *recent);
+                        recorder.write(false);
+                        drop(answer.send(past))
+                    }
                     Job::Look(doc, answer) => drop(answer.send(recorder.look(now_ms, &doc))),
                 }
             }

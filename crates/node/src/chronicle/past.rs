@@ -5,6 +5,7 @@ use super::difference::Difference;
 use super::record::{Chapter, Moment, Record};
 use super::shelves::Shelf;
 use super::weave::{Deed, Point, Weave};
+use crate::problem::{Code, Problem};
 use driftline_protocol::api::Revision;
 use driftline_protocol::chronicle::LARGE_DELETE;
 use driftline_protocol::identity::PeerId;
@@ -40,6 +41,8 @@ pub struct Version {
     pub id: VersionId,
     /// When its last change reached this peer, in milliseconds since 1970.
     pub at_ms: u64,
+    /// When its first change did, at the earliest.
+    pub began_ms: u64,
     /// In the order of their first changes. None is somebody unknown. The text with which the history begins has none at all.
     pub authors: Vec<Option<PeerId>>,
     /// In characters.
@@ -59,7 +62,7 @@ struct Draft {
 impl Draft {
     fn of(moment: Moment) -> Draft {
         let (id, at_ms) = (VersionId(moment.serial), moment.at_ms());
-        let version = Version { id, at_ms, authors: Vec::new(), added: 0, deleted: 0 };
+        let version = Version { id, at_ms, began_ms: moment.earliest_ms(), authors: Vec::new(), added: 0, deleted: 0 };
         Draft { version, first: moment, first_authors: Vec::new() }
     }
 
@@ -85,6 +88,7 @@ impl Draft {
         }
         self.version.authors.retain(|author| !before.first_authors.contains(author));
         self.version.authors.splice(..0, before.version.authors.drain(..));
+        self.version.began_ms = before.version.began_ms;
         self.version.added += before.version.added;
         self.version.deleted += before.version.deleted;
         (self.first, self.first_authors) = (before.first, before.first_authors);
@@ -100,6 +104,8 @@ pub struct Past {
     pub revision: Revision,
     /// When this peer's user last looked at the document.
     pub seen: Option<VersionId>,
+    /// An order to erase the history waits for an edit, so only the present text may be shown.
+    pub is_being_erased: bool,
     pub(super) newest: Chapter,
     /// Those in the intake, oldest first.
     pub(super) records: Vec<Record>,
@@ -131,12 +137,28 @@ impl Past {
                 } else if is_read {
                     // The text with which the history begins is listed too, unless it is empty and something follows.
                     let Some(Draft { version, first, .. }) = open.take() else {
-                        return origin.take().map(|serial| Draft::of(Moment::at_serial(serial)).version);
+                        return origin.take().map(|(serial, at_ms)| Version {
+                            at_ms,
+                            began_ms: at_ms,
+                            ..Draft::of(Moment::at_serial(serial)).version
+                        });
                     };
-                    origin = origin.filter(|_| !begins_empty).map(|serial: u64| serial.min(first.serial - 1));
+                    origin = origin
+                        .filter(|_| !begins_empty)
+                        .map(|(serial, at): (u64, u64)| (serial.min(first.serial - 1), at));
                     return Some(version);
                 } else if let Some(leg) = legs.next() {
-                    (earlier, origin) = (leg.earlier(), Some(leg.earlier()));
+                    earlier = leg.earlier();
+                    origin = Some((
+                        earlier,
+                        if let Leg::Chapter(it) = &leg
+                            && it.since_ms > 0
+                        {
+                            it.since_ms
+                        } else {
+                            earlier
+                        },
+                    ));
                     begins_empty = matches!(&leg, Leg::Chapter(chapter) if chapter.before.bytes == 0);
                     tally(&leg, &mut waiting);
                 } else {
@@ -146,8 +168,63 @@ impl Past {
         })
     }
 
-    /// From the `old` text to the `new`. None if either is a version that this peer does not have.
-    pub fn compare(&mut self, old: Point, new: Point) -> Option<Difference> {
+    /// The serial of the text that was shown just before this time. None if the history begins later.
+    fn place(&mut self, time: u64) -> Result<Option<u64>, Problem> {
+        let unplaced = |from: u64, until: u64| {
+            let [from, until] =
+                [from, until].map(|it| jiff::Timestamp::from_millisecond(it as i64).unwrap_or_default());
+            Err(Code::NoSuchVersion.because(format!("this peer cannot tell what the text was from {from} to {until}")))
+        };
+        let now = self.newest.told_ms;
+        // The least time and serial among the later moments, and whether the oldest of those is dated after another.
+        let (mut least_ms, mut least_serial, mut is_out_of_order) = (now, u64::MAX, false);
+        let mut later = None::<(u64, u64)>;
+        for leg in self.legs() {
+            let mut moments = Vec::new();
+            match &leg {
+                Leg::Gap { moment, .. } => (moments, later) = (vec![(*moment, moment.serial)], None),
+                Leg::Chapter(chapter) => {
+                    // A missing chapter that ended with the text that it began with leaves no gap but in the serials.
+                    let missing =
+                        later.replace((chapter.earlier, chapter.since_ms)).filter(|it| it.0 > chapter.latest());
+                    if let Some((_, until)) = missing.filter(|it| chapter.told_ms < time && time <= it.1) {
+                        return unplaced(chapter.told_ms, until);
+                    }
+                    let mut highest = chapter.earlier;
+                    for &(moment, _) in &chapter.moments {
+                        highest = highest.max(moment.serial);
+                        moments.push((moment, highest));
+                    }
+                }
+            }
+            for (moment, highest) in moments.into_iter().rev() {
+                if moment.earliest_ms() >= time {
+                    is_out_of_order = moment.earliest_ms() > least_ms;
+                    (least_ms, least_serial) = (least_ms.min(moment.earliest_ms()), least_serial.min(moment.serial));
+                } else if moment.at_ms() >= time {
+                    return unplaced(moment.earliest_ms(), moment.at_ms());
+                } else {
+                    let is_reordered = least_serial <= highest || highest != moment.serial && highest >= time;
+                    let is_by_another_clock = time > now && highest > now + PAUSE_MS;
+                    return in_order(!is_out_of_order && !is_reordered && !is_by_another_clock, Some(highest));
+                }
+            }
+        }
+        let start = later.filter(|&(_, since)| since < time).map(|(serial, _)| serial);
+        in_order(start.is_none_or(|serial| !is_out_of_order && serial < least_serial), start)
+    }
+
+    /// From the `old` text to the `new`. Fails if this peer lacks either, or cannot tell what the text was at that time.
+    pub fn compare(&mut self, old: Point, new: Point) -> Result<Difference, Problem> {
+        if self.is_being_erased && !matches!(old, Point::At(_) | Point::Before(0)) {
+            return Err(Code::NoSuchVersion.because("the history of the document is being erased"));
+        }
+        let old =
+            if let Point::Before(time) = old { Point::AsOf(VersionId(self.place(time)?.unwrap_or(0))) } else { old };
+        self.weave(old, new).ok_or_else(no_such_version)
+    }
+
+    fn weave(&mut self, old: Point, new: Point) -> Option<Difference> {
         let mut weave = Weave::new(&self.text, [old, new]);
         let (mut found, mut reaches, mut first) = (Vec::new(), false, u64::MAX);
         let mut note = |serial| found.extend([old, new].into_iter().filter(|it| *it == Point::At(VersionId(serial))));
@@ -177,11 +254,21 @@ impl Past {
     }
 }
 
+/// For an id that this peer has not given out, or has forgotten.
+pub fn no_such_version() -> Problem {
+    Code::NoSuchVersion.because("this peer has no such version of the document; each peer has ids of its own")
+}
+
+fn in_order(is_so: bool, serial: Option<u64>) -> Result<Option<u64>, Problem> {
+    let why = "this peer cannot tell what the text was then, since its times are out of order";
+    is_so.then_some(serial).ok_or_else(|| Code::NoSuchVersion.because(why))
+}
+
 fn tally(leg: &Leg, moments: &mut BTreeMap<u64, Draft>) {
     match leg {
         Leg::Gap { moment, .. } => moments.entry(moment.serial).or_insert(Draft::of(*moment)).add(None, 0, 0),
         Leg::Chapter(chapter) => {
-            for (moment, steps) in &chapter.moments {
+            for (moment, steps) in chapter.moments.iter().filter(|(_, steps)| !steps.is_empty()) {
                 let draft = moments.entry(moment.serial).or_insert(Draft::of(*moment));
                 steps
                     .iter()

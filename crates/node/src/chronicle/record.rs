@@ -1,5 +1,6 @@
 //! What is written about a document. These bytes are stored, so a new variant goes last, and no field changes.
 
+use super::format_9;
 use compact_str::CompactString;
 use driftline_protocol::change::Index;
 use driftline_protocol::chronicle::Checksum;
@@ -19,15 +20,17 @@ pub fn key_of(identity: &str) -> DocKey {
 pub struct Moment {
     /// Rises from one to the next within a document, and names a version. It is the time, unless the clock has been set back.
     pub serial: u64,
-    /// How far that is ahead of the time.
-    lead_ms: u64,
+    /// How far that is ahead of its earliest time.
+    pub lead_ms: u64,
+    /// From there to its latest.
+    pub span_ms: u64,
     pub begins_version: bool,
 }
 
 impl Moment {
     pub fn after(serial: u64, at_ms: u64) -> Moment {
         let serial = at_ms.max(serial + 1);
-        Moment { serial, lead_ms: serial - at_ms, begins_version: false }
+        Moment { serial, lead_ms: serial - at_ms, span_ms: 0, begins_version: false }
     }
 
     pub fn at_serial(serial: u64) -> Moment {
@@ -38,16 +41,35 @@ impl Moment {
         Moment { begins_version, ..self }
     }
 
+    /// The same times, under a serial above this one.
+    pub fn following(self, serial: u64) -> Moment {
+        let serial = self.serial.max(serial + 1);
+        Moment { serial, lead_ms: serial - self.earliest_ms(), ..self }
+    }
+
+    pub fn spanning(self, earliest_ms: u64, latest_ms: u64) -> Moment {
+        let serial = self.serial.max(latest_ms).max(earliest_ms);
+        Moment { serial, lead_ms: serial - earliest_ms, span_ms: latest_ms.saturating_sub(earliest_ms), ..self }
+    }
+
     /// In milliseconds since 1970.
-    pub fn at_ms(self) -> u64 {
+    pub fn earliest_ms(self) -> u64 {
         self.serial.saturating_sub(self.lead_ms)
+    }
+
+    /// The latest that it can have been.
+    pub fn at_ms(self) -> u64 {
+        self.earliest_ms() + self.span_ms
     }
 }
 
-/// The moment of a change that is still in its journal, and of those that follow it until the next stamp.
+/// The moment of changes that are in no chapter yet.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stamp {
-    pub change: Id,
+    /// The first of them. None for a time in which the text is not known.
+    pub change: Option<Id>,
+    /// None in format 9, where it stood for all the keys that followed.
+    pub count: Option<u32>,
     pub moment: Moment,
 }
 
@@ -60,15 +82,19 @@ pub struct Step {
     pub inserted: CompactString,
 }
 
-/// The steps from one base to the next.
+/// The steps from one text that was shown to a later one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chapter {
-    /// No earlier chapter has a later serial. Its own may be earlier: a ship's edits leave its journal after the shore's.
+    /// No earlier chapter has a later serial.
     pub earlier: u64,
     pub before: Checksum,
     pub after: Checksum,
-    /// The checkpoint of the base that it led to.
-    pub to: Index,
+    /// The text that it begins with is known to have been shown after this time.
+    pub since_ms: u64,
+    /// The one that it leads to was still shown at this time.
+    pub told_ms: u64,
+    /// The orders that this history has obeyed. Every chapter has them, so no damage can have one obeyed twice.
+    pub erasures: Vec<u64>,
     pub moments: Vec<(Moment, Vec<Step>)>,
     /// The text that it led to, now and then.
     pub text: Option<String>,
@@ -95,41 +121,58 @@ pub struct Progress {
     pub last_serial: u64,
     /// The latest moment of any chapter.
     pub recorded: Moment,
-    /// The text and the checkpoint that the last chapter led to.
-    pub end: Option<(Checksum, Index)>,
-    /// The size of the chapters since the last full text.
-    pub bytes_since_text: u64,
-    /// If the chapters can be read only from the present text, the serial at which they began.
-    pub unanchored_since: Option<u64>,
+    /// Of the last chapter, as are the next three.
+    pub told_ms: u64,
+    pub end: Option<Checksum>,
+    pub told: Told,
+    pub erasures: Vec<u64>,
+    /// The document is older than its history.
+    pub has_begun: bool,
+    /// The size of the chapters since the last full text. None if there has been none.
+    pub bytes_since_text: Option<u64>,
+    /// Earlier stamps are only in the files.
+    pub has_spilled: bool,
     /// The serial of its user's last look.
     pub seen: Option<u64>,
-    /// The last order to forget it, and the checkpoint of its base then.
-    pub erased: Option<(u64, Index)>,
+    /// When it went into the trash and came out, by turns.
+    pub filings: Vec<Moment>,
+}
+
+/// How far a chapter has got in the peer's copy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Told {
+    pub level: Index,
+    pub tips: Vec<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
+    OldProgress(Box<format_9::Progress>),
+    OldStamp(format_9::Stamp),
+    /// With the serials of the stamps that it has used up.
+    OldChapter(format_9::Chapter, Vec<u64>),
+    /// The old chapters beyond this checkpoint were told again.
+    Undone(Index),
+    /// All before this is to be forgotten. Only format 9 named the order here, and the base's checkpoint.
+    Erased(u64, Index),
+    Seen(u64),
     /// Stands for all that has been moved to the shelves.
     Progress(Box<Progress>),
     Stamp(Stamp),
-    /// With the serials of the stamps that it has used up.
-    Chapter(Chapter, Vec<u64>),
-    /// A crash has taken the base back to this checkpoint, so the chapters beyond it will be told again.
-    Undone(Index),
-    /// All before this is to be forgotten, by this order, with the base at this checkpoint.
-    Erased(u64, Index),
-    Seen(u64),
+    Chapter(Chapter, Told),
+    /// A start has found the document at this time, and no history of it.
+    Begun(u64, Told),
+    /// These stamps have left the memory.
+    Spilled(Vec<Stamp>),
+    Filed(Moment),
 }
 
-/// Drops the chapters that a later record has undone, from records that come newest first.
-pub fn without_undone(newest_first: impl Iterator<Item = Record>) -> impl Iterator<Item = Record> {
-    let mut base = None::<Index>;
-    newest_first.filter(move |record| {
-        match record {
-            Record::Undone(to) => base = Some(base.map_or(*to, |base| base.min(*to))),
-            Record::Chapter(chapter, _) => base = base.filter(|&base| chapter.to > base),
-            _ => {}
-        }
-        base.is_none() || !matches!(record, Record::Chapter(..))
+/// The chapters among these records, back to an erasure.
+pub fn chapters(newest_first: impl Iterator<Item = Record>) -> impl Iterator<Item = Chapter> {
+    let kept = format_9::without_undone(newest_first.take_while(|record| !matches!(record, Record::Erased(..))));
+    kept.filter_map(|record| match record {
+        Record::Chapter(chapter, _) => Some(chapter),
+        Record::OldChapter(chapter, _) => Some(chapter.into()),
+        _ => None,
     })
 }

@@ -1,15 +1,16 @@
 //! What the history's thread does: it turns the peer's notes into records, and decides when to write, sync and shelve them.
 
+use super::dating::{Dated, date};
 use super::intake::Intake;
 use super::past::{Past, VersionId};
 use super::progress::Times;
-use super::record::{Chapter, DocKey, Progress, Record, Stamp, key_of};
-use super::shelves::Shelves;
+use super::record::{Chapter, DocKey, Moment, Progress, Record, Stamp, Told, chapters, key_of};
+use super::shelves::{Shelf, Shelves, has_room};
+use super::stamping::Typing;
 use crate::{platform, random};
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
-use driftline_protocol::chronicle::{self, Note};
-use driftline_text::Id;
+use driftline_protocol::chronicle::{Arrival, Held, Note, Shown};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
 use std::path::Path;
@@ -17,14 +18,12 @@ use std::time::{Duration, Instant};
 
 /// The intake is shelved when it has between this much and twice that, or an eighth of the cap.
 const BATCH_BYTES: u64 = 8 << 20;
-/// History leaves this much of the volume free, which is well above where the peer stops taking edits.
-const KEPT_FREE_BYTES: u64 = 64 << 20;
 /// While nothing can be written, this much waits in memory. The rest is dropped.
 const MOST_UNWRITTEN_BYTES: usize = 4 << 20;
-/// Beyond this many stamps, changes that came close together share one.
+/// Beyond this many stamps, the documents with most keep theirs only in the files.
 const MOST_STAMPS: usize = 32_000;
-/// A catch-up brings many, which share a sync.
-const NEW_BASES_WAIT: Duration = Duration::from_secs(3);
+/// Stamps that come within this time share a sync.
+const STAMPS_WAIT: Duration = Duration::from_secs(3);
 /// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -33,7 +32,11 @@ pub struct Recorder {
     shelves: Shelves,
     documents: FxHashMap<DocKey, Progress>,
     cap_bytes: u64,
+    /// No note has been lost since then.
     started_ms: u64,
+    typing: FxHashMap<DocKey, Typing>,
+    /// The stamps that further keys may join. They are recorded at the next write.
+    open_stamps: FxHashMap<DocKey, Stamp>,
     /// How many more stamps may come before they are counted again.
     room_for_stamps: usize,
     /// How much the intake gathers. It differs between peers, so that those which share a disk do not all shelve at once.
@@ -47,16 +50,18 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn open(folder: &Path, cap_bytes: u64, started_ms: u64) -> Recorder {
+    pub fn open(folder: &Path, cap_bytes: u64, started_ms: u64) -> io::Result<Recorder> {
         let (mut documents, mut undone, mut owes_erasure) =
             (FxHashMap::<_, Progress>::default(), FxHashSet::default(), false);
         let intake = Intake::open(folder, started_ms, |key, record| {
             documents.entry(key).or_default().apply(record);
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
             owes_erasure |= matches!(record, Record::Erased(..));
-        });
+        })?;
         documents.extend(intake.progress_of(&undone));
-        Recorder {
+        Ok(Recorder {
+            typing: FxHashMap::default(),
+            open_stamps: FxHashMap::default(),
             intake,
             shelves: Shelves { folder: folder.into() },
             documents,
@@ -68,7 +73,7 @@ impl Recorder {
             owes_erasure,
             next_erasure: Instant::now(),
             retry: None,
-        }
+        })
     }
 
     fn times(&self, now: u64) -> Times {
@@ -85,90 +90,100 @@ impl Recorder {
 
     fn record(&mut self, key: DocKey, record: Record) {
         self.progress(key).apply(&record);
-        if !self.is_blocked() || matches!(record, Record::Erased(..) | Record::Undone(_)) {
+        if !self.is_blocked() || !matches!(record, Record::Stamp(_) | Record::Spilled(_) | Record::Seen(_)) {
             self.intake.push(key, &record);
+            self.next_sync.get_or_insert_with(|| Instant::now() + STAMPS_WAIT);
         }
     }
 
     pub fn take(&mut self, now_ms: u64, note: Note) {
-        let times = self.times(now_ms);
+        let now = Moment::at_serial(now_ms);
         match note {
-            Note::Opened { bases, may_be_old } => {
-                let bases = bases.into_iter().map(|(doc, base)| (key_of(&doc), base));
-                let undone =
-                    bases.filter_map(|(key, base)| self.go_back(key, base, may_be_old).then_some(key)).collect();
-                self.documents.extend(self.intake.progress_of(&undone));
+            Note::Opened { docs, may_be_old } => self.begin(now_ms, docs, may_be_old),
+            Note::Arrived(doc, arrival) => self.stamp(now_ms, key_of(&doc), arrival),
+            Note::Shown(shown) => {
+                // A compaction is durable only with the store's next flush, but another copy is at once.
+                if shown.next.is_some() {
+                    self.next_sync = Some(Instant::now());
+                }
+                self.take_shown(now_ms, *shown);
             }
-            Note::Arrived { doc, change, begins_version, .. } => self.stamp(now_ms, &doc, change, begins_version),
+            Note::Unreadable(doc) => self.note_unknown(key_of(&doc), now),
+            Note::Filed { doc, is_trashed } => self.file(key_of(&doc), is_trashed, now),
             Note::Flushed => self.next_sync = Some(Instant::now()),
-            Note::Chapter(chapter) => self.take_chapter(chapter, times),
-            Note::Forget { doc, order, base } => {
+            Note::Dropped(doc) => {
                 let key = key_of(&doc);
-                if self.progress(key).erased.is_none_or(|(done, _)| done != order) {
-                    self.record(key, Record::Erased(order, base));
-                    self.owes_erasure = true;
+                if self.documents.get(&key).is_some_and(|it| it.end.is_some() || it.has_begun) {
+                    self.erase(key);
                 }
             }
-            Note::Dropped(doc) => self.forget_chapters(key_of(&doc)),
-            Note::Joined { doc, text, base } => {
-                let key = key_of(&doc);
-                self.forget_chapters(key);
-                // A chapter with no steps says only that this was the text at this time.
-                let earlier = self.progress(key).next_moment(times).serial;
-                let chapter = Chapter { earlier, before: text, after: text, to: base, ..Chapter::default() };
-                self.record(key, Record::Chapter(chapter, Vec::new()));
-                self.next_sync.get_or_insert(Instant::now() + NEW_BASES_WAIT);
+        }
+    }
+
+    /// Notes have been dropped, the last of them at this time.
+    pub fn note_loss(&mut self, at_ms: u64) {
+        self.started_ms = self.started_ms.max(at_ms);
+    }
+
+    fn begin(&mut self, now_ms: u64, docs: Vec<Held>, may_be_old: bool) {
+        self.close_stamps();
+        let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
+        let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
+        let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
+        let since = |then: u64| Moment::default().spanning((then + 1).min(now_ms), now_ms);
+        self.started_ms = now_ms;
+        for Held { doc, level, tips, is_trashed } in docs {
+            let key = key_of(&doc);
+            let progress = self.progress(key);
+            let is_new = progress.end.is_none() && !progress.has_begun;
+            if is_new && is_old {
+                let at_ms = progress.recorded.at_ms().max(begun_ms);
+                self.record(key, Record::Begun(at_ms, Told { level, tips: Vec::new() }));
+            } else if is_new && progress.stamps.is_empty() && !progress.has_spilled {
+                self.record(key, Record::Begun(now_ms, Told { level, tips }));
+            } else if may_be_old {
+                self.note_unknown(key, since(last_ms));
             }
+            self.file(key, is_trashed, since(if is_old { 0 } else { last_ms }));
         }
     }
 
-    /// Takes a [`Note::Arrived`].
-    pub fn stamp(&mut self, now_ms: u64, doc: &str, change: Id, begins_version: bool) {
-        let (key, times) = (key_of(doc), self.times(now_ms));
-        let moment = self.progress(key).next_moment(times).beginning_a_version(begins_version);
-        self.record(key, Record::Stamp(Stamp { change, moment }));
-        self.limit_stamps();
+    fn note_unknown(&mut self, key: DocKey, moment: Moment) {
+        self.close_stamp(key);
+        self.record(key, Record::Stamp(Stamp { change: None, count: Some(0), moment }));
     }
 
-    /// If it has any. The last order stays on record, or the next start would carry that out again.
-    fn forget_chapters(&mut self, key: DocKey) {
-        let has_some = |it: &&Progress| it.end.is_some() || it.erased.is_none() && it.recorded.serial > 0;
-        if let Some(progress) = self.documents.get(&key).filter(has_some) {
-            let (order, base) = progress.erased.unwrap_or_default();
-            self.record(key, Record::Erased(order, base));
-            self.owes_erasure = true;
+    fn file(&mut self, key: DocKey, is_trashed: bool, moment: Moment) {
+        if is_trashed != (self.progress(key).filings.len() % 2 == 1) {
+            self.record(key, Record::Filed(moment));
         }
     }
 
-    /// At a start, a document's base is at this checkpoint. Says whether that undoes any record.
-    fn go_back(&mut self, key: DocKey, base: Index, may_be_old: bool) -> bool {
-        let Some(progress) = self.documents.get_mut(&key) else { return false };
-        if may_be_old {
-            // The chapters that such a disk lacks stay. What was erased may come again.
-            progress.erased = progress.erased.filter(|&(_, then)| then <= base);
-            return false;
-        }
-        let is_undone =
-            progress.end.is_some_and(|(_, to)| to > base) || progress.erased.is_some_and(|(_, then)| then > base);
-        if is_undone {
-            self.intake.push(key, &Record::Undone(base));
-        }
-        is_undone
+    /// See [`Progress::was_trashed`].
+    pub fn was_trashed(&self, doc: &str, time: u64) -> Option<bool> {
+        self.documents.get(&key_of(doc)).filter(|it| !it.filings.is_empty())?.was_trashed(time)
     }
 
-    fn take_chapter(&mut self, told: chronicle::Chapter, times: Times) {
-        let (key, is_blocked) = (key_of(&told.doc), self.is_blocked());
-        let progress = self.documents.entry(key).or_default();
-        let (mut chapter, spent) = progress.date(&told, times);
-        if is_blocked {
-            return progress.spend(&spent);
+    fn stamp(&mut self, now_ms: u64, key: DocKey, arrival: Arrival) {
+        let times = self.times(now_ms);
+        let moment = self.progress(key).next_moment(times);
+        if let Some(stamp) = self.typing.entry(key).or_default().stamp(arrival, moment, self.open_stamps.get_mut(&key))
+        {
+            self.close_stamp(key);
+            self.progress(key).last_serial = moment.serial;
+            self.open_stamps.insert(key, stamp);
         }
-        // A compaction is durable only with the store's next flush, but a new base is at once.
-        if told.is_logged() {
-            self.next_sync.get_or_insert(Instant::now() + NEW_BASES_WAIT);
+    }
+
+    fn close_stamp(&mut self, key: DocKey) {
+        if let Some(stamp) = self.open_stamps.remove(&key) {
+            self.record(key, Record::Stamp(stamp));
+            self.limit_stamps();
         }
-        chapter.text = progress.wants_text(&chapter).then_some(told.text);
-        self.record(key, Record::Chapter(chapter, spent));
+    }
+
+    fn close_stamps(&mut self) {
+        Vec::from_iter(self.open_stamps.keys().copied()).into_iter().for_each(|key| self.close_stamp(key));
     }
 
     fn limit_stamps(&mut self) {
@@ -176,28 +191,91 @@ impl Recorder {
             self.room_for_stamps = room;
             return;
         }
-        let count = |documents: &FxHashMap<_, Progress>| documents.values().map(|it| it.stamps.len()).sum::<usize>();
-        for (minutes, spares_versions) in [(1, true), (5, true), (1, false), (60, true), (60, false)] {
-            if count(&self.documents) > MOST_STAMPS {
-                self.documents.values_mut().for_each(|progress| progress.thin(minutes * 60_000, spares_versions));
+        self.room_for_stamps = MOST_STAMPS / 4;
+        let mut counts = Vec::from_iter(self.documents.iter().map(|(&key, it)| (it.stamps.len(), key)));
+        counts.sort_unstable();
+        let mut total = 0;
+        for (count, key) in counts {
+            total += count;
+            if total > MOST_STAMPS {
+                let stamps = std::mem::take(&mut self.progress(key).stamps);
+                if let Some(last) = stamps.last().filter(|_| self.is_blocked()) {
+                    self.note_loss(last.moment.at_ms());
+                }
+                self.record(key, Record::Spilled(stamps));
             }
         }
-        self.room_for_stamps = MOST_STAMPS / 4;
     }
 
-    pub fn read(&mut self, now_ms: u64, Recent { chapter: told, revision, is_being_erased }: Recent) -> Past {
-        let (key, times) = (key_of(&told.doc), self.times(now_ms));
+    fn erase(&mut self, key: DocKey) {
+        self.record(key, Record::Erased(0, Index(0)));
+        self.owes_erasure = true;
+    }
+
+    /// Hands `read` the document's records, newest first.
+    fn read_back<T>(&self, key: DocKey, read: impl FnOnce(&mut dyn Iterator<Item = Record>) -> T) -> T {
+        let mut shelf = self.shelves.open(key, self.intake.batch);
+        read(&mut self.intake.records(key).into_iter().rev().chain(shelf.iter_mut().flat_map(Shelf::records)))
+    }
+
+    fn all_stamps(&self, key: DocKey) -> Vec<Stamp> {
+        let mut rows = vec![self.documents[&key].stamps.clone()];
+        if self.documents[&key].has_spilled {
+            let spilled = |record| if let Record::Spilled(stamps) = record { Some(stamps) } else { None };
+            self.read_back(key, |records| rows.extend(records.map_while(spilled)));
+        }
+        rows.into_iter().rev().flatten().collect()
+    }
+
+    /// Adds to the document's chain what it lacks of this. Returns the present text, and an empty chapter that has it.
+    fn take_shown(&mut self, now_ms: u64, shown: Shown) -> (String, Chapter) {
+        let (key, times) = (key_of(&shown.doc), self.times(now_ms));
+        self.close_stamp(key);
+        let (due, may_predate_orders, is_replaced) =
+            (shown.erasure.due.clone(), shown.may_predate_orders, shown.next.is_some());
+        let has_all = |these: &[u64], those: &[u64]| those.iter().all(|it| these.contains(it));
+        let mut obeyed = self.progress(key).erasures.clone();
+        if !has_all(&obeyed, &due) {
+            obeyed = self.read_back(key, |records| chapters(records).next()).map_or(obeyed, |it| it.erasures);
+        }
+        let (erases, stamps, progress) = (!has_all(&obeyed, &due), self.all_stamps(key), &self.documents[&key]);
+        let Dated { mut chapter, told, text, follows_a_gap } = date(progress, &stamps, shown, erases, times);
+        let is_news =
+            follows_a_gap || is_replaced || progress.end.is_none() || chapter.moments.len() + stamps.len() > 0;
+        let may_be_erased =
+            follows_a_gap && may_predate_orders && obeyed.iter().any(|it| *it != 0 && !due.contains(it));
+        let since_ms = chapter.moments.last().map_or(chapter.since_ms, |(moment, _)| moment.at_ms());
+        let (earlier, after) = (chapter.latest(), chapter.after);
+        if erases {
+            self.erase(key);
+        }
+        if erases || is_news && !may_be_erased && !self.is_blocked() {
+            chapter.erasures = if erases { due } else { obeyed };
+            chapter.text = self.progress(key).wants_text(&chapter).then(|| text.clone());
+            self.record(key, Record::Chapter(chapter, told));
+        } else if is_news {
+            self.note_unknown(key, Moment::at_serial(now_ms));
+        }
+        (text, Chapter { earlier, before: after, after, since_ms, told_ms: now_ms, ..Chapter::default() })
+    }
+
+    /// What it lists is recorded first, so an id names the same text for ever.
+    pub fn read(&mut self, now_ms: u64, Recent { shown, revision }: Recent) -> Past {
+        let (key, waiting) = (key_of(&shown.doc), shown.erasure.waiting.clone());
+        let (text, newest) = self.take_shown(now_ms, shown);
         let progress = self.progress(key);
-        let ((newest, _), seen) = (progress.date(&told, times), progress.seen.map(VersionId));
+        let (seen, is_being_erased) =
+            (progress.seen.map(VersionId), waiting.iter().any(|it| !progress.erasures.contains(it)));
         let (records, shelf) = match is_being_erased {
             true => (Vec::new(), None),
             false => (self.intake.records(key), self.shelves.open(key, self.intake.batch)),
         };
-        Past { text: told.text, revision, seen, newest, records, shelf }
+        Past { text, revision, seen, is_being_erased, newest, records, shelf }
     }
 
     pub fn look(&mut self, now_ms: u64, doc: &str) -> Option<VersionId> {
         let (key, times) = (key_of(doc), self.times(now_ms));
+        self.close_stamp(key);
         let progress = self.progress(key);
         let (before, now) = (progress.seen, progress.next_moment(times).serial);
         self.record(key, Record::Seen(now));
@@ -212,6 +290,7 @@ impl Recorder {
 
     /// Writes what has come. It leaves nothing for later if this `is_last`.
     pub fn write(&mut self, is_last: bool) {
+        self.close_stamps();
         if self.retry.is_some_and(|retry| Instant::now() < retry) && !is_last {
             return;
         }
@@ -229,18 +308,24 @@ impl Recorder {
 
     fn try_to_write(&mut self, is_last: bool) -> io::Result<()> {
         let (now, batch_bytes) = (Instant::now(), self.batch_bytes);
-        // An erasure may use the last of the disk, since it frees more than it takes.
+        // An erasure may use the reserve, since it frees more than it takes.
+        let fits = || {
+            self.shelves
+                .folder
+                .parent()
+                .and_then(platform::free_bytes)
+                .is_none_or(|free| free > 2 * self.intake.new_bytes)
+        };
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
-        if self.intake.unwritten_bytes() > 0 && !must_erase {
-            let free = self.shelves.folder.parent().and_then(platform::free_bytes).unwrap_or(u64::MAX);
-            if free < KEPT_FREE_BYTES + self.intake.unwritten_bytes() as u64 {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
+        let unwritten = self.intake.unwritten_bytes() as u64;
+        let may_write = if must_erase { fits() } else { unwritten == 0 || has_room(&self.shelves.folder, unwritten) };
+        if !may_write {
+            return Err(io::ErrorKind::StorageFull.into());
+        } else if unwritten > 0 {
             self.intake.write()?;
         }
         if must_erase || self.intake.new_bytes > batch_bytes {
-            self.shelves.take(&self.intake)?;
-            self.intake.begin_anew(&self.documents)?;
+            self.shelves.take(&mut self.intake, |intake| intake.begin_anew(&self.documents))?;
             (self.owes_erasure, self.next_sync) = (false, None);
             // Emptying a large trash gives thousands of orders, a few at a time.
             self.next_erasure = Instant::now() + PAUSE.min(20 * now.elapsed()).max(4 * now.elapsed());

@@ -4,14 +4,16 @@
 use super::frames::{self, Place};
 use super::intake::{Intake, create, encode};
 use super::record::{DocKey, Record};
-use crate::disk;
+use crate::{disk, platform};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 const SHELVES: u64 = 64;
+/// History leaves this much of the volume free, which is well above where the peer stops taking edits.
+const KEPT_FREE_BYTES: u64 = 64 << 20;
 
 pub struct Shelves {
     pub folder: PathBuf,
@@ -22,22 +24,27 @@ impl Shelves {
         self.folder.join(format!("shelf-{:02}", key % SHELVES))
     }
 
-    /// Adds all the intake's chapters, and takes out what it has had erased. To do that twice does no harm.
-    pub fn take(&self, intake: &Intake) -> io::Result<()> {
+    /// Moves all the intake's chapters here, and takes out what it has had erased. If that fails, nothing has been added.
+    pub fn take(&self, intake: &mut Intake, empty: impl FnOnce(&mut Intake) -> io::Result<()>) -> io::Result<()> {
+        let mut written = Vec::new();
+        let done = self.add(intake, &mut written).and_then(|()| empty(intake));
+        done.inspect_err(|_| written.iter().for_each(|(file, len)| drop(file.set_len(*len))))
+    }
+
+    /// Notes each file that it writes, with the length that that had. To do it twice does no harm.
+    fn add(&self, intake: &Intake, written: &mut Vec<(File, u64)>) -> io::Result<()> {
         let mut keys = Vec::from_iter(intake.keys());
         keys.sort_unstable_by_key(|key| key % SHELVES);
         let mut compressor = zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?;
-        let mut written = Vec::new();
         for keys in keys.chunk_by(|a, b| a % SHELVES == b % SHELVES) {
             let (path, mut erased, mut added) = (self.path(keys[0]), FxHashSet::default(), Vec::new());
             for &key in keys {
                 let mut kept = Vec::new();
                 for record in intake.records(key) {
                     match record {
-                        Record::Chapter(chapter, _) => kept.push(Record::Chapter(chapter, Vec::new())),
-                        Record::Undone(_) => kept.push(record),
+                        Record::Chapter(chapter, _) => kept.push(Record::Chapter(chapter, Default::default())),
                         Record::Erased(..) => (_, kept) = (erased.insert(key), Vec::new()),
-                        Record::Progress(_) | Record::Stamp(_) | Record::Seen(_) => {}
+                        _ => kept.push(record),
                     }
                 }
                 if !kept.is_empty() {
@@ -49,13 +56,13 @@ impl Shelves {
                 rewrite(&path, |key, _| !erased.contains(&key))?;
             }
             if !added.is_empty() {
-                let mut file = if path.exists() { File::options().append(true).open(path)? } else { create(&path)? };
+                let mut file = if path.exists() { File::options().write(true).open(path)? } else { create(&path)? };
+                written.push((file.try_clone()?, file.seek(SeekFrom::End(0))?));
                 file.write_all(&added)?;
-                written.push(file);
             }
         }
         // Most file systems commit them all at the first of these.
-        written.iter().try_for_each(File::sync_data)
+        written.iter().try_for_each(|(file, _)| file.sync_data())
     }
 
     /// If they take more than `most_bytes`, the documents with most history lose their oldest, until a tenth is free.
@@ -110,6 +117,14 @@ fn fair_share(mut sizes: Vec<u64>, mut room: u64) -> u64 {
 fn rewrite(path: &Path, mut keep: impl FnMut(DocKey, Place) -> bool) -> io::Result<()> {
     let (old, draft, mut places) = (File::open(path)?, path.with_file_name("shelf.new"), Vec::new());
     frames::scan(&old, old.metadata()?.len(), |key, place, _| places.extend(keep(key, place).then_some(place)))?;
+    let bytes = places.iter().map(|place| u64::from(place.len)).sum();
+    if !has_room(path, bytes) {
+        // In place, which needs no room. A crash in the middle can cost this shelf's versions.
+        let mut same = BufWriter::new(File::options().write(true).open(path)?);
+        places.into_iter().try_for_each(|place| same.write_all(&frames::read(&old, place)?))?;
+        let file = same.into_inner()?;
+        return file.set_len(bytes).and_then(|()| file.sync_data());
+    }
     let mut new = BufWriter::new(create(&draft)?);
     let copied = places.into_iter().try_for_each(|place| new.write_all(&frames::read(&old, place)?));
     let done = copied.and_then(|()| new.into_inner()?.sync_data()).and_then(|()| disk::rename(&draft, path));
@@ -149,4 +164,9 @@ impl Shelf {
 fn unpack(file: &File, place: Place) -> Option<Vec<Record>> {
     let frame = frames::read(file, place).ok()?;
     postcard::from_bytes(&zstd::decode_all(frames::parse(&frame)?.1.get(8..)?).ok()?).ok()
+}
+
+/// Whether history may write so much beside `path`.
+pub fn has_room(path: &Path, bytes: u64) -> bool {
+    path.parent().and_then(platform::free_bytes).is_none_or(|free| free >= KEPT_FREE_BYTES + bytes)
 }

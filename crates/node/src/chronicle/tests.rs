@@ -4,10 +4,11 @@ use super::recorder::Recorder;
 use super::{Kind, Past, Point, VersionId};
 use driftline_protocol::Recent;
 use driftline_protocol::api::Revision;
-use driftline_protocol::change::Index;
-use driftline_protocol::chronicle::{Chapter, Checksum, Note, Step};
+use driftline_protocol::change::{Change, Index};
+use driftline_protocol::chronicle::{Arrival, Erasure, Held, Note, Recording, Shown};
+use driftline_protocol::codec::write_change;
 use driftline_protocol::identity::PeerId;
-use driftline_text::{Id, Splice};
+use driftline_text::{Document, Id, Splice};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::fs;
 use std::path::PathBuf;
@@ -27,8 +28,10 @@ struct Desk {
     cap_bytes: u64,
     rng: SmallRng,
     now: u64,
-    base: (String, Index),
-    journal: Vec<(Id, Splice)>,
+    base: (Document, Index),
+    journal: Vec<Change>,
+    view: Document,
+    erasure: Erasure,
     text: String,
     /// Each with the time at which it came.
     texts: Vec<(u64, String)>,
@@ -37,9 +40,16 @@ struct Desk {
 impl Desk {
     fn new(seed: u64, text: &str, cap_bytes: u64) -> Desk {
         let (home, now) = (tempfile::tempdir().unwrap(), 1_800_000_000_000);
-        let recorder = Recorder::open(&home.path().join("history"), cap_bytes, now);
-        let (base, texts, rng) = ((text.into(), Index(1)), vec![(now, text.into())], SmallRng::seed_from_u64(seed));
-        Desk { home, recorder, cap_bytes, rng, now, base, journal: Vec::new(), text: text.into(), texts }
+        let recorder = Recorder::open(&home.path().join("history"), cap_bytes, now).unwrap();
+        let (mut view, journal, erasure): (Document, _, _) = Default::default();
+        if !text.is_empty() {
+            view.insert(Id { stream: PeerId(9).stream(1), counter: 0 }, 0, text).unwrap();
+        }
+        let (base, texts, rng) = ((view.clone(), Index(1)), vec![(now, text.into())], SmallRng::seed_from_u64(seed));
+        let mut desk =
+            Desk { home, recorder, cap_bytes, rng, now, base, journal, view, erasure, text: text.into(), texts };
+        desk.kill();
+        desk
     }
 
     fn files(&self) -> Vec<PathBuf> {
@@ -47,15 +57,17 @@ impl Desk {
     }
 
     fn edit(&mut self, author: u16, position: usize, deleted: usize, inserted: &str) {
-        let change = Id { stream: PeerId(author).stream(1), counter: self.texts.len() as u64 };
+        let (id, mut change) = (
+            Id { stream: PeerId(author).stream(1), counter: 10_000 * self.texts.len() as u64 },
+            Change { basis: self.base.1, edits: Default::default() },
+        );
+        change.edits.push(self.view.delete(id, position, deleted).unwrap());
+        change.edits.extend((!inserted.is_empty()).then(|| self.view.insert(id.plus(1), position, inserted).unwrap()));
         let splice = Splice { position, deleted, inserted: inserted.into() };
         (self.now, self.text) = (self.now + 1000, spliced(&self.text, &splice));
-        self.journal.push((change, splice));
         self.texts.push((self.now, self.text.clone()));
-        self.recorder.take(
-            self.now,
-            Note::Arrived { doc: "log".into(), change, begins_version: deleted > 1, is_large_delete: false },
-        );
+        self.recorder.take(self.now, Note::Arrived("log".into(), Arrival::of(&change)));
+        self.journal.push(change);
     }
 
     fn edit_at_random(&mut self) {
@@ -69,38 +81,29 @@ impl Desk {
         self.edit(author, position, deleted, &inserted);
     }
 
-    fn chapter(&self, changes: usize) -> Chapter {
-        let (mut text, mut steps, mut words) = (self.base.0.clone(), Vec::new(), String::new());
-        for (id, splice) in &self.journal[..changes] {
-            let deleted = String::from_iter(text.chars().skip(splice.position).take(splice.deleted));
-            words.extend([&*deleted, &splice.inserted]);
-            let [position, deleted, inserted] =
-                [splice.position, deleted.len(), splice.inserted.len()].map(|it| it as u32);
-            steps.push(Step {
-                change: Some(*id),
-                author: Some(PeerId::author_of(id.stream)),
-                position,
-                deleted,
-                inserted,
-            });
-            text = spliced(&text, splice);
+    fn shown(&self) -> Shown {
+        let mut copy = Recording { start: self.base.0.clone(), level: self.base.1, ..Recording::default() };
+        self.journal.iter().for_each(|change| write_change(&mut copy.lists[0], change));
+        let (reach, erasure) = (Index(self.base.1.0 + 1), self.erasure.clone());
+        Shown {
+            doc: "log".into(),
+            copy,
+            next: None,
+            reach,
+            erasure,
+            may_predate_orders: false,
+            is_for_an_erasure: false,
         }
-        let (before, to, is_last) =
-            (Checksum::of(&self.base.0), Index(self.base.1.0 + 1), changes == self.journal.len());
-        Chapter { doc: "log".into(), before, steps, words, text, to, is_last }
     }
 
-    /// Returns what the recorder should be told.
-    fn compact_untold(&mut self, changes: usize) -> Chapter {
-        let chapter = self.chapter(changes);
-        self.base = (chapter.text.clone(), chapter.to);
-        self.journal.drain(..changes);
-        chapter
+    fn compact_untold(&mut self, changes: usize) {
+        self.journal.drain(..changes).flat_map(|it| it.edits).for_each(|edit| _ = self.base.0.apply(&edit));
+        self.base.1.0 += 1;
     }
 
     fn compact(&mut self, changes: usize) {
-        let chapter = self.compact_untold(changes);
-        self.recorder.take(self.now, Note::Chapter(chapter));
+        self.recorder.take(self.now, Note::Shown(self.shown().into()));
+        self.compact_untold(changes);
         self.recorder.write(false);
     }
 
@@ -114,13 +117,17 @@ impl Desk {
 
     fn restart(&mut self) {
         self.recorder.write(false);
-        self.recorder = Recorder::open(&self.home.path().join("history"), self.cap_bytes, self.now);
-        self.recorder.take(self.now, Note::Opened { bases: vec![("log".into(), self.base.1)], may_be_old: false });
+        self.kill();
+    }
+
+    fn kill(&mut self) {
+        self.recorder = Recorder::open(&self.home.path().join("history"), self.cap_bytes, self.now).unwrap();
+        let docs = vec![Held { doc: "log".into(), level: self.base.1, tips: Vec::new(), is_trashed: false }];
+        self.recorder.take(self.now, Note::Opened { docs, may_be_old: false });
     }
 
     fn past(&mut self) -> Past {
-        let chapter = self.chapter(self.journal.len());
-        self.recorder.read(self.now, Recent { chapter, revision: Revision(0), is_being_erased: false })
+        self.recorder.read(self.now, Recent { shown: self.shown(), revision: Revision(0) })
     }
 
     /// Each version that is listed has a text that the document had, and its patches lead back to that. Returns their times.
@@ -235,14 +242,12 @@ fn an_erasure_leaves_nothing_in_any_file_and_happens_once() {
     desk.edit(1, 0, 8, "");
     desk.compact(desk.journal.len());
     let old = desk.past().versions().next().unwrap().id;
-    let forget = |desk: &Desk| Note::Forget { doc: "log".into(), order: 7, base: desk.base.1 };
-    desk.recorder.take(desk.now, forget(&desk));
-    assert_eq!((desk.check().len(), desk.past().compare(Point::At(old), Point::Now).is_none()), (1, true));
+    desk.erasure = Erasure { due: vec![7], level: desk.base.1, ..Erasure::default() };
+    assert_eq!((desk.check().len(), desk.past().compare(Point::At(old), Point::Now).is_err()), (1, true));
     desk.recorder.write(true);
     assert!(desk.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 200);
     desk.work(3);
     desk.restart();
-    desk.recorder.take(desk.now, forget(&desk));
     assert!(desk.check().len() > 3);
 }
 
@@ -259,11 +264,11 @@ fn a_deletion_is_put_back_among_later_work_and_only_once() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(deleters), [(Some(PeerId(1)), "not ")]);
-    let [patch] = &difference.put_back(3..7)[..] else { panic!("one patch") };
+    let [patch] = &difference.put_back(3..7).unwrap()[..] else { panic!("one patch") };
     desk.edit(0, patch.position, patch.deleted, &patch.inserted);
     assert_eq!(desk.text, "Note: Do not open valve 3.\n");
-    assert_eq!(desk.past().compare(origin, Point::Now).unwrap().put_back(3..7), []);
-    assert!(desk.past().compare(Point::At(VersionId(12345)), Point::Now).is_none());
+    assert_eq!(desk.past().compare(origin, Point::Now).unwrap().put_back(3..7).unwrap(), []);
+    assert!(desk.past().compare(Point::At(VersionId(12345)), Point::Now).is_err());
 }
 
 #[test]
@@ -285,7 +290,7 @@ fn a_number_that_is_put_back_takes_the_place_of_its_replacement() {
     desk.edit(1, 5, 1, "8");
     desk.edit(1, 15, 1, "12");
     let origin = Point::At(desk.past().versions().last().unwrap().id);
-    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(0..22);
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(0..22).unwrap();
     assert_eq!(patches.iter().fold(desk.text.clone(), |text, it| spliced(&text, it)), desk.texts[0].1);
 }
 
@@ -295,7 +300,7 @@ fn a_line_that_is_put_back_is_not_run_into_a_later_one_that_looks_like_it() {
     desk.edit(1, 5, 11, "");
     desk.edit(1, 5, 0, "wind 12 kn\n");
     let origin = Point::At(desk.past().versions().last().unwrap().id);
-    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(5..16);
+    let patches = desk.past().compare(origin, Point::Now).unwrap().put_back(5..16).unwrap();
     assert_eq!(spliced(&desk.text, &patches[0]), "Log.\nwind 40 kn\nwind 12 kn\n");
 }
 
@@ -313,61 +318,41 @@ fn a_clock_that_is_set_back_keeps_the_versions_in_order() {
     );
 }
 
-/// The median document of `peak` has about 20 kB and 1,500 edits a day. Its shelf is filled up with others' chapters.
 #[test]
-#[ignore = "a measurement"]
-fn a_year_of_the_median_documents_history_is_read() {
-    let mut desk = Desk::new(7, &"Check the oil, and note the hours. ".repeat(570), 1 << 30);
-    let (mut text, key) = (desk.text.clone(), super::record::key_of("log"));
-    let others =
-        Vec::from_iter((0..).map(|it| format!("{it}")).filter(|it| super::record::key_of(it) % 64 == key % 64).take(8));
-    for number in 0..365 * 12 * (1 + others.len() as u64) {
-        let doc = others.get(number as usize % (1 + others.len())).map_or("log", |it| it).to_owned();
-        let (mut own, mut steps, mut words) = (text.clone(), Vec::new(), String::new());
-        let (stream, mut position) = (PeerId(desk.rng.random_range(0..600)).stream(1), 0);
-        desk.now += 120 * MINUTE / (1 + others.len() as u64) - 25_000;
-        for key in 0..125 {
-            let change = Id { stream, counter: number * 125 + key };
-            if key % 25 == 0 {
-                (position, desk.now) = (desk.rng.random_range(100..own.len()), desk.now + 5000);
-                desk.recorder.take(
-                    desk.now,
-                    Note::Arrived { doc: doc.as_str().into(), change, begins_version: false, is_large_delete: false },
-                );
-            }
-            let deletes = key % 25 < 12;
-            position -= usize::from(deletes);
-            let letter = if deletes { own.remove(position) } else { desk.rng.random_range('a'..='z') };
-            if !deletes {
-                own.insert(position, letter);
-            }
-            words.push(letter);
-            let (author, deleted, inserted) = (Some(PeerId::author_of(stream)), deletes.into(), (!deletes).into());
-            steps.push(Step { change: Some(change), author, position: position as u32, deleted, inserted });
-            position += usize::from(!deletes);
-        }
-        let (before, after) =
-            if doc == "log" { (std::mem::replace(&mut text, own.clone()), own) } else { Default::default() };
-        let chapter = Chapter {
-            doc: doc.into(),
-            before: Checksum::of(&before),
-            steps,
-            words,
-            text: after,
-            to: Index(number),
-            is_last: true,
-        };
-        desk.recorder.take(desk.now, Note::Chapter(chapter));
-        desk.recorder.write(false);
+fn a_time_among_stamps_that_a_kill_has_taken_is_not_guessed_and_their_versions_stay() {
+    let mut desk = Desk::new(7, "Day 1.\n", 1 << 30);
+    desk.edit(1, 7, 0, "Day 2.\n");
+    desk.restart();
+    desk.edit(1, 14, 0, "Day 3.\n");
+    desk.edit(1, 7, 14, "");
+    desk.kill();
+    let mut past = desk.past();
+    assert!(past.compare(Point::Before(desk.now - 500), Point::Now).is_err());
+    assert_eq!(past.compare(Point::Before(desk.now - 2500), Point::Now).unwrap().old_text(), "Day 1.\n");
+    let before = Point::At(past.versions().nth(1).unwrap().id);
+    assert_eq!(past.compare(before, before).unwrap().old_text(), "Day 1.\nDay 2.\nDay 3.\n");
+}
+
+#[test]
+fn a_ships_version_reads_the_same_after_the_shores_edits_have_entered_its_base() {
+    let [mut ship, mut shore] = [11, 12].map(|seed| Desk::new(seed, "45 psi", 1 << 30));
+    ship.edit(1, 0, 2, "55");
+    shore.edit(2, 0, 2, "48");
+    let at_sea = ship.shown();
+    (ship.base, ship.now) = ((shore.view, Index(5)), ship.now + MINUTE);
+    ship.recorder.take(ship.now, Note::Shown(Shown { next: Some(ship.shown().copy), ..at_sea }.into()));
+    let version = Point::At(ship.past().versions().nth(1).unwrap().id);
+    assert_eq!(ship.past().compare(version, version).unwrap().old_text(), "55 psi");
+}
+
+#[test]
+fn a_deletion_takes_the_place_of_its_deleters_words_and_of_nobody_elses() {
+    for (author, typed) in [(1, "450"), (1, "48 or 50"), (2, "50")] {
+        let mut desk = Desk::new(13, "Set 45 psi.\n", 1 << 30);
+        desk.edit(1, 4, 2, "");
+        desk.edit(author, 4, 0, typed);
+        let patches = desk.past().compare(Point::Before(desk.now - 1500), Point::Now).unwrap().put_back(4..6);
+        let expected = if author == 1 { Ok("Set 45 psi.\n".into()) } else { Err(typed.into()) };
+        assert_eq!(patches.map(|it| spliced(&desk.text, &it[0])), expected);
     }
-    desk.base.0 = text;
-    let began = std::time::Instant::now();
-    let newest = desk.past().versions().take(50).count();
-    let (first_page, versions) = (began.elapsed(), Vec::from_iter(desk.past().versions()));
-    let listed = began.elapsed();
-    let oldest = desk.past().compare(Point::At(versions.last().unwrap().id), Point::Now).unwrap();
-    let bytes: u64 = desk.files().iter().map(|file| file.metadata().unwrap().len()).sum();
-    println!("{bytes} bytes; {newest} versions in {first_page:?}, all {} in {:?}", versions.len(), listed - first_page);
-    println!("the oldest against the present in {:?}", began.elapsed() - listed);
-    assert_eq!(oldest.old_text(), desk.texts[0].1);
 }

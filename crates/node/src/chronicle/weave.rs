@@ -27,10 +27,7 @@ pub enum Point {
 
 impl Point {
     fn has(self, deed: Deed) -> bool {
-        match self {
-            Point::Before(time) => deed.at_ms < time,
-            _ => self.has_all_up_to(deed.version.0),
-        }
+        self.has_all_up_to(deed.version.0)
     }
 
     pub(super) fn has_all_up_to(self, serial: u64) -> bool {

@@ -44,6 +44,11 @@ pub enum Filing {
         /// The [contents](Trashed::contents) that the operator was shown. An edited document with any others is refused.
         seen: Vec<u64>,
     },
+    /// Takes many documents out of the trash at once. It passes over any that is not there.
+    RestoreEach {
+        /// Their pinned identities, of which no two may have had one name.
+        docs: Vec<Arc<str>>,
+    },
 }
 
 /// A document, as a client knows it.

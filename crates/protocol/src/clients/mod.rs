@@ -8,6 +8,7 @@ pub mod edit;
 mod lines;
 pub mod read;
 mod rebase;
+pub mod restore;
 pub mod retry;
 mod transcript;
 

@@ -9,7 +9,6 @@ use super::state::Documents;
 use super::view::View;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
-use crate::chronicle::Note;
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::naming::Identity;
@@ -20,7 +19,6 @@ use std::borrow::Cow;
 impl Documents {
     /// Saves a base of checkpoint `at`, and drops what it covers from the journal. The document is sound afterwards.
     pub(super) fn replace_base(&mut self, env: &mut Env, doc: DocId, base: &Document, at: &Checkpoint, purged: Index) {
-        chapters::tell_of_new_base(env, self, doc, base, at);
         let rest = journal::split(env, doc, self.parts.me, &at.cut, drop);
         if base.markers() > env.thresholds.many_markers {
             self.shed_views(env);
@@ -44,8 +42,9 @@ impl Documents {
     }
 
     /// Brings the catalog in line with a new base, and returns its snapshot.
-    fn adopt(&mut self, env: &Env, doc: DocId, base: Cow<Document>, info: BaseInfo) -> Vec<u8> {
+    fn adopt(&mut self, env: &mut Env, doc: DocId, base: Cow<Document>, info: BaseInfo) -> Vec<u8> {
         let (live_bytes, markers) = (base.live_bytes() as u64, base.markers());
+        env.chronicler.emptyings += u64::from(live_bytes == 0 && env.chronicler.follows(self.identity(doc)));
         let snapshot = match base {
             Cow::Owned(base) if markers > env.thresholds.many_markers => base.into_snapshot_fast(),
             base => base.snapshot_fast(),
@@ -59,17 +58,12 @@ impl Documents {
 pub(super) fn compact_into_snapshot(env: &mut Env, documents: &mut Documents, doc: DocId, mut base: Document) {
     let (at, purge, old) =
         (documents.level(doc).clone(), documents.purge_level(doc).clone(), documents.parts.catalog[doc].base);
-    let (mut changed, mut chapter) = (old.changed, chapters::begin(env, documents, doc, &base));
+    chapters::tell_of_compaction(env, documents, doc);
+    let mut changed = old.changed;
     let rest = journal::split(env, doc, documents.parts.me, &at.cut, |change| {
-        match &mut chapter {
-            Some(chapter) => chapter.apply(&change, &mut base),
-            None => change.apply_to(&mut base),
-        }
+        change.apply_to(&mut base);
         changed = at.index;
     });
-    if let Some(chapter) = chapter.filter(|chapter| !chapter.steps.is_empty()) {
-        env.chronicler.tell(Note::Chapter(chapter.end(&base, at.index, rest.journal.is_empty())));
-    }
     let purges = old.purged < purge.index && old.purged < changed;
     if changed == old.changed && !purges {
         return;

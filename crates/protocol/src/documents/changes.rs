@@ -26,7 +26,7 @@ use std::ops::Range;
 /// A change is applied whole, and later ones to its document wait until it has crossed each link.
 const MAX_INSERTED_BYTES: usize = 8 << 20;
 /// Peers that are apart can each add this much, so a text may come to be longer.
-const MAX_TEXT_BYTES: usize = 512 << 20;
+pub const MAX_TEXT_BYTES: usize = 512 << 20;
 /// Larger buffers are not kept for the next change.
 const KEPT_BUFFER_BYTES: usize = 4096;
 
@@ -87,7 +87,6 @@ pub fn prefetch(env: &Env, documents: &Documents, docs: impl Iterator<Item = Doc
         black_box((meta.identity.as_bytes().first().copied(), meta.journal.tips.last().copied()));
         meta.journal.writer.prefetch();
     }
-    docs.clone().for_each(|doc| env.chronicler.prefetch(doc));
     env.store.prefetch(docs.map(|doc| Kind::Journal.slot(doc.0)));
 }
 
@@ -156,6 +155,9 @@ impl Documents {
         let name = self.identity(doc).clone();
         self.parts.streams.advance(fate, &name, &change, env.now);
         let revision = self.parts.catalog[doc].revision;
+        if self.shows_old_copy(doc) {
+            env.chronicler.note_change(doc, &name, &change, true);
+        }
         if stranded {
             return Ok(Authored { revision, ids, intent, dead: Some(change) });
         }
@@ -212,7 +214,9 @@ impl Documents {
             Block::Shared => env.store.append_packed(slot, &entry),
         }
         self.index_change(env.now, doc, change, &record);
-        env.chronicler.note_change(env.now, doc, self.identity(doc), change);
+        if !self.shows_old_copy(doc) {
+            env.chronicler.note_change(doc, self.identity(doc), change, false);
+        }
         self.observe_growth(env, doc);
         if entry.capacity() < KEPT_BUFFER_BYTES {
             self.buffers = [edits, entry];

@@ -1,88 +1,129 @@
-//! What the [chronicle](crate::chronicle) needs of a document's copies. None of it changes one.
+//! What the [chronicle](crate::chronicle) needs of a document's copies. None of it changes one, or applies a change.
 
-use super::journal;
 use super::state::Documents;
 use super::thin::thin_base;
 use super::transition::Transition;
+use super::visible::Visible;
+use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
-use crate::chronicle::{Chapter, Checksum, Note};
+use crate::chronicle::{Note, Recording, Shown};
+use crate::codec::write_change;
 use crate::env::Env;
-use crate::ledger::Checkpoint;
-use driftline_text::{Document, Version};
+use driftline_text::{Id, Version};
+use std::collections::BTreeMap;
 
-/// For a compaction of this `base`. None if nobody would read it.
-pub(super) fn begin(env: &Env, documents: &Documents, doc: DocId, base: &Document) -> Option<Chapter> {
-    let identity = documents.identity(doc);
-    (env.chronicler.follows(identity) && !documents.catalog[doc].journal.is_empty())
-        .then(|| Chapter::begin(identity, base))
-}
-
-/// For a compaction into segments, which applies no change to any copy. Must come before it.
-pub(super) fn tell_of_segments(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) {
-    if !env.chronicler.follows(documents.identity(doc)) {
-        return;
-    }
-    let Some(mut copy) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
-    let mut chapter = Chapter::begin(documents.identity(doc), &copy);
-    journal::for_each(&mut env.store, doc, |ids| at.cut.covers(ids), |change| chapter.apply(&change, &mut copy));
-    if !chapter.steps.is_empty() {
-        let is_last = !documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip));
-        env.chronicler.tell(Note::Chapter(chapter.end(&copy, at.index, is_last)));
+/// See [`Recording::level`].
+pub fn level_of_visible(documents: &Documents, doc: DocId) -> Index {
+    match documents.visible(doc) {
+        Visible::Base | Visible::Damaged => documents.catalog[doc].base.changed,
+        Visible::Preview(preview) => preview.at.index,
+        Visible::OldCopy(old) => old.provenance.level,
     }
 }
 
-/// Must come before `new`, which holds checkpoint `at`, takes the place of the base.
-pub(super) fn tell_of_new_base(env: &mut Env, documents: &mut Documents, doc: DocId, new: &Document, at: &Checkpoint) {
-    // One that has arrived stays in that list for a while, and must keep its history if it is damaged meanwhile.
-    let is_first = documents.holding.arriving.contains(&doc) && documents.catalog[doc].base.left_at == Some(Index(0));
-    if is_first && env.chronicler.follows(documents.identity(doc)) {
-        let (doc, text) = (documents.identity(doc).text(), Checksum::of(&new.text()));
-        return env.chronicler.tell(Note::Joined { doc, text, base: at.index });
-    }
-    // A newcomer's history begins with the texts that it is sent, and needs no copy of them.
-    let is_newcomer = documents.progress.held().index == Index(0) && documents.catalog[doc].base.at == Index(0);
-    if !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() || is_newcomer {
-        return;
-    }
-    let Some(mut old) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
-    let mut chapter = Chapter::begin(documents.identity(doc), &old);
-    journal::for_each(&mut env.store, doc, |ids| at.cut.covers(ids), |change| chapter.apply(&change, &mut old));
-    chapter.replace(&old, new);
-    let is_last = !documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip));
-    env.chronicler.tell(Note::Chapter(chapter.end(new, at.index, is_last)));
+/// The last id of each stream among the changes that the visible copy has beyond its base.
+pub fn tips_of_visible(documents: &Documents, doc: DocId) -> Vec<Id> {
+    let Visible::OldCopy(old) = documents.visible(doc) else { return documents.catalog[doc].journal.tips.clone() };
+    let mut ids = old.ids.clone();
+    ids.merge(&old.provenance.others);
+    let last = ids.spans().map(|ids| (ids.start.stream, ids.start.plus(ids.len - 1)));
+    BTreeMap::from_iter(last).into_values().collect()
 }
 
-/// Must come before changes leave the journal for anywhere but the base, or the base is dropped. Otherwise a ship whose edits
-/// are withdrawn would lose the history of its voyage. The chapter goes through the whole journal, and then back.
-pub(super) fn tell_of_detour(env: &mut Env, documents: &mut Documents, doc: DocId, transition: Transition) {
-    let is_detour = matches!(transition, Transition::Withdraw | Transition::WriteOff);
-    if !is_detour || !env.chronicler.follows(documents.identity(doc)) || documents.catalog[doc].is_damaged() {
-        return;
+/// None if it cannot be read.
+fn recording(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Recording> {
+    let mut it = Recording { level: level_of_visible(documents, doc), ..Recording::default() };
+    match documents.visible(doc) {
+        Visible::Damaged => return None,
+        Visible::Base => {
+            it.start = thin_base(env, documents, doc, &Version::default())?.document;
+            it.lists[0] = journal::records_beyond(&mut env.store, doc, &Version::default());
+        }
+        Visible::Preview(preview) => {
+            (it.start, it.is_preview) = (preview::load(&mut env.store, doc), true);
+            it.lists[0] = journal::records_beyond(&mut env.store, doc, &preview.at.cut);
+        }
+        Visible::OldCopy(old) => {
+            let changes;
+            (it.start, changes) = stranded::as_stored(&mut env.store, doc).filter(|_| old.is_fit_to_show(env))?;
+            for (list, changes) in it.lists.iter_mut().zip(changes) {
+                changes.iter().for_each(|change| write_change(list, change));
+            }
+        }
     }
-    let Some(base) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else { return };
-    let (mut chapter, mut copy) = (Chapter::begin(documents.identity(doc), &base), base.clone());
-    journal::for_each(&mut env.store, doc, |_| true, |change| chapter.apply(&change, &mut copy));
-    let (left, at) = match transition {
-        Transition::WriteOff => (Document::new(), Index(0)),
-        _ => (base, documents.catalog[doc].base.at),
-    };
-    chapter.replace(&copy, &left);
-    env.chronicler.tell(Note::Chapter(chapter.end(&left, at, true)));
+    // A read that has met damage gives only what came before that.
+    env.store.check().is_ok().then_some(it)
 }
 
-/// From the base to the text that the user sees. None if that cannot be read.
-pub fn open_chapter(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Chapter> {
-    let (identity, at) = (documents.identity(doc).clone(), documents.catalog[doc].base.at);
-    let Some(mut copy) = thin_base(env, documents, doc, &Version::default()).map(|it| it.document) else {
-        let visible = &documents.view_to_read(env, doc).ok()?.document;
-        return Some(Chapter::begin(&identity, visible).end(visible, at, true));
-    };
-    let mut chapter = Chapter::begin(&identity, &copy);
-    journal::for_each(&mut env.store, doc, |_| true, |change| chapter.apply(&change, &mut copy));
-    if documents.visible(doc).covers_the_base() {
-        let visible = &documents.view_to_read(env, doc).ok()?.document;
-        chapter.replace(&copy, visible);
-        return Some(chapter.end(visible, at, true));
+fn shown(env: &Env, documents: &Documents, doc: DocId, copy: Recording, next: Option<Recording>) -> Shown {
+    Shown {
+        doc: documents.identity(doc).text(),
+        reach: next.as_ref().unwrap_or(&copy).level,
+        copy,
+        next,
+        is_for_an_erasure: false,
+        erasure: env.chronicler.erasures.get(&doc).cloned().unwrap_or_default(),
+        may_predate_orders: env.disk_age.may_be_old() || !documents.progress.has_caught_up(),
     }
-    Some(chapter.end(&copy, at, true))
+}
+
+/// It ends with the text that a read gives. None if that cannot be read.
+pub fn shown_now(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Shown> {
+    let copy = recording(env, documents, doc).or_else(|| {
+        // A view can outlast its base.
+        let start = documents.view_to_read(env, doc).ok()?.document.clone();
+        env.store.check().ok()?;
+        env.chronicler.tell(Note::Unreadable(documents.identity(doc).text()));
+        Some(Recording { start, ..Recording::default() })
+    })?;
+    Some(shown(env, documents, doc, copy, None))
+}
+
+/// Must come before a compaction.
+pub(super) fn tell_of_compaction(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    if env.chronicler.follows(documents.identity(doc))
+        && !documents.catalog[doc].journal.is_empty()
+        && !documents.visible(doc).covers_the_base()
+        && !env.chronicler.set_told(doc, true)
+        && let Some(copy) = recording(env, documents, doc)
+    {
+        let shown = Shown { reach: documents.level(doc).index, ..shown(env, documents, doc, copy, None) };
+        env.chronicler.tell(Note::Shown(shown.into()));
+    }
+}
+
+/// The visible copy before a transition that may change it. It has none if nothing could be read.
+pub(super) struct Outgoing(Option<Recording>);
+
+impl Outgoing {
+    /// None if history need not hear of this transition.
+    pub(super) fn of(env: &mut Env, documents: &mut Documents, doc: DocId, transition: Transition) -> Option<Outgoing> {
+        use Transition::*;
+        let is_unseen = match transition {
+            NewBase(_) | NewPreview(_) | OvertakePreview | DoWithoutBase | WriteOff => documents.shows_old_copy(doc),
+            Withdraw | StrandAtBirth | RemakeOldCopy | MergeOldCopies | ReleaseOldCopy => false,
+            Salvage | Close => true,
+        };
+        if is_unseen || !env.chronicler.follows(documents.identity(doc)) {
+            return None;
+        }
+        // A newcomer's history begins with the texts that it is sent, and so does that of a folder which is joined.
+        let meta = &documents.catalog[doc];
+        let is_first = meta.base.at == Index(0) && meta.journal.is_empty() && !documents.visible(doc).covers_the_base();
+        let is_new_here = documents.progress.held().index == Index(0) || documents.holding.arriving.contains(&doc);
+        Some(Outgoing(if is_first && is_new_here { None } else { recording(env, documents, doc) }))
+    }
+
+    /// Follows the transition.
+    pub(super) fn tell(self, env: &mut Env, documents: &mut Documents, doc: DocId) {
+        let (old, new) = (self.0, recording(env, documents, doc));
+        if old.is_none() && new.is_some() {
+            env.chronicler.tell(Note::Unreadable(documents.identity(doc).text()));
+        }
+        let mut copies = old.into_iter().chain(new);
+        if let Some(copy) = copies.next() {
+            let shown = shown(env, documents, doc, copy, copies.next());
+            env.chronicler.tell(Note::Shown(shown.into()));
+        }
+    }
 }

@@ -78,8 +78,8 @@ mod visible;
 pub use catalog::{Catalog, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 #[cfg(test)]
 pub use changes::forget_readers;
-pub use changes::{Arrival, Patches, prefetch};
-pub use chapters::open_chapter;
+pub use changes::{Arrival, MAX_TEXT_BYTES, Patches, prefetch};
+pub use chapters::{level_of_visible, shown_now, tips_of_visible};
 pub use copies::{check_base, check_segment, load_root, with_segments};
 pub use digest::{Digest, checkpoints_at_rest, hash_of_base};
 pub use display::{look_at, measure, renew_revisions, shows, with_visible};
@@ -102,3 +102,4 @@ pub use thin::{has_many_deletes, seen_at, thin_copy_at};
 pub use transition::Transition;
 pub use upkeep::{purge_view, review_views};
 pub use view::VIEW_IDLE_AFTER;
+pub use visible::Visible;

@@ -150,19 +150,9 @@ pub fn missing_anchors(store: &mut Store, doc: DocId, preview: &Document, at: &C
 
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.
 pub(super) fn apply(preview: &mut Document, change: &Change, hidden: &mut Version, splices: &mut Vec<Splice>) {
-    let span = change.span();
-    let made_here = |named: Span| named.start.stream == span.start.stream && named.start >= span.start;
-    let can_apply = |edit: &Edit| match edit {
-        Edit::Insert { anchor, .. } => {
-            anchor.is_none_or(|id| made_here(id.into()) || preview.position_of(id).is_some())
-        }
-        Edit::Delete { .. } => !edit.names().any(|target| hidden.touches(target)),
-    };
-    if !hidden.has_stream(span.start.stream) && change.edits.iter().all(can_apply) {
+    if !change.hide_unless_it_fits(preview, hidden) {
         for edit in &change.edits {
             let _garbage = preview.apply_reporting(edit, splices);
         }
-    } else {
-        hidden.insert(span);
     }
 }

@@ -3,7 +3,7 @@
 //! Only that can change the order of text, so this is where each such change is noticed and
 //! [recorded](super::reorderings), in the commit that makes it.
 
-use super::chapters::tell_of_detour;
+use super::chapters::Outgoing;
 use super::display::with_visible;
 use super::reorderings::Reorderings;
 use super::segments::ThinCopy;
@@ -61,7 +61,7 @@ pub fn replace_visible(
     transition: Transition,
     replace: impl FnOnce(&mut Env, &mut Replacing),
 ) {
-    tell_of_detour(env, documents, doc, transition);
+    let outgoing = Outgoing::of(env, documents, doc, transition);
     let (effect, from) = (transition.effect(documents, doc), Copies::of(documents, doc));
     // A document that is arriving cannot be read, and has shown no order that could change.
     let is_arriving = documents.is_unread(doc);
@@ -87,6 +87,9 @@ pub fn replace_visible(
     }
     if let Some(earlier) = earlier {
         note_new_order(env, documents, doc, earlier, beside);
+    }
+    if let Some(outgoing) = outgoing {
+        outgoing.tell(env, documents, doc);
     }
 }
 

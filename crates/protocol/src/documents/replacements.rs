@@ -5,7 +5,6 @@
 
 use super::base::delete_segments;
 use super::catalog::{BaseInfo, DOCUMENT_SLOTS, Fetch};
-use super::chapters;
 use super::journal::{self, Journal};
 use super::replace::{Replacing, replace_visible};
 use super::segmenting::Staged;
@@ -89,7 +88,6 @@ pub fn put_segments(
     [at].into_iter().chain(purged).for_each(|it| documents.parts.progress.keep_cut(&mut env.store, it));
     let purged = purged.map_or(documents.catalog[doc].base.purged, |purged| purged.index);
     replace_visible(env, documents, doc, Transition::NewBase(at.index), |env, it| {
-        chapters::tell_of_new_base(env, it, doc, &thin.document, at);
         replace_with_segments(env, it, staged, &thin, at, purged);
         it.parts.previews.remove_up_to(&mut env.store, doc, at.index);
         it.at_hand = (!it.visible(doc).covers_the_base()).then_some(thin);

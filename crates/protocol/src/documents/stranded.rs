@@ -361,6 +361,13 @@ pub fn old_copy(store: &mut Store, doc: DocId) -> Document {
     document
 }
 
+/// The old copy as it was saved, and the changes that were made on it since: the live ones, and the stranded.
+pub(super) fn as_stored(store: &mut Store, doc: DocId) -> Option<(Document, [Vec<Change>; 2])> {
+    let old = OldCopy::load(store, doc)?;
+    let stranded = changes(store, doc).into_iter().skip(old.changes).collect();
+    Some((Document::from_own_snapshot(&old.snapshot).ok()?, [old.live, stranded]))
+}
+
 /// The old copy as it was saved, without the stranded changes that were made on it since. None if there is none to be read.
 pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
     let old = OldCopy::try_load(store, doc).ok()??;

@@ -53,6 +53,12 @@ pub fn plan(
             let moves = restorable(env, documents, names, doc)?;
             (State::Live, under_free_names(documents, names, moves))
         }
+        Filing::RestoreEach { docs } => {
+            let docs = FxHashSet::from_iter(docs);
+            let found = trash::list(env, documents, names, |it| docs.contains(&it.identity));
+            let moves = found.into_iter().map(|(doc, it)| (doc, it.doc.name)).collect();
+            (State::Live, under_free_names(documents, names, moves))
+        }
         Filing::Empty { doc, seen } => (State::Emptying, doomed(env, documents, names, doc.as_deref(), seen)?),
     };
     let docs = moves.iter().map(|&(doc, _)| doc).collect();
@@ -93,6 +99,7 @@ fn require_joined(documents: &Documents, names: &Names, filing: &Filing) -> Resu
         // What is moved to the top can make any folder.
         Filing::MoveFolder { to, .. } if prefix_of(to).is_empty() => !held.includes(names.chosen()),
         Filing::MoveFolder { folder, to } => awaits_folder(&prefix_of(folder)) || awaits_folder(&prefix_of(to)),
+        Filing::RestoreEach { docs } => docs.iter().any(|doc| awaits(doc)),
         Filing::TrashFolder { folder } => awaits_folder(&prefix_of(folder)),
         Filing::Trash { doc } | Filing::Restore { doc } | Filing::Empty { doc: Some(doc), .. } => awaits(doc),
         Filing::Empty { doc: None, .. } => !held.includes(names.chosen()),

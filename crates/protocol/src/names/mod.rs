@@ -26,6 +26,8 @@ mod spelling;
 mod state;
 mod table;
 pub mod trash;
+mod trash_contents;
 
 pub use entry::wording_of;
 pub use state::Names;
+pub use trash_contents::TrashContents;

@@ -38,6 +38,7 @@ pub(super) struct Replica {
     pub(super) sweeper: Sweeper,
     pub(super) rescuer: Rescuer,
     pub(super) eraser: Eraser,
+    pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
     pub(super) net_changes: NetChanges,
 }
@@ -67,6 +68,7 @@ impl Replica {
             sweeper,
             rescuer: Rescuer::open(&mut env.store),
             eraser,
+            trash_as_told: Default::default(),
             net_changes,
         }
     }

@@ -263,12 +263,7 @@ impl Fleet {
         let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
         let ask =
             Ask { doc: doc.clone(), inserted, deleted: patches.iter().map(|it| it.deleted).sum(), has_base: true };
-        self.save(
-            peer,
-            ask,
-            |id| Request::Restore { doc, id, base, patches, may_rebase: true },
-            |text| Some(text) == due.as_deref(),
-        )
+        self.save(peer, ask, |id| Request::Restore { doc, id, base, patches }, |text| Some(text) == due.as_deref())
     }
 
     pub fn append_to(&mut self, peer: usize, now: &Reading, text: &str) -> bool {

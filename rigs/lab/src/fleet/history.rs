@@ -15,15 +15,14 @@ impl Fleet {
     pub fn read_history(&mut self, peer: usize, doc: &str) -> bool {
         let found = self.inspect(peer, |it| {
             let mut it = it.by_name();
-            Some((Recent::of(&mut it, doc, false).ok()?.chapter, it.peek(doc).ok()?))
+            Some((Recent::of(&mut it, doc, false).ok()?.shown, it.peek(doc).ok()?))
         });
         let Some((chapter, text)) = found.flatten() else { return false };
         // A read that met damage shows only at the next glance, and a node then answers nothing of what it had found.
         if self.inspect(peer, |_| ()).is_none() {
             return false;
         }
-        check_chapter(&chapter);
-        assert_eq!(chapter.text, text, "a history ends with another text than a read gives");
+        assert_eq!(check_chapter(chapter), text, "a history ends with another text than a read gives");
         true
     }
 

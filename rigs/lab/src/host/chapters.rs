@@ -1,7 +1,7 @@
 //! Stands in for the driver's history, and checks each chapter that a peer tells.
 
 use super::Host;
-use driftline_protocol::chronicle::{Chapter, Checksum, Note};
+use driftline_protocol::chronicle::{Note, Shown, Step};
 use driftline_protocol::keep_history;
 
 impl Host {
@@ -9,26 +9,24 @@ impl Host {
     pub fn keep_history(&mut self) {
         self.keeps_history = true;
         let sink = |note: Note| {
-            if let Note::Chapter(chapter) = note {
-                check_chapter(&chapter);
+            if let Note::Shown(shown) = note {
+                check_chapter(*shown);
             }
         };
         self.peer.iter_mut().for_each(|peer| keep_history(peer, Box::new(sink)));
     }
 }
 
-/// Panics unless undoing its steps leads from its last text to its first.
-pub fn check_chapter(chapter: &Chapter) {
-    let (mut text, mut words) = (Vec::from_iter(chapter.text.chars()), chapter.words.as_str());
-    let mut take = |bytes: u32| {
-        let (rest, last) = words.split_at(words.len() - bytes as usize);
-        words = rest;
-        last
+/// Panics unless its steps lead from its first text to its last, which it returns.
+pub fn check_chapter(Shown { mut copy, next, .. }: Shown) -> String {
+    let (mut player, lists) = copy.begin();
+    let mut text = Vec::from_iter(player.text().chars());
+    let mut follow = |Step { position, deleted, inserted, .. }: Step| {
+        let found = String::from_iter(text.splice(position..position + deleted.chars().count(), inserted.chars()));
+        assert_eq!(found, deleted, "a chapter has a step that its text has not");
     };
-    for step in chapter.steps.iter().rev() {
-        let (inserted, deleted, start) = (take(step.inserted), take(step.deleted), step.position as usize);
-        let found = String::from_iter(text.splice(start..start + inserted.chars().count(), deleted.chars()));
-        assert_eq!(found, inserted, "a chapter has a step that its text has not");
-    }
-    assert_eq!(Checksum::of(&String::from_iter(text)), chapter.before, "a chapter does not lead back to its start");
+    lists.into_iter().flatten().for_each(|change| player.play(&change, &mut follow));
+    next.into_iter().for_each(|next| player.turn_to(next.finish(), &mut follow));
+    assert_eq!(String::from_iter(text), player.text(), "a chapter does not lead to its end");
+    player.text()
 }

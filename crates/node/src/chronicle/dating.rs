@@ -1,0 +1,196 @@
+//! Making the next chapter of what a peer shows. No time is guessed: where a stamp is lost, a moment spans all that it could be.
+
+use super::progress::Times;
+use super::record::{Chapter, Moment, Progress, Stamp, Step, Told};
+use driftline_protocol::chronicle::{self, Arrival, Checksum, Recording, Shown, is_within};
+use driftline_text::Id;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// Which stamp belongs to which change of a copy.
+struct Matches {
+    by_change: FxHashMap<Id, usize>,
+    /// The stamps whose changes the copy has, in order.
+    found: Vec<usize>,
+}
+
+impl Matches {
+    fn of(stamps: &[Stamp], copy: &Recording) -> Matches {
+        let by_change = FxHashMap::from_iter(stamps.iter().enumerate().filter_map(|(at, it)| Some((it.change?, at))));
+        let all = copy.outline(0).chain(copy.outline(1));
+        let mut found = Vec::from_iter(all.filter_map(|(id, _)| by_change.get(&id).copied()));
+        found.sort_unstable();
+        Matches { by_change, found }
+    }
+
+    fn next_from(&self, stamp: usize) -> Option<usize> {
+        self.found.get(self.found.partition_point(|&it| it < stamp)).copied()
+    }
+}
+
+fn tips_of(copy: &Recording) -> Vec<Id> {
+    let mut tips = BTreeMap::new();
+    tips.extend(copy.outline(0).chain(copy.outline(1)).map(|(id, _)| (id.stream, id)));
+    tips.into_values().collect()
+}
+
+/// How many there are up to the last that is true.
+fn through_last(all: impl Iterator<Item = bool>) -> usize {
+    all.enumerate().filter(|(_, it)| *it).last().map_or(0, |(at, _)| at + 1)
+}
+
+/// A chapter that is yet to be recorded.
+pub struct Dated {
+    pub chapter: Chapter,
+    pub told: Told,
+    /// The text that it leads to.
+    pub text: String,
+    /// It does not begin where the last one ended.
+    pub follows_a_gap: bool,
+}
+
+/// If it `erases`, the chapter begins after all that the orders cover.
+pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, times: Times) -> Dated {
+    let Shown { mut copy, next, reach, erasure, .. } = shown;
+    let (matches, is_newer_base) = (Matches::of(stamps, &copy), copy.level > progress.told.level);
+    let told = Told { level: reach, tips: tips_of(next.as_ref().unwrap_or(&copy)) };
+    let stamp_of = |id: &Id| matches.by_change.get(id).copied();
+    // No note has been lost since this time.
+    let unseen = stamps.iter().filter(|it| it.change.is_none()).map(|it| it.moment.at_ms());
+    let horizon = Some(unseen.fold(times.started, u64::max)).filter(|&it| it >= progress.told_ms).unwrap_or(times.now);
+    let is_sure = |id: &Id| stamp_of(id).is_some_and(|at| stamps[at].moment.earliest_ms() >= horizon);
+    let erases_all = erases && erasure.unbounded.is_some_and(|it| !progress.erasures.contains(&it));
+    let known = [0, 1].map(|list| {
+        let unstamped = copy.outline(list).take_while(|(id, _)| stamp_of(id).is_none() && progress.end.is_some());
+        through_last(unstamped.map(|(id, _)| is_within(&progress.told.tips, id)))
+    });
+    let covered = [0, 1]
+        .map(|list| through_last(copy.outline(list).map(|(id, basis)| erases_all || erasure.may_cover(id, basis))));
+    let unsure = [0, 1].map(|list| copy.outline(list).take_while(|(id, _)| !is_sure(id)).count());
+
+    let (mut player, lists) = copy.begin();
+    let mut lists = lists.map(Iterator::peekable);
+    lists.iter_mut().zip(known).for_each(|(list, count)| list.take(count).for_each(|change| player.skip(&change)));
+    let before = Checksum::of(&player.text());
+    let follows_a_gap = match progress.end {
+        Some(end) => end != before,
+        None => is_newer_base || !progress.has_begun && before.bytes > 0,
+    };
+    // Changes that were shown on another base would give texts on this one that nobody has seen.
+    let mut left_out = [0, 1].map(|list| {
+        let covered = if erases || follows_a_gap { covered[list] } else { 0 };
+        covered.max(if follows_a_gap && is_newer_base { unsure[list] } else { 0 }).saturating_sub(known[list])
+    });
+    let time_of = |stamp: Option<usize>| stamp.map_or(times.now, |at| stamps[at].moment.earliest_ms());
+    let since_ms = match follows_a_gap {
+        true if is_newer_base => horizon,
+        true => horizon.min(time_of(matches.next_from(0))),
+        false => progress.recorded.at_ms(),
+    };
+    let earlier = progress.recorded.serial.max(times.begun) + u64::from(erases || follows_a_gap);
+    let chapter = Chapter { earlier, before, since_ms, told_ms: times.now, ..Chapter::default() };
+    let mut draft = Draft { chapter, moment: Moment::at_serial(earlier), end: 0, sure_ms: progress.told_ms };
+    let (mut next_stamp, mut left, mut is_past_the_start) = (0, Some(0), progress.end.is_some());
+    let pass = |draft: &mut Draft, lost: &[Stamp], until: u64| {
+        for Stamp { change, moment, .. } in lost.iter().filter(|it| it.count.is_some()) {
+            let latest = if change.is_some() { until.min(horizon).max(moment.at_ms()) } else { moment.at_ms() };
+            if latest > moment.earliest_ms() {
+                draft.begin(moment.spanning(moment.earliest_ms(), latest));
+                draft.chapter.moments.push((draft.moment, Vec::new()));
+            }
+        }
+    };
+    loop {
+        let heads = [0, 1].map(|list| lists[list].peek().map(|it| (stamp_of(&it.span().start), list)));
+        let Some((stamp, list)) = heads.into_iter().flatten().min() else { break };
+        let change = lists[list].next().expect("it has a head");
+        let arrival = Arrival::of(&change);
+        if let Some(at) = stamp.filter(|&at| at >= next_stamp) {
+            pass(&mut draft, &stamps[next_stamp..at], time_of(stamp));
+            draft.begin(stamps[at].moment);
+            (next_stamp, left, is_past_the_start) = (at + 1, stamps[at].count.map(|it| it.saturating_sub(1)), true);
+            if left.is_none() {
+                // Its serial has been given out as an id.
+                draft.moment = stamps[at].moment;
+            }
+        } else if left.map_or(arrival.is_key, |left| left > 0) {
+            left = left.map(|left| left - 1);
+        } else {
+            let latest = time_of(matches.next_from(next_stamp));
+            let (earliest, latest) = match draft.sure_ms {
+                sure if !is_past_the_start && is_within(&progress.told.tips, arrival.change) => (0, sure),
+                sure => (sure + 1, if horizon > sure { latest.min(horizon) } else { latest }),
+            };
+            let moment = Moment::default().spanning(earliest.min(latest), latest).following(draft.moment.serial);
+            (draft.moment, left) =
+                (moment.beginning_a_version(arrival.deleted > 1 || arrival.deletes_anothers), Some(0));
+        }
+        if left_out == [0, 0] {
+            player.play(&change, |step| draft.add(step));
+            continue;
+        }
+        player.skip(&change);
+        left_out[list] = left_out[list].saturating_sub(1);
+        if left_out == [0, 0] {
+            let Draft { chapter, moment, .. } = &mut draft;
+            (chapter.before, chapter.moments) = (Checksum::of(&player.text()), Vec::new());
+            (chapter.earlier, chapter.since_ms) = (moment.serial.max(earlier), moment.at_ms().max(since_ms));
+        }
+    }
+    pass(&mut draft, &stamps[next_stamp..], times.now);
+    if let Some(next) = next {
+        draft.begin(progress.next_moment(times).beginning_a_version(true));
+        player.turn_to(next.finish(), |step| draft.add(step));
+    }
+    let text = player.text();
+    Dated { chapter: Chapter { after: Checksum::of(&text), ..draft.chapter }, told, text, follows_a_gap }
+}
+
+struct Draft {
+    chapter: Chapter,
+    /// That of the next step.
+    moment: Moment,
+    /// The position at which the last step ended.
+    end: usize,
+    /// The last time at which the text is known.
+    sure_ms: u64,
+}
+
+impl Draft {
+    fn begin(&mut self, moment: Moment) {
+        (self.moment, self.sure_ms) = (moment.following(self.moment.serial), moment.at_ms());
+    }
+
+    fn add(&mut self, chronicle::Step { author, position, deleted, inserted }: chronicle::Step) {
+        let moments = &mut self.chapter.moments;
+        if deleted.is_empty() && inserted.is_empty() {
+            return;
+        } else if moments.last().is_none_or(|(last, _)| *last != self.moment) {
+            moments.push((self.moment, Vec::with_capacity(1)));
+        }
+        let (_, steps) = moments.last_mut().expect("there is one");
+        let last = steps.last_mut().filter(|last| last.author == author);
+        if !last.is_some_and(|last| join(last, self.end, position, deleted, inserted)) {
+            steps.push(Step { author, position, deleted: deleted.into(), inserted: inserted.into() });
+        }
+        self.end = position + inserted.chars().count();
+    }
+}
+
+/// Makes one step of two, if the second goes on at the `end` of the first.
+fn join(last: &mut Step, end: usize, position: usize, deleted: &str, inserted: &str) -> bool {
+    // Moving a long deletion along for each backspace would be quadratic.
+    if last.inserted.len() + last.deleted.len() > 1024 {
+        return false;
+    }
+    if position == end {
+        last.deleted += deleted;
+        last.inserted += inserted;
+    } else if last.inserted.is_empty() && inserted.is_empty() && position + deleted.chars().count() == end {
+        last.deleted.insert_str(0, deleted);
+        last.position = position;
+    } else {
+        return false;
+    }
+    true
+}

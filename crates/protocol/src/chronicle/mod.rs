@@ -1,0 +1,215 @@
+//! What a peer tells a driver that keeps the documents' history.
+//!
+//! History is what a peer's user was shown, in that order. The driver hears of each change as it is shown, and so can date it.
+//! Before a compaction or a new copy makes the peer forget those changes, it gets them as a [`Shown`], and plays them on a
+//! thread of its own. Nothing in the protocol reads any of this, and a driver may lose any note.
+
+mod replay;
+
+pub use replay::{Player, Recording, Step};
+
+use crate::change::{Change, DocId, Index};
+use crate::identity::PeerId;
+use crate::naming::{Identity, is_hidden};
+use driftline_text::Id;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A delete of more characters than this is never taken for a typist's correction.
+pub const LARGE_DELETE: u64 = 200;
+
+/// Documents are named by their identities. Hidden ones have no history.
+pub enum Note {
+    /// The peer has been opened.
+    Opened {
+        /// All that it has.
+        docs: Vec<Held>,
+        /// The disk may be a backup, which lacks what this peer has shown since.
+        may_be_old: bool,
+    },
+    /// A change has been added to the visible copy of this document just now.
+    Arrived(Arc<str>, Arrival),
+    /// The visible copy is about to be compacted or replaced, or its history is to be erased.
+    Shown(Box<Shown>),
+    /// Until now this document could not be read.
+    Unreadable(Arc<str>),
+    /// A document has gone into the trash on this peer, or come out.
+    Filed {
+        /// Which one.
+        doc: Arc<str>,
+        /// Where it is now.
+        is_trashed: bool,
+    },
+    /// The store has begun a flush. A crash no longer undoes the compactions so far, so their history should be durable too.
+    Flushed,
+    /// The document has left the disk with its folder, and its history goes too. Each start tells it again.
+    Dropped(Arc<str>),
+}
+
+/// A document as a start finds it.
+pub struct Held {
+    /// Which one.
+    pub doc: Arc<str>,
+    /// See [`Recording::level`].
+    pub level: Index,
+    /// The last id of each stream among its changes.
+    pub tips: Vec<Id>,
+    /// It is in the trash.
+    pub is_trashed: bool,
+}
+
+/// What decides whether a change begins a version.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// The first of its ids.
+    pub change: Id,
+    /// How many characters it deletes.
+    pub deleted: u64,
+    /// Somebody else wrote some of those.
+    pub deletes_anothers: bool,
+    /// It types or deletes one character, and follows the change before it in the same list.
+    pub is_key: bool,
+    /// It brings back an earlier text.
+    pub is_restore: bool,
+}
+
+impl Arrival {
+    /// As far as the change itself says.
+    pub fn of(change: &Change) -> Arrival {
+        let (ids, deleted) = (change.span(), change.targets().fold(0, |sum, ids| ids.len.saturating_add(sum)));
+        let author = PeerId::author_of(ids.start.stream);
+        Arrival {
+            change: ids.start,
+            deleted,
+            deletes_anothers: change.targets().any(|ids| PeerId::author_of(ids.start.stream) != author),
+            is_key: ids.len == 1 && (deleted == 1 || change.inserts()),
+            is_restore: false,
+        }
+    }
+}
+
+/// What a document's user sees. The driver may have had the first of its changes before.
+#[derive(Clone)]
+pub struct Shown {
+    /// Which document.
+    pub doc: Arc<str>,
+    /// The visible copy.
+    pub copy: Recording,
+    /// The copy that takes its place just now.
+    pub next: Option<Recording>,
+    /// The highest [`Recording::level`] that the document can have without a further note.
+    pub reach: Index,
+    /// The orders to forget its history.
+    pub erasure: Erasure,
+    /// The disk may lack an order that this peer has carried out, and so may show what that erased.
+    pub may_predate_orders: bool,
+    /// It is told because an order is due.
+    pub is_for_an_erasure: bool,
+}
+
+/// What is to be forgotten of one document. Each order is named by numbers that are the same at every start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Erasure {
+    /// The orders whose edits the visible copy has.
+    pub due: Vec<u64>,
+    /// Those that wait for an edit.
+    pub waiting: Vec<u64>,
+    /// The authors of those that are due held this checkpoint.
+    pub level: Index,
+    /// They also had the changes up to these.
+    pub tips: Vec<Id>,
+    /// One of those that are due, which does not say what its author had.
+    pub unbounded: Option<u64>,
+}
+
+impl Erasure {
+    /// Whether the author of an order may have had this change. A cut has only changes of an older basis.
+    pub fn may_cover(&self, change: Id, basis: Index) -> bool {
+        basis < self.level || is_within(&self.tips, change)
+    }
+}
+
+/// Whether `id` is one of the `tips`, or comes before one in its stream.
+pub fn is_within(tips: &[Id], id: Id) -> bool {
+    tips.iter().any(|tip| tip.stream == id.stream && id.counter <= tip.counter)
+}
+
+/// Tells texts apart, unless somebody has made them collide.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// The length of the text.
+    pub bytes: u64,
+    crc: u32,
+}
+
+impl Checksum {
+    /// That of the empty text is the default.
+    pub fn of(text: &str) -> Checksum {
+        Checksum { bytes: text.len() as u64, crc: crc32fast::hash(text.as_bytes()) }
+    }
+}
+
+/// Where a peer's notes go.
+pub type Sink = Box<dyn FnMut(Note) + Send>;
+
+/// Passes notes to the driver, if that wants them.
+#[derive(Default)]
+pub(crate) struct Chronicler {
+    sink: Option<Sink>,
+    /// By the documents' numbers: whether the driver has had all their changes in a [`Shown`].
+    told: Vec<bool>,
+    /// A copy has been told since the store's last flush, which began this generation.
+    is_unflushed: bool,
+    generation: u32,
+    /// How many new bases have left their document empty.
+    pub emptyings: u64,
+    /// As the [eraser](crate::erasures) last found them.
+    pub erasures: BTreeMap<DocId, Erasure>,
+    /// The next change to this document is a restore.
+    pub restoring: Option<DocId>,
+}
+
+impl Chronicler {
+    pub fn attach(&mut self, sink: Sink) {
+        self.sink = Some(sink);
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.sink.is_some()
+    }
+
+    pub fn follows(&self, doc: &Identity) -> bool {
+        self.is_attached() && !is_hidden(doc)
+    }
+
+    pub fn tell(&mut self, note: Note) {
+        self.is_unflushed |= matches!(note, Note::Shown(_));
+        if let Some(sink) = &mut self.sink {
+            sink(note);
+        }
+    }
+
+    /// After each commit.
+    pub fn note_generation(&mut self, generation: u32) {
+        if std::mem::replace(&mut self.generation, generation) != generation && std::mem::take(&mut self.is_unflushed) {
+            self.tell(Note::Flushed);
+        }
+    }
+
+    /// Returns what it was.
+    pub fn set_told(&mut self, doc: DocId, is_told: bool) -> bool {
+        self.told.resize(self.told.len().max(doc.0 as usize + 1), false);
+        std::mem::replace(&mut self.told[doc.0 as usize], is_told)
+    }
+
+    /// For each change that is added to the visible copy. An old copy has two lists of them.
+    pub fn note_change(&mut self, doc: DocId, identity: &Identity, change: &Change, is_old_copy: bool) {
+        if self.follows(identity) {
+            self.set_told(doc, false);
+            let (arrival, is_restore) = (Arrival::of(change), self.restoring.take_if(|it| *it == doc).is_some());
+            let arrival = Arrival { is_key: arrival.is_key && !is_old_copy, is_restore, ..arrival };
+            self.tell(Note::Arrived(identity.text(), arrival));
+        }
+    }
+}

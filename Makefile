@@ -189,7 +189,8 @@ test-drive: toolchain page
 	cargo build --release --locked -p driftline
 	$$([ $$(id -u) = 0 ] || echo sudo) env DRIFTLINE=$(TARGET)/release/driftline rigs/cases/run --jobs 3 \
 		passing_read_errors passing_read_errors_at_a_start one_unreadable_sector unreadable_end_of_the_parity \
-		power_cut_tears_the_header power_cut_tears_the_log doctor_after_a_power_cut newest_log_is_emptied chown_without_birth_times
+		power_cut_tears_the_header power_cut_tears_the_log doctor_after_a_power_cut newest_log_is_emptied chown_without_birth_times \
+		blackout_at_a_station
 
 # Real peers behind the kernel's NAT, in about five minutes: see docs/paths.md. It needs Linux and root, and the
 # programs ip, nft, tinyproxy, wg and wireguard-go. ONLY=hour runs the one case that is left out.

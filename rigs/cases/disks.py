@@ -316,6 +316,35 @@ def doctor_after_a_power_cut(cuts=12):
                     a.edit(name, [0, len(a.text(name)), ""])
 
 
+def blackout_at_a_station():
+    """All three voters are on one supply. It fails just after a save that followed a pause, so ext4 loses the files' times."""
+    with peer_on_a_drive(scale=5) as (a, drive):
+        voters = [a, *(Peer(drive.volume, name, 5, PROGRAM) for name in "bc")]
+        try:
+            for peer in voters[1:]:
+                peer.set_up("join", a.cli("invite"), kbit=100_000)
+            until("three vote", lambda: len(a.voters()) == 3)
+            for cut in range(2):
+                clean_up(*voters)
+                time.sleep(12)
+                sh("sync", "-f", a.dir)
+                a.write("log", f"Generator {cut} is failing.\n")
+                time.sleep(1)
+                if not TRIGGER:
+                    pause(*voters)
+                    sh("sync", "-f", a.dir)
+                drive.faults.is_off = 1
+                for peer in voters:
+                    peer.stop(signal.SIGKILL)
+                drive.reboot()
+                for peer in voters:
+                    start(peer)
+                expect(is_cleaned_up(*voters, seconds=60), f"after cut {cut} the council waits: {a.status()['waits']}")
+        finally:
+            for peer in voters:
+                peer.stop(signal.SIGKILL)
+
+
 def power_cut_tears_the_log(tear=TRIGGER):
     """The link has just dropped. Then the power fails, and the log's sector that was being written is left blank."""
     with peer_on_a_drive(scale=1) as (a, drive):
@@ -751,5 +780,5 @@ if __name__ == "__main__":
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
          damaged_storage_id, newest_log_is_emptied, chown_without_birth_times, emptied_settings, interrupted_init, others_edits_fill_the_disk,
-         large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut,
+         large_pastes_fill_the_disk, two_full_voters_rest_in_turn, doctor_after_a_power_cut, blackout_at_a_station,
          older_log_is_emptied_in_a_flush, crowd_holds_up_a_busy_peer, snapshot_of_the_drive)

@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// For reports.
 pub const METHOD: &str = "SIGKILL, then every write and truncation since each file's last completed fsync is undone, \
@@ -92,6 +92,21 @@ impl Watch {
         let lost = self.write_synced(&self.watched, &self.watched)?;
         self.forget()?;
         Ok(lost)
+    }
+
+    /// [`Watch::lose_unsynced`], and the next process that is prepared finds that the machine has restarted. It is shown each
+    /// file's change time as of its last `fsync`.
+    pub fn reboot(&self) -> io::Result<()> {
+        let mut times = Vec::new();
+        for entry in fs::read_dir(&self.notes)? {
+            let note = entry?.path();
+            if note.extension().is_some_and(|it| it == "time") {
+                times.push((note.with_extension("old-time"), fs::read(note)?));
+            }
+        }
+        self.lose_unsynced()?;
+        times.into_iter().try_for_each(|(note, time)| fs::write(note, time))?;
+        fs::write(self.notes.join("boot_id"), format!("{:?}", SystemTime::now()))
     }
 
     /// Copies the folder as a power cut would leave it now.

@@ -27,6 +27,10 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse,
 fn gather(node: &mut NodeView) -> Registry {
     let (status, traffic, links) = (Status::of(node, false), Traffic::of(node), fleet::links(node));
     let blockers = node.peer.ledger().map(|ledger| cleanup::blockers(node, ledger)).unwrap_or_default();
+    // The ledger's own count is as of its last entry, and stands still while there is no council.
+    let blocked_seconds = blockers.first().map_or(0, |it| {
+        node.clock.wall().unix_seconds.saturating_sub(it.since.unix_seconds).max(it.silent_for.as_secs())
+    });
     let has_unsent = status.reach == Reach::ThisPeer || !status.carries_for.is_empty();
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
@@ -40,7 +44,7 @@ fn gather(node: &mut NodeView) -> Registry {
         ("members", "Members of the fleet", status.member_count as u64),
         ("members_in_contact", "Members that can be reached now", status.in_contact as u64),
         ("blockers", "Members that hold up cleanup", blockers.len() as u64),
-        ("blocked_seconds", "How long cleanup has waited", blockers.first().map_or(0, |it| it.silent_for.as_secs())),
+        ("blocked_seconds", "How long cleanup has waited", blocked_seconds),
         ("documents", "Documents", status.documents as u64),
         ("documents_behind", "Documents that have yet to catch up", status.catch_up.map_or(0, |it| it.left as u64)),
         ("documents_damaged", "Documents that are being fetched again", status.damaged.len() as u64),

@@ -217,3 +217,35 @@ async fn an_empty_disk_answers_nothing_until_it_has_found_its_fleet() {
     until("it takes edits", async || ada.append("2", " two").await.ok()).await;
     bo.shows("one two").await;
 }
+
+/// It is skipped where a process may not mount a volume.
+#[tokio::test]
+async fn a_disk_that_refuses_edits_makes_no_empty_documents() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    if !start_on_a_small_volume(&mut ada).await {
+        return;
+    }
+    let filler = format!("/proc/{}/root{}/filler", ada.pid().as_raw_nonzero(), ada.folder.data().display());
+    fs::write(&filler, vec![1; 36 << 20]).unwrap();
+    assert_eq!(code(ada.append("2", " two").await), Code::DiskFull);
+    let create = async |path| ada.client().put::<serde_json::Value>(path, &()).await;
+    assert_eq!(code(create("/v1/docs/ice").await), Code::DiskFull);
+    create("/v1/docs/log").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_power_cut_that_loses_the_times_of_files_does_not_make_the_only_voter_a_copy() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let power = Watch::new(ada.folder.path(), &ada.path("notes")).unwrap();
+    ada.start_with(|command| power.prepare(command)).await;
+    // Times within two seconds of each other count as the same.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    ada.append("2", " two").await.unwrap();
+    ada.kill();
+    power.reboot().unwrap();
+    ada.start_with(|command| power.prepare(command)).await;
+    ada.reaches("it is confirmed", |status| status.confirmed).await;
+    ada.shows("one two").await;
+}

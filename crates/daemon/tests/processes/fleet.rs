@@ -444,3 +444,21 @@ async fn markers_that_only_await_a_compaction_are_not_shown_as_kept() {
     let ended = tokio::time::timeout(std::time::Duration::from_secs(120), typing).await;
     ended.expect("cleanup discards markers that the disk still has");
 }
+
+#[tokio::test]
+async fn the_time_that_cleanup_has_waited_goes_on_rising_without_a_council() {
+    let [ada, mut bo, mut ship] = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
+    ada.says("voters ada bo");
+    ada.reaches("all have it", |status| status.reach == Reach::Everyone).await;
+    ship.stop();
+    ada.append("2", ", rising").await.unwrap();
+    ada.reaches("the ship is named", |status| status.blockers == ["ship"]).await;
+    bo.stop();
+    let headers = format!("host: localhost\r\nauthorization: Bearer {}\r\n", ada.folder.token().unwrap());
+    let blocked_seconds = || -> u64 {
+        let metrics = crate::hostile::http(&ada, "GET /metrics", &headers, b"");
+        metrics.lines().find_map(|line| line.strip_prefix("driftline_blocked_seconds ")?.parse().ok()).unwrap()
+    };
+    let first = blocked_seconds();
+    until("it has risen", async || (blocked_seconds() > first + 30).then_some(())).await;
+}

@@ -21,7 +21,7 @@ fn raw(station: &Station, request: &[u8]) -> String {
     String::from_utf8_lossy(&answer).into()
 }
 
-fn http(station: &Station, line: &str, headers: &str, body: &[u8]) -> String {
+pub fn http(station: &Station, line: &str, headers: &str, body: &[u8]) -> String {
     let head = format!("{line} HTTP/1.1\r\n{headers}connection: close\r\ncontent-length: {}\r\n\r\n", body.len());
     raw(station, &[head.as_bytes(), body].concat())
 }

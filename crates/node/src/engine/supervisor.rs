@@ -98,17 +98,12 @@ impl Supervisor {
     }
 
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
-        if matches!(
-            request.without_run(),
-            Request::Edit { .. }
-                | Request::Undo { .. }
-                | Request::Restore { .. }
-                | Request::LateEdit { .. }
-                | Request::Append { .. }
-                | Request::AppendLines { .. }
-                | Request::BeginAnew { .. }
-                | Request::Settle { .. }
-        ) {
+        // Clients open a document by creating it, which changes nothing if it is there.
+        let only_opens = match &request {
+            Request::Create { doc } => self.working()?.has_document(doc),
+            _ => false,
+        };
+        if needs_room(&request) && !only_opens {
             self.require_room()?;
         }
         if let Request::ChooseFolders(chosen) = &request {
@@ -322,5 +317,25 @@ impl Supervisor {
 
     fn open_on(&self, disk: impl Disk + 'static, clock: &Clock) -> Result<Peer, DiskError> {
         Peer::open(self.config.clone(), Box::new(disk), u64::from_le_bytes(random()), clock.now(), clock.wall())
+    }
+}
+
+/// Whether a nearly full disk refuses it. What frees space is let through.
+fn needs_room(request: &Request) -> bool {
+    use Request::*;
+    match request {
+        InRun { request, .. } => needs_room(request),
+        Create { .. }
+        | Edit { .. }
+        | Undo { .. }
+        | Restore { .. }
+        | LateEdit { .. }
+        | Append { .. }
+        | AppendLines { .. }
+        | BeginAnew { .. }
+        | Settle { .. } => true,
+        // A filing is a short line, and the way to empty the trash.
+        File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) => false,
+        Read { .. } | Recall { .. } | Watch { .. } | Unwatch { .. } | AskForFolders => false,
     }
 }

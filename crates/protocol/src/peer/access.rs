@@ -62,12 +62,22 @@ pub(super) fn readable(peer: &mut Peer, identity: &Identity) -> Result<DocId, Re
         }
     }
     match present(peer, identity) {
-        // The ledger that names a successor comes ahead of its text.
-        Err(Rejection::NoSuchDocument) if peer.replica.names.closings().forebears(identity).next().is_some() => {
-            await_fresh(peer, identity).and(Err(Rejection::NoSuchDocument))
-        }
+        Err(Rejection::NoSuchDocument) => await_successor(peer, identity).and(Err(Rejection::NoSuchDocument)),
         found => found,
     }
+}
+
+/// For a document that is not here. Fails if it succeeds one that was given up, and its text may be on its way.
+///
+/// The ledger that names it can come first, even to a peer whose neighbour has nothing more to send.
+pub(super) fn await_successor(peer: &mut Peer, identity: &Identity) -> Result<(), Rejection> {
+    let closings = peer.replica.names.closings().forebears(identity);
+    let Some(closed_at) = closings.map(|(_, closing)| closing.at).max() else { return Ok(()) };
+    await_fresh(peer, identity)?;
+    let doc = peer.replica.documents.intern(&mut peer.env, identity);
+    let may_be_further_off = peer.replica.documents.progress.shown().index < closed_at && peer.network.has_quorum();
+    let is_coming = peer.links.may_be_bringing(doc, false, &peer.network) || may_be_further_off && !peer.is_alone();
+    if is_coming { Err(Rejection::Joining) } else { Ok(()) }
 }
 
 /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.

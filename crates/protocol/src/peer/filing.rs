@@ -46,7 +46,9 @@ pub(super) fn create(peer: &mut Peer, name: &str) -> Result<Reply, Rejection> {
     require_standing(peer, false)?;
     let identity = access::resolve(peer, name, Use::EditOrWatch)?;
     match access::present(peer, &identity) {
-        Err(Rejection::NoSuchDocument) => {}
+        // A peer that is cut off must be able to go on writing under that name.
+        Err(Rejection::NoSuchDocument) if !peer.situation().has_a_source() => {}
+        Err(Rejection::NoSuchDocument) => access::await_successor(peer, &identity)?,
         found => return found.map(|doc| filed(peer, &[doc])),
     }
     let Replica { documents, recovery, names, .. } = &mut peer.replica;

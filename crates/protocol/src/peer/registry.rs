@@ -7,6 +7,14 @@ use crate::api::{Collision, Known, Trashed};
 use crate::documents::look_at;
 use crate::names::{collisions, trash};
 use crate::naming::NAMES_LABEL;
+use driftline_text::Span;
+
+impl Peer {
+    /// Whether a request to create this document would find it.
+    pub fn has_document(&self, doc: &str) -> bool {
+        self.replica.find(doc).is_some_and(|doc| self.replica.documents.catalog[doc].exists())
+    }
+}
 
 impl Inspector<'_> {
     /// The document that a name or an identity leads to now.
@@ -40,6 +48,17 @@ impl<'a> Registry<'a> {
     pub fn collisions(&mut self) -> Vec<Collision> {
         let Replica { documents, names, .. } = &mut self.0.replica;
         collisions::list(&mut self.0.env, documents, names)
+    }
+
+    /// Whether text that this peer has put into the document with that identity could leave it now, and has yet to.
+    pub fn is_unsent(&mut self, identity: &str) -> bool {
+        let (documents, links) = (&self.0.replica.documents, &self.0.links);
+        let has_left = |ids: Span| {
+            documents.progress.newest().cut.covers(ids) || links.iter().any(|it| !it.local && it.has_delivered(ids))
+        };
+        let tips =
+            documents.catalog.find(identity).into_iter().flat_map(|doc| documents.catalog[doc].journal.tips.iter());
+        !self.0.is_alone() && tips.map(|&tip| Span::from(tip)).any(|tip| documents.is_ours(tip) && !has_left(tip))
     }
 
     /// Whether the document or its seals are damaged here. It reads both, since damage is only known then.

@@ -77,8 +77,18 @@ pub(super) fn tell_dropped(env: &mut Env, doc: DocId, mut changes: Vec<Change>) 
 }
 
 /// Why cleanup has passed an edit of this peer's with that `basis`. It was last `admitted` there.
-pub(super) fn cause_of_age(env: &Env, basis: Index, admitted: Index) -> Cause {
-    if basis < admitted && !env.disk_age.may_be_old() { Cause::Removal } else { Cause::OldCopy }
+pub(super) fn cause_of_age(env: &Env, documents: &Documents, basis: Index, admitted: Index) -> Cause {
+    let progress = &documents.progress;
+    if env.disk_age.may_be_old() {
+        Cause::OldCopy
+    } else if basis < admitted {
+        Cause::Removal
+    } else if progress.write_offs(basis, progress.newest().index).is_empty() {
+        // A rollback need leave no sign.
+        Cause::OldCopy
+    } else {
+        Cause::WriteOff
+    }
 }
 
 /// The nearest settled characters on both sides of each insert of a change that was just made.
@@ -115,7 +125,7 @@ pub(super) fn issue(
             documents.add_to_old_copy(&mut env.store, doc, &change);
         } else {
             let copy = documents.views.get(doc).expect("the change was made on it").document.clone();
-            let cause = cause_of_age(env, change.basis, documents.progress.admitted());
+            let cause = cause_of_age(env, documents, change.basis, documents.progress.admitted());
             let provenance = Provenance { cause, ..Provenance::default() };
             replace_visible(env, documents, doc, Transition::StrandAtBirth, |env, documents| {
                 documents.create(&mut env.store);

@@ -106,7 +106,7 @@ fn cause_of(env: &Env, documents: &Documents, ledger: &Ledger, doomed: &Doomed, 
     let is_outlawed = |change: &Change| doomed.shut_out.touches(change.span()) && !documents.is_ours(change.span());
     let is_late = |&basis: &Index| basis < documents.stability.stable();
     let admitted = me.filter(|me| me.is_member()).map_or(ledger.index(), |me| me.admitted);
-    match oldest_own.filter(is_late).map(|basis| cause_of_age(env, basis, admitted)) {
+    match oldest_own.filter(is_late).map(|basis| cause_of_age(env, documents, basis, admitted)) {
         _ if doomed.is_a_revert => Cause::OldCopy,
         Some(Cause::Removal) => Cause::Removal,
         _ if ledger.write_offs_after(documents.progress.read()).next().is_some() => Cause::WriteOff,

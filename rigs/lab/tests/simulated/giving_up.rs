@@ -3,7 +3,8 @@
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::Registry;
+use driftline_protocol::api::{Lost, Outcome, Rejection, Reply, Request, State};
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
@@ -349,4 +350,33 @@ fn a_document_that_was_given_up_needs_no_neighbour_after_damage() {
     assert!(!damaged.is_empty() && !damaged.contains(&Fleet::LOG.into()), "{damaged:?}");
     come_home(&mut fleet, SHIP);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty() {
+    let [base, hut, ship] = [0, 1, 2];
+    let plan = Plan { site_kbit: vec![10_000, 9_999, 16], audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "") };
+    let mut fleet = Fleet::new(plan);
+    fleet.seat(base, &[base]);
+    let text = String::from_iter((0..30_000u32).map(|at| at.wrapping_mul(at).wrapping_mul(2_654_435_761).to_string()));
+    fleet.append(base, &text);
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    fleet.order(ship, Order::BeginAnew(Fleet::LOG.into()));
+    fleet.run_to_the_moment(|fleet| [hut, ship].iter().all(|&peer| !fleet.losses(peer).is_empty()));
+    let successor = fleet.read(ship, Fleet::LOG).unwrap().doc;
+    let is_unsent = |fleet: &mut Fleet| fleet.inspect(ship, |it| Registry::of(it).is_unsent(&successor)).unwrap();
+    assert!(is_unsent(&mut fleet));
+    assert!(fleet.run_until(|fleet| {
+        [base, hut].map(|peer| {
+            fleet.ask(peer, &Request::Create { doc: Fleet::LOG.into() });
+            match fleet.ask(peer, &Request::Read { doc: Fleet::LOG.into() }).unwrap() {
+                Ok(Reply::Text { text: shown, .. }) => {
+                    Some(shown == text).filter(|_| !shown.is_empty()).expect("it is empty")
+                }
+                Err(Rejection::Joining) => false,
+                other => panic!("{other:?}"),
+            }
+        }) == [true; 2]
+    }));
+    assert!(fleet.run_until(|fleet| !is_unsent(fleet)));
 }

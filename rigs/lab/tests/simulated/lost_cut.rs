@@ -280,3 +280,22 @@ fn a_removed_ship_is_not_told_that_a_delete_is_undone_which_it_has_yet_to_delive
         assert_eq!(undeleted(&mut fleet, ship), [""; 0]);
     }
 }
+
+#[test]
+fn an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy() {
+    let (mut fleet, [base, camp, _]) = fleet_whose_cut_is_at_sea();
+    fleet.agree(camp, Order::RestoreCouncil);
+    fleet.append(base, &crate::returns::noise(200_000));
+    fleet.settle();
+    fleet.order(camp, Order::RestoreCouncil);
+    fleet.run_to_the_moment(|fleet| write_offs(fleet, camp) == Some(1));
+    fleet.isolate(&[camp]);
+    assert_eq!(fleet.inspect(camp, |it| it.held() < it.ledger().unwrap().stable().index), Some(true));
+    fleet.create(camp, "notes");
+    let notes = fleet.read(camp, "notes").unwrap();
+    assert!(fleet.append_to(camp, &notes, "Fog."));
+    fleet.heal();
+    fleet.settle();
+    let causes = Vec::from_iter(fleet.reports(camp).into_iter().map(|report| report.cause));
+    assert_eq!(causes, [driftline_protocol::api::Cause::WriteOff]);
+}

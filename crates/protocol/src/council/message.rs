@@ -2,11 +2,11 @@
 
 use super::fences::Fences;
 use super::log::RawEntry;
-use super::testimony::Testimony;
 use crate::change::Index;
 use crate::identity::{Instance, PeerId};
 use crate::ledger::{MotionBatch, Position, Row, Uptime};
 use crate::store::encode;
+use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -57,6 +57,16 @@ pub(super) enum Message {
     /// From a starved voter, if some member lacks folders. One answers once its parent has all that it can give. See `lost_cut`.
     AskIfDrained,
     Drained,
+}
+
+/// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testimony<Ids = Version> {
+    /// It may vote, or its disk has shown no sign of being old.
+    pub is_sound: bool,
+    pub checkpoint: Index,
+    /// The edits that it has besides.
+    pub beyond: Ids,
 }
 
 /// Whether what a [`Mailbox`] has sent is worth no packet of its own on a metered link. That is rows, the first variant.

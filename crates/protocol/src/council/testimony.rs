@@ -3,15 +3,13 @@
 //! Half of the voters hold every cut between them, unless their own disks have been put back. Neither contact nor a neighbour
 //! that owes nothing shows that this peer has what they have, so each is asked.
 
-use super::message::Message;
+use super::message::{Message, Testimony};
 use super::turn::Turn;
-use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
 use crate::time::Time;
 use driftline_text::Version;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,16 +23,6 @@ const LAST_RENEWAL: Duration = Duration::from_secs(600);
 const MOST_SPANS: usize = 128;
 /// More than so many spans can take.
 const MOST_BYTES: usize = 40 * MOST_SPANS;
-
-/// One voter's answer. It travels with its ids encoded, since a whole site may ask at once over one thin link.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Testimony<Ids = Version> {
-    /// It may vote, or its disk has shown no sign of being old.
-    pub is_sound: bool,
-    pub checkpoint: Index,
-    /// The edits that it has besides.
-    pub beyond: Ids,
-}
 
 impl Testimony<Vec<u8>> {
     pub(super) fn give(turn: &Turn, may_vote: bool) -> Self {

@@ -126,7 +126,7 @@ impl Documents {
         }
         self.is_selected(doc).then_some(()).ok_or(Rejection::NotHeld)?;
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
-        self.raise_level_if_new(env, doc);
+        super::checkpoints::raise_level_if_new(env, self, doc);
         // On a copy that cleanup has passed by, or among stranded text, a change is dead at birth.
         let stranded = self.shown(doc).index < self.parts.stability.stable()
             || self.shows_old_copy(doc) && !is_clear_of_stranded(self, env, doc, &splices, &gone)?;

@@ -52,13 +52,6 @@ impl Documents {
         self.parts.progress.note_caught_up(store);
     }
 
-    /// Finds out what the previews hide that nobody has looked at.
-    pub fn examine_previews(&mut self, env: &mut Env) {
-        for doc in Vec::from_iter(self.parts.previews.iter().filter(|(_, it)| !it.is_examined).map(|(doc, _)| doc)) {
-            let _damaged = self.view(env, doc);
-        }
-    }
-
     /// A neighbour has sent all that checkpoint `at` has of this whole document, which so needs no base to hold it.
     pub fn raise_level(&mut self, env: &mut Env, doc: DocId, at: &Checkpoint) {
         let (level, progress) = (self.level(doc).index, &mut self.parts.progress);
@@ -67,32 +60,6 @@ impl Documents {
             progress.keep_cut(&mut env.store, at);
             self.parts.catalog[doc].told_level = at.index;
             self.parts.stranded.disturb(doc);
-        }
-    }
-
-    /// A neighbour has sent all of checkpoint `at` but the markers of previews.
-    pub fn show_all(&mut self, env: &mut Env, at: Checkpoint) {
-        let progress = &self.parts.progress;
-        let fits =
-            at.index <= progress.newest().index && progress.write_offs(progress.held().index, at.index).is_empty();
-        if !fits || self.parts.catalog.has_damage() {
-            return;
-        }
-        let is_passed_by = |&doc: &DocId| self.is_selected(doc) && self.is_whole(doc) && !self.is_current(doc);
-        let docs = self.parts.catalog.docs().filter(is_passed_by).filter(|&doc| self.parts.previews.get(doc).is_none());
-        Vec::from_iter(docs).into_iter().for_each(|doc| self.raise_level(env, doc, &at));
-        self.parts.progress.all_but_markers = (at, self.parts.catalog.all.len());
-    }
-
-    /// A document that was unknown at the last [`Documents::show_all`] was empty at that checkpoint, and so holds it.
-    pub(super) fn raise_level_if_new(&mut self, env: &mut Env, doc: DocId) {
-        let (at, known) = &self.parts.progress.all_but_markers;
-        if !self.is_current(doc)
-            && doc.0 as usize >= *known
-            && self.is_whole(doc)
-            && self.parts.previews.get(doc).is_none()
-        {
-            self.raise_level(env, doc, &at.clone());
         }
     }
 
@@ -132,5 +99,39 @@ impl Documents {
                 || self.parts.stranded.iter().any(|stranded| stranded.provenance.level == index)
         };
         self.parts.progress.retain_cuts(store, is_in_use);
+    }
+}
+
+/// Finds out what the previews hide that nobody has looked at.
+pub fn examine_previews(env: &mut Env, documents: &mut Documents) {
+    for doc in Vec::from_iter(documents.parts.previews.iter().filter(|(_, it)| !it.is_examined).map(|(doc, _)| doc)) {
+        let _damaged = documents.view(env, doc);
+    }
+}
+
+/// A neighbour has sent all of checkpoint `at` but the markers of previews.
+pub fn show_all(env: &mut Env, documents: &mut Documents, at: Checkpoint) {
+    let progress = &documents.parts.progress;
+    let fits = at.index <= progress.newest().index && progress.write_offs(progress.held().index, at.index).is_empty();
+    if !fits || documents.parts.catalog.has_damage() {
+        return;
+    }
+    let is_passed_by =
+        |&doc: &DocId| documents.is_selected(doc) && documents.is_whole(doc) && !documents.is_current(doc);
+    let docs =
+        documents.parts.catalog.docs().filter(is_passed_by).filter(|&doc| documents.parts.previews.get(doc).is_none());
+    Vec::from_iter(docs).into_iter().for_each(|doc| documents.raise_level(env, doc, &at));
+    documents.parts.progress.all_but_markers = (at, documents.parts.catalog.all.len());
+}
+
+/// A document that was unknown at the last [`show_all`] was empty at that checkpoint, and so holds it.
+pub(super) fn raise_level_if_new(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    let (at, known) = &documents.parts.progress.all_but_markers;
+    if !documents.is_current(doc)
+        && doc.0 as usize >= *known
+        && documents.is_whole(doc)
+        && documents.parts.previews.get(doc).is_none()
+    {
+        documents.raise_level(env, doc, &at.clone());
     }
 }

@@ -161,7 +161,7 @@ impl Inspector<'_> {
 
     /// Exact, so it loads the documents that have changed since the last call.
     pub fn documents(&mut self) -> Result<Vec<Listing>, Rejection> {
-        if self.awaits_first_documents() {
+        if awaits_first_documents(self.0) {
             return Err(Rejection::Joining);
         }
         let listed = Vec::from_iter(self.1.listed(self.0).into_iter().map(|doc| (doc, self.1.label(self.0, doc))));
@@ -186,14 +186,10 @@ impl Inspector<'_> {
         self.may_list().map(|()| self.1.listed(self.0).into_iter().map(|doc| self.1.label(self.0, doc)).collect())
     }
 
-    fn awaits_first_documents(&self) -> bool {
-        !self.0.replica.documents.progress.has_caught_up() && !self.0.situation().is_out_for_good()
-    }
-
     /// Like a read, a list for a user waits while an old disk catches up.
     pub fn may_list(&self) -> Result<(), Rejection> {
         let is_early =
-            self.awaits_first_documents() || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
+            awaits_first_documents(self.0) || self.0.readiness.holds_back_the_list(self.0.env.now, &self.0.situation());
         if is_early { Err(Rejection::Joining) } else { self.0.replica.names.require_readable() }
     }
 
@@ -346,4 +342,8 @@ fn is_site_cut_off(it: &Inspector) -> bool {
     let network = &it.0.network;
     elsewhere.peek().is_some()
         && !(network.has_way_out() && elsewhere.any(|member| network.contact().contains(member.id)))
+}
+
+fn awaits_first_documents(peer: &Peer) -> bool {
+    !peer.replica.documents.progress.has_caught_up() && !peer.situation().is_out_for_good()
 }

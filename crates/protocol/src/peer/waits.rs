@@ -222,14 +222,8 @@ impl Inspector<'_> {
     }
 
     fn catching_up(&self) -> Option<Reason> {
-        let documents = self.on_their_way(self.0.links.freshness(&self.0.network)?);
+        let documents = on_their_way(self.0, self.0.links.freshness(&self.0.network)?);
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
-    }
-
-    /// How many documents are coming from one neighbour. Once it owes no text, they are those whose markers are.
-    fn on_their_way(&self, freshness: &Freshness) -> u32 {
-        let previews = self.0.replica.documents.previews.iter().filter(|_| freshness.are_markers_coming());
-        if freshness.behind() > 0 && !freshness.is_stuck() { freshness.behind() } else { previews.count() as u32 }
     }
 
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
@@ -243,7 +237,7 @@ impl Inspector<'_> {
             let freshness = link.freshness(network).filter(|_| is_heard);
             stuck.extend(freshness.is_some_and(Freshness::is_stuck).then_some(link.key));
             new.extend(freshness.is_some_and(Freshness::is_unknown).then_some(link.key));
-            let owed = freshness.filter(|it| !it.is_unknown()).map_or(0, |it| self.on_their_way(it));
+            let owed = freshness.filter(|it| !it.is_unknown()).map_or(0, |it| on_their_way(self.0, it));
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
             senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));
@@ -320,4 +314,10 @@ fn set_the_expelled_apart(inspector: &Inspector, mut wait: Wait) -> Vec<Wait> {
         return vec![wait];
     }
     [wait, apart].into_iter().filter(|wait| !wait.reason.whom.is_empty()).collect()
+}
+
+/// How many documents are coming from one neighbour. Once it owes no text, they are those whose markers are.
+fn on_their_way(peer: &Peer, freshness: &Freshness) -> u32 {
+    let previews = peer.replica.documents.previews.iter().filter(|_| freshness.are_markers_coming());
+    if freshness.behind() > 0 && !freshness.is_stuck() { freshness.behind() } else { previews.count() as u32 }
 }

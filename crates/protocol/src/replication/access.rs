@@ -112,7 +112,7 @@ impl DocAccess<'_> {
     }
 
     pub(super) fn show_all(&mut self, at: Checkpoint) {
-        self.documents.show_all(self.env, at);
+        crate::documents::show_all(self.env, self.documents, at);
     }
 
     pub(super) fn warm(&mut self, doc: DocId) {

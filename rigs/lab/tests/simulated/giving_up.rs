@@ -358,7 +358,7 @@ fn a_successor_that_is_on_its_way_is_neither_missing_nor_made_empty() {
     let plan = Plan { site_kbit: vec![10_000, 9_999, 16], audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "") };
     let mut fleet = Fleet::new(plan);
     fleet.seat(base, &[base]);
-    let text = String::from_iter((0..30_000u32).map(|at| at.wrapping_mul(at).wrapping_mul(2_654_435_761).to_string()));
+    let text = crate::returns::noise(1, 200_000);
     fleet.append(base, &text);
     assert!(fleet.run_until(Fleet::is_at_rest));
     fleet.order(ship, Order::BeginAnew(Fleet::LOG.into()));

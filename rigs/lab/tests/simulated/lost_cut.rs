@@ -283,17 +283,21 @@ fn a_removed_ship_is_not_told_that_a_delete_is_undone_which_it_has_yet_to_delive
 
 #[test]
 fn an_edit_just_after_a_write_off_is_not_blamed_on_an_old_copy() {
-    let (mut fleet, [base, camp, _]) = fleet_whose_cut_is_at_sea();
-    fleet.agree(camp, Order::RestoreCouncil);
-    fleet.append(base, &crate::returns::noise(200_000));
+    let text = format!("wind {}", crate::returns::noise(1, 100_000));
+    let (mut fleet, [base, hut, ship, depot, camp]) = Fleet::with_text([0, 1, 2, 3, 4], &text);
+    fleet.seat(base, &[base, hut]);
+    [depot, camp].into_iter().for_each(|peer| fleet.stop(peer));
+    fleet.append(base, &readings());
     fleet.settle();
-    fleet.order(camp, Order::RestoreCouncil);
+    lose_the_cut(&mut fleet, [base, hut, ship, depot]);
+    fleet.start(camp);
+    fleet.agree(depot, Order::RestoreCouncil);
+    fleet.settle();
+    fleet.order(depot, Order::RestoreCouncil);
     fleet.run_to_the_moment(|fleet| write_offs(fleet, camp) == Some(1));
     fleet.isolate(&[camp]);
     assert_eq!(fleet.inspect(camp, |it| it.held() < it.ledger().unwrap().stable().index), Some(true));
-    fleet.create(camp, "notes");
-    let notes = fleet.read(camp, "notes").unwrap();
-    assert!(fleet.append_to(camp, &notes, "Fog."));
+    fleet.insert_after(camp, "wind", " NW");
     fleet.heal();
     fleet.settle();
     let causes = Vec::from_iter(fleet.reports(camp).into_iter().map(|report| report.cause));

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -123,6 +124,21 @@ class Client(unittest.TestCase):
                 call()
             self.assertEqual(refusal.exception.code, code)
         self.assertRaises(driftline.Error, driftline.Peer, ada.folder / "elsewhere")
+
+    def test_far_too_much_is_refused_like_a_little_too_much(self):
+        with self.assertRaises(driftline.Refused) as refusal:
+            Station(self, "ada").peer.append("log", "12:00,-21.4\n" * 5_000_000)
+        self.assertEqual(refusal.exception.code, "too-large")
+
+    def test_patience_bounds_the_wait_for_a_frozen_peer(self):
+        ada = Station(self, "ada")
+        ada.peer.append("log", "one\n")
+        hasty = driftline.Peer(ada.folder, patience=1)
+        ada.process.send_signal(signal.SIGSTOP)
+        began = time.monotonic()
+        for call in (lambda: hasty.read("log"), lambda: hasty.append("log", "two"), lambda: next(hasty.watch("log"))):
+            self.assertRaises(driftline.NoAnswer, call)
+            self.assertLess(time.monotonic() - began, 59)
 
     def test_another_program_on_the_port_is_not_given_the_token(self):
         ada, heard = Station(self, "ada"), []

@@ -2,10 +2,12 @@
 
 import hmac
 import json
+import math
 import os
 import secrets
 import socket
 import sys
+import time
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
@@ -14,7 +16,9 @@ from blake3 import blake3
 
 from .errors import NoAnswer, Refused
 
-TIMEOUT_SECONDS = 60
+# How long a peer may stay mute in one try: as long as the patience lasts, within these bounds.
+LEAST_SILENCE_SECONDS = 5
+MOST_SILENCE_SECONDS = 60
 
 
 def usual_folder() -> Path:
@@ -31,7 +35,8 @@ def usual_folder() -> Path:
 class Connection:
     """It is never opened again once it has broken, since the next one needs a proof of its own."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, deadline: float = math.inf) -> None:
+        self.timeout = min(max(deadline - time.monotonic(), LEAST_SILENCE_SECONDS), MOST_SILENCE_SECONDS)
         # A peer may come back with another port or token.
         try:
             self.token = (folder / "api-token").read_text().strip()
@@ -40,7 +45,7 @@ class Connection:
             raise NoAnswer(f"no peer is running in {folder}") from error
         host = "127.0.0.1" if host in ("0.0.0.0", "[::]") else host
         self.address = f"{host}:{port}"
-        self._http = HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)
+        self._http = HTTPConnection(self.address, timeout=self.timeout)
         try:
             self._http.connect()
             self._http.auto_open = 0

@@ -63,7 +63,7 @@ class Peer:
         doubted: float | None = None
         while True:
             try:
-                with closing(Connection(self.folder)) as peer:
+                with closing(Connection(self.folder, deadline)) as peer:
                     document = peer.ask("PUT", _path(name))
                     name = document["identity"]
                     edit.setdefault("run", document["run"])
@@ -92,7 +92,7 @@ class Peer:
         deadline, last = time.monotonic() + self.patience, None
         while True:
             try:
-                for document in self._follow(name):
+                for document in self._follow(name, deadline):
                     name, deadline = document.identity, math.inf
                     if document != last:
                         yield (last := document)
@@ -100,11 +100,22 @@ class Peer:
                 deadline = min(deadline, time.monotonic() + self.patience)
                 _pause_or_give_up(error, deadline)
 
-    def _follow(self, name: str) -> Iterator[Document]:
-        with closing(Connection(self.folder)) as peer:
+    def _follow(self, name: str, deadline: float) -> Iterator[Document]:
+        with closing(Connection(self.folder, deadline)) as peer:
             url, headers = f"ws://{peer.address}/v1/live", {"Authorization": f"Bearer {peer.token}"}
+            # A quiet document is no silence, so pings take the timeout's place.
+            peer.socket.settimeout(None)
             try:
-                with connect(url, sock=peer.socket, additional_headers=headers, max_size=None) as live:
+                with connect(
+                    url,
+                    sock=peer.socket,
+                    additional_headers=headers,
+                    max_size=None,
+                    open_timeout=peer.timeout,
+                    ping_interval=peer.timeout / 3,
+                    ping_timeout=peer.timeout,
+                    close_timeout=PAUSE_SECONDS,
+                ) as live:
                     live.send(json.dumps({"type": "watch", "doc": name}))
                     document = Document("", "", False)
                     for message in map(json.loads, live):
@@ -120,7 +131,7 @@ class Peer:
         deadline = time.monotonic() + self.patience
         while True:
             try:
-                with closing(Connection(self.folder)) as peer:
+                with closing(Connection(self.folder, deadline)) as peer:
                     return peer.ask("GET", path)
             except Error as error:
                 _pause_or_give_up(error, deadline)

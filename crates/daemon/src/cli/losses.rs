@@ -10,6 +10,7 @@ use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftline_node::problem::{Code, Problem};
+use driftline_protocol::naming::composed;
 use std::time::{Duration, Instant};
 
 /// How long a neighbour that is in contact may take to send a good copy.
@@ -77,7 +78,7 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
 async fn give_up_one(peer: &Client, doc: &str, wait: &Wait) -> Result<()> {
     peer.post::<Agreed>(&format!("{}/give-up?keep=true&wait={}", document_path(doc), wait.wait), &()).await?;
     let losses: Vec<Loss> = peer.get("/v1/losses").await?;
-    let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_deref() == Some(doc);
+    let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_deref() == Some(&composed(doc));
     // Of the last give-up's, the first is the text that could be read. Any others have edits that it did not show.
     let all = Vec::from_iter(losses.into_iter().filter(is_it));
     let mut texts = all.chunk_by(|first, next| first.at == next.at).last().into_iter().flatten();
@@ -95,7 +96,7 @@ pub async fn give_up_if_hopeless(peer: &Client, doc: &str) -> Result<()> {
     let started = Instant::now();
     let status = loop {
         let status: Status = peer.get("/v1/status?members=false").await?;
-        if !status.damaged.iter().any(|damaged| damaged == doc) {
+        if !status.damaged.iter().any(|damaged| *damaged == composed(doc)) {
             return Ok(());
         } else if status.in_contact == 1 || started.elapsed() > TIME_TO_REPAIR {
             break status;

@@ -4,7 +4,7 @@ use crate::http::{self, Guard, Limits};
 use crate::platform;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use driftline_node::engine::Engine;
+use driftline_node::engine::{Engine, bind};
 use driftline_node::folder::{Folder, Lock, Running, Settings};
 use driftline_node::observation_log::Writer;
 use driftline_node::platform::is_drive_error;
@@ -19,6 +19,9 @@ use tracing_subscriber::prelude::*;
 const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LAST_PAUSE: Duration = Duration::from_secs(30);
+const BETWEEN_ANNOUNCEMENTS: Duration = Duration::from_secs(1);
+/// Connections that wait to be accepted.
+const BACKLOG: i32 = 1024;
 
 #[derive(Args)]
 pub struct Run {
@@ -58,6 +61,7 @@ enum LogFormat {
 
 pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
+    folder.become_its_owner()?;
     start_log(run.log_format, run.log);
     let mut stop = Box::pin(stop_request(run.until_stdin_closes)?);
     platform::ignore_hang_up()?;
@@ -66,7 +70,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
         prepared = prepare(folder) => prepared?,
         () = &mut stop => return Ok(()),
     };
-    let guard = Guard::new(token, &settings)?;
+    let guard = Guard::new(token, &settings)?.in_folder(folder);
     let asked = guard.stop.clone();
     // A task of its own, so that the engine need not poll each signal in every turn.
     let stop = tokio::spawn(async move {
@@ -78,7 +82,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     if let Err(error) = folder.save_metrics_token(&guard.metrics_token) {
         tracing::warn!("{error:#}");
     }
-    let listener = TcpListener::bind(settings.http).await;
+    let listener = listen(settings.http);
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
     let witness = run.witness.as_deref().map(Writer::open).transpose().context("cannot write the witness file")?;
@@ -89,18 +93,35 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     if !running.http.ip().is_loopback() {
         tracing::warn!("the API is open to other machines, and its token travels unencrypted");
     }
-    if let Err(error) = folder.announce(&running) {
+    let announcing = folder.announce(&running).err().map(|error| {
         tracing::warn!("{error:#}");
-    }
-    tokio::spawn(http::serve(listener, http::router(handle, guard, run.adjustable_clock), Limits::USUAL));
+        tokio::spawn(announce_once_there_is_room(Folder::new(folder.path()), running))
+    });
+    let limits = Limits::USUAL.within(platform::allow_open_files);
+    tokio::spawn(http::serve(listener, http::router(handle, guard, run.adjustable_clock), limits));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
     let outcome = tokio::spawn(engine.run(async { drop(stop.await) })).await;
+    announcing.inspect(|task| task.abort());
     folder.withdraw_announcement();
     tokio::time::sleep(TIME_TO_ANSWER).await;
     outcome.context("this is a bug in Driftline; all that was saved is safe, so start it again")??;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Clients find the peer by this file, which a start on a full disk cannot write.
+async fn announce_once_there_is_room(folder: Folder, running: Running) {
+    while folder.announce(&running).is_err() {
+        tokio::time::sleep(BETWEEN_ANNOUNCEMENTS).await;
+    }
+}
+
+/// Clients dial `[::]` at 127.0.0.1, which Windows serves only if it is told to.
+fn listen(address: std::net::SocketAddr) -> io::Result<TcpListener> {
+    let socket = bind(address, socket2::Type::STREAM)?;
+    socket.listen(BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }
 
 /// Takes the lock and reads the small files. Read errors often pass, so it waits while there are any.

@@ -182,11 +182,28 @@ async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&
     let mut lines =
         vec![("Cleanup", held_up), ("", format!("That keeps {kept} here, about {}.", bytes(fleet.cost.bytes)))];
     let there = fleet.blockers.iter().filter(|blocker| blocker.site == first.site);
+    let removal_at = when_all_are_removed(there.clone().map(|blocker| blocker.removal_at));
     let names = there.map(|blocker| blocker.key.clone()).collect();
     let preview: Expelled = peer.post("/v1/fleet/remove", &Expel { names, preview: true, ..Expel::default() }).await?;
     let (who, frees) = (list(&preview.names), count(preview.frees.markers, "marker"));
     lines.push(("", format!("Removing {who} would free about {frees} ({}).", bytes(preview.frees.bytes))));
     lines.extend(preview.obstacle.map(|obstacle| ("", obstacle)));
-    lines.extend(first.removal_at.map(|at| ("", format!("The fleet's policy will do that on {} or later.", date(at)))));
+    lines.extend(removal_at.map(|at| ("", format!("The fleet's policy will do that on {} or later.", date(at)))));
     Ok(lines)
+}
+
+/// None if the policy has no date for one of them.
+fn when_all_are_removed(mut dates: impl Iterator<Item = Option<u64>>) -> Option<u64> {
+    dates.try_fold(0, |last, date| Some(date?.max(last)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_policy_is_dated_only_if_it_will_remove_all() {
+        assert_eq!(when_all_are_removed([Some(5), Some(9)].into_iter()), Some(9));
+        assert_eq!(when_all_are_removed([Some(5), None].into_iter()), None);
+    }
 }

@@ -8,7 +8,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use driftline_node::folder::Settings;
+use driftline_node::folder::{Folder, Settings};
 use driftline_node::hex;
 use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
@@ -29,6 +29,8 @@ pub struct Guard {
     pub(super) run: Run,
     /// A client has asked the peer to stop.
     pub(crate) stop: Arc<Notify>,
+    /// Where a token that stops the peer may be put.
+    folder: Option<Folder>,
     allowed_hosts: Vec<String>,
     allowed_origins: Vec<String>,
     page_policy: HeaderValue,
@@ -47,10 +49,16 @@ impl Guard {
             token,
             codes: Codes::default(),
             stop: Arc::default(),
+            folder: None,
             allowed_hosts: settings.allowed_hosts.clone(),
             allowed_origins: settings.allowed_origins.clone(),
             page_policy: page_policy.trim_end().try_into()?,
         })
+    }
+
+    /// For the peer that runs in `folder`.
+    pub fn in_folder(self, folder: &Folder) -> Guard {
+        Guard { folder: Some(Folder::new(folder.path())), ..self }
     }
 
     /// For a page that calls other peers on this machine, as the demo's does.
@@ -84,11 +92,13 @@ impl Guard {
     }
 
     fn check_token(&self, path: &str, headers: &HeaderMap) -> Result<(), Problem> {
+        let stop_token = self.folder.as_ref().filter(|_| path == "/v1/stop").and_then(Folder::stop_token);
         // A code buys the lasting token, so one that ends with the run must not buy a code.
         let good = [
             Some(&self.token),
             (path != "/v1/sign-in-codes").then_some(&self.run.token),
             (path == "/metrics").then_some(&self.metrics_token),
+            stop_token.as_ref(),
         ];
         let authorization = text(headers, header::AUTHORIZATION).split_once(' ');
         let bearer = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);

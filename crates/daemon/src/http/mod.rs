@@ -34,13 +34,14 @@ mod whom;
 pub use guard::{Guard, admit};
 pub use server::{Limits, serve};
 
-use axum::extract::{DefaultBodyLimit, FromRequest, Request};
+use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware, routing::get};
 use driftline_node::engine::Handle;
 use driftline_node::live::FromPeer;
 use driftline_node::problem::{Code, Problem};
+use futures_util::TryStreamExt;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use utoipa::OpenApi;
@@ -77,7 +78,6 @@ pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Ro
         .0
         .route("/v1/openapi.json", get(async || Json(describe())))
         .fallback(page::serve)
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(middleware::map_response(as_problem))
         .layer(middleware::from_fn_with_state(app.guard.clone(), guard::admit))
         .with_state(app)
@@ -170,7 +170,6 @@ async fn as_problem(response: Response) -> Response {
     let code = match response.status() {
         status if is_problem || !status.is_client_error() => return response,
         StatusCode::METHOD_NOT_ALLOWED => Code::MethodNotAllowed,
-        StatusCode::PAYLOAD_TOO_LARGE => Code::TooLarge,
         _ => Code::Malformed,
     };
     let text = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
@@ -185,9 +184,24 @@ struct Body<T>(T);
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = Response;
 
-    async fn from_request(request: Request, state: &S) -> Result<Body<T>, Response> {
-        let bytes = bytes::Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?;
+    async fn from_request(request: Request, _: &S) -> Result<Body<T>, Response> {
+        let bytes = read_whole(request.into_body()).await.map_err(IntoResponse::into_response)?;
         let parsed = serde_json::from_slice(if bytes.is_empty() { b"{}" } else { &bytes });
         parsed.map(Body).map_err(|error| Code::Malformed.because(format!("the body is wrong: {error}")).into_response())
     }
+}
+
+/// Reads to the end also of one that is too large, since a client that is still sending would miss the refusal.
+async fn read_whole(body: axum::body::Body) -> Result<Vec<u8>, Problem> {
+    let too_large = || Code::TooLarge.because("the request's body is too large");
+    let unread = |error: axum::Error| match error.into_inner() {
+        error if error.is::<http_body_util::LengthLimitError>() => too_large(),
+        error => Code::Malformed.because(format!("the body cannot be read: {error}")),
+    };
+    let (mut parts, mut whole) = (body.into_data_stream(), Some(Vec::new()));
+    while let Some(part) = parts.try_next().await.map_err(unread)? {
+        whole = whole.filter(|whole| whole.len() + part.len() <= MAX_REQUEST_BYTES);
+        whole.iter_mut().for_each(|whole| whole.extend_from_slice(&part));
+    }
+    whole.ok_or_else(too_large)
 }

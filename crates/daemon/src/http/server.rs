@@ -36,6 +36,11 @@ impl Limits {
     /// Half of the usual limit on open files. Clients drop an idle connection first, so no request meets it closing.
     pub const USUAL: Limits =
         Limits { connections: 512, stranger: Duration::from_secs(30), headers: Duration::from_secs(600) };
+
+    /// Leaves half of the open files to the disk and the links. `allow` is asked for so many, and says what it grants.
+    pub fn within(self, allow: impl FnOnce(usize) -> usize) -> Limits {
+        Limits { connections: allow(2 * self.connections) / 2, ..self }
+    }
 }
 
 /// A connection's place among the limited number. Each request carries it, and it is free once nobody holds it.

@@ -4,6 +4,7 @@ use crate::cli::service::Manager;
 use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
 use driftline_node::Folder;
 use rustix::fs::{Mode, RenameFlags, renameat_with};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{MetadataExt as _, PermissionsExt};
@@ -43,6 +44,15 @@ pub fn ignore_hang_up() -> io::Result<()> {
 /// All that this process makes from now on is private, even in a folder that other users can enter.
 pub fn make_new_files_private() {
     rustix::process::umask(Mode::from_raw_mode(0o077));
+}
+
+/// Raises this process's limit on open files to `wanted` if it is lower, and returns how many of those it may have.
+pub fn allow_open_files(wanted: usize) -> usize {
+    let limit = getrlimit(Resource::Nofile);
+    let of_those = |most: Option<u64>| most.map_or(wanted, |most| most.min(wanted as u64) as usize);
+    let (now, most) = (of_those(limit.current), of_those(limit.maximum));
+    let is_raised = now < most && setrlimit(Resource::Nofile, Rlimit { current: Some(most as u64), ..limit }).is_ok();
+    if is_raised { most } else { now }
 }
 
 /// Ctrl-C does not reach a child in a group of its own, and the kernel ends it if it is orphaned while frozen.

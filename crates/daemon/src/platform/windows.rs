@@ -45,6 +45,11 @@ pub fn ignore_hang_up() -> io::Result<()> {
 /// A new file takes after its folder, and a peer's folders are private.
 pub fn make_new_files_private() {}
 
+/// There is no such limit.
+pub fn allow_open_files(wanted: usize) -> usize {
+    wanted
+}
+
 pub fn in_its_own_group(command: &mut Command) -> &mut Command {
     command.creation_flags(CREATE_NEW_PROCESS_GROUP)
 }

@@ -103,6 +103,13 @@ async fn a_document_is_given_up_only_while_it_is_damaged() {
     ada.refuses("give-up log", "not damaged");
 }
 
+#[tokio::test]
+async fn a_give_up_takes_either_spelling_of_an_accent() {
+    let ada = alone_and_damaged().await;
+    ada.says("mv log café");
+    assert!(ada.says("give-up cafe\u{301}").contains("begins anew"));
+}
+
 /// It needs a small volume of its own, and is skipped where a process may not mount one.
 #[tokio::test]
 async fn a_document_is_not_given_up_on_a_disk_that_has_no_room_to_put_its_text_back() {

@@ -71,3 +71,23 @@ async fn pages_lead_through_every_result_and_a_hit_names_its_characters() {
         assert_eq!(hits[0].ids, [0, 8].map(|n| Ids(runs[0].0.start.plus(hits[0].position as u64 + n).into())));
     }
 }
+
+#[tokio::test]
+async fn a_search_finds_every_document_while_they_are_renamed() {
+    let document = |number| (format!("{number:03}"), format!("Krill {}", "ice ".repeat(5000)));
+    let [mut ada] = found(["ada"], (0..300).map(document).collect());
+    ada.start().await;
+    let is_done = std::cell::Cell::new(false);
+    let rename = async {
+        for number in 0..60 {
+            let to = json!({ "id": format!("{number}"), "to": format!("old/{number}") });
+            ada.client().post::<serde_json::Value>(&format!("/v1/docs/{number:03}/rename"), &to).await.unwrap();
+        }
+        is_done.set(true);
+    };
+    tokio::join!(rename, async {
+        while !is_done.get() {
+            assert_eq!(search(&ada, "krill").await.unwrap().len(), 300);
+        }
+    });
+}

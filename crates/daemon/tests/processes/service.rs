@@ -1,9 +1,11 @@
 //! Running a peer without a terminal.
 
-use crate::station::{Station, found, until};
+use crate::station::{Station, code, found, until};
+use driftline::client::Client;
 use driftline::http::status::Status;
+use driftline_node::Code;
 use std::fs;
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::process::Output;
 
@@ -120,4 +122,89 @@ async fn the_launcher_starts_a_stopped_peer_or_shows_why_it_cannot() {
     assert!(shown(&ada).await.contains("/#code="));
     assert_eq!(ada.status().await.name, "ada");
     assert!(shown(&Station::new("bo")).await.contains("there is no peer in"));
+}
+
+#[tokio::test]
+async fn a_restart_ends_a_token_that_was_deleted_or_replaced() {
+    let [ada] = found(["ada"], Vec::new());
+    let (_stopper, file) = (Stopper(&ada), ada.folder.path().join("api-token"));
+    ada.says("start");
+    for replacement in [None, Some("a token of the operator's choice")] {
+        let old = Client::new(ada.settings.http, ada.folder.token().unwrap());
+        replacement.map_or_else(|| fs::remove_file(&file), |token| fs::write(&file, token)).unwrap();
+        let stranger = Client::new(ada.settings.http, String::new());
+        assert_eq!(code(stranger.post::<()>("/v1/stop", &()).await), Code::Unauthorized);
+        ada.says("restart");
+        assert_eq!(code(old.get::<Status>("/v1/status").await), Code::Unauthorized);
+        assert_eq!((ada.status().await.name, ada.folder.stop_token()), ("ada".into(), None));
+    }
+    ada.says("stop");
+    fs::remove_file(&file).unwrap();
+    assert!(ada.says("restart").contains("not running"));
+}
+
+#[tokio::test]
+async fn a_start_mends_damaged_settings() {
+    let [ada] = found(["ada"], Vec::new());
+    let _stopper = Stopper(&ada);
+    fs::write(ada.folder.path().join("config.toml"), [0; 512]).unwrap();
+    ada.says("restart");
+    assert_eq!(ada.status().await.name, "ada");
+}
+
+#[tokio::test]
+async fn a_start_waits_for_whoever_still_has_the_folder() {
+    let [ada] = found(["ada"], Vec::new());
+    let (_stopper, lock) = (Stopper(&ada), ada.folder.lock().unwrap());
+    let last = tokio::net::TcpListener::bind(ada.settings.http).await.unwrap();
+    let mut start = ada.command("start").stdout(std::process::Stdio::null()).spawn().unwrap();
+    for _ in ["before it looks at the lock", "after that"] {
+        drop(last.accept().await.unwrap());
+    }
+    drop((last, lock));
+    assert!(start.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn whoever_runs_a_command_leaves_the_folder_its_owners() {
+    let ada = founded_by_a_user();
+    let _stopper = Stopper(&ada);
+    ada.says("start");
+    fs::remove_file(ada.folder.path().join("api-token")).unwrap();
+    ada.says("restart");
+    assert!(ada.output("append log", "wind 40 kn").status.success());
+    ada.says("stop");
+    let owner = ada.folder.path().metadata().unwrap().uid().to_string();
+    let others = std::process::Command::new("find").arg(ada.folder.path()).args(["!", "-user", &owner]).output();
+    assert_eq!(String::from_utf8_lossy(&others.unwrap().stdout), "");
+    assert!(as_a_user(&ada, "start").status.success());
+    assert!(as_a_user(&ada, "cat log").stdout.starts_with(b"wind 40 kn"));
+}
+
+#[tokio::test]
+async fn idle_strangers_do_not_lock_the_owner_out_under_a_low_limit_on_open_files() {
+    let [ada] = found(["ada"], Vec::new());
+    let (_stopper, start) = (Stopper(&ada), ada.command("start"));
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", "ulimit -n 128 && exec \"$@\"", "sh"]).arg(start.get_program()).args(start.get_args());
+    assert!(limited.output().unwrap().status.success());
+    let idle = Vec::from_iter((0..150).map(|_| std::net::TcpStream::connect(ada.settings.http).unwrap()));
+    ada.status().await;
+    // The owner was served by an eviction, and not once the strangers' time was up.
+    let is_open = |stream: &std::net::TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        stream.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    assert_eq!((is_open(&idle[0]), is_open(&idle[95])), (false, true));
+}
+
+#[tokio::test]
+async fn a_peer_that_could_not_say_where_it_runs_does_so_once_it_can() {
+    let [ada] = found(["ada"], Vec::new());
+    let (_stopper, obstacle) = (Stopper(&ada), ada.folder.path().join("running.json.new"));
+    fs::create_dir(&obstacle).unwrap();
+    ada.says("start");
+    assert!(ada.folder.running().is_none());
+    fs::remove_dir(obstacle).unwrap();
+    until("it says where it runs", async || ada.folder.running()).await;
 }

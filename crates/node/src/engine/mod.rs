@@ -21,6 +21,7 @@ pub use clock::system_wall;
 pub use handle::Handle;
 pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
+pub use wire::bind;
 
 use crate::bill::{self, Bill, Silence};
 use crate::chronicle::{Chronicle, Keeper};

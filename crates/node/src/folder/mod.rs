@@ -35,6 +35,8 @@ const CONTACTS: &str = "contacts.json";
 pub(crate) const LINK_RULES: &str = "link-rules.json";
 const RUNNING: &str = "running.json";
 const METRICS_TOKEN: &str = "metrics-token";
+const LEAST_TOKEN_BYTES: usize = 16;
+const STOP_TOKEN: &str = "stop-token";
 const LINK: &str = "open.html";
 
 /// Where one peer keeps all that it has. Making one of these touches nothing.
@@ -109,6 +111,7 @@ impl Folder {
             return Err(self.refusal(&error));
         }
         self.withdraw_announcement();
+        self.withdraw_stop_token();
         self.ensure_token()?;
         self.keep_secrets_private()?;
         self.restore_from_spares()?;
@@ -184,7 +187,11 @@ impl Folder {
     /// What clients of the HTTP API must show.
     pub fn token(&self) -> Result<String> {
         let token = self.read(TOKEN)?.trim().to_owned();
-        ensure!(token.len() >= 16, "{} is too short; delete it, and restart the peer", self.path.join(TOKEN).display());
+        ensure!(
+            token.len() >= LEAST_TOKEN_BYTES,
+            "{} is too short; delete it, and restart the peer",
+            self.path.join(TOKEN).display()
+        );
         Ok(token)
     }
 
@@ -195,6 +202,22 @@ impl Folder {
         } else {
             self.write(METRICS_TOKEN, token)
         }
+    }
+
+    /// A token that only stops the peer. By it the folder's owner stops one whose own token has been deleted or replaced.
+    pub fn issue_stop_token(&self) -> Result<String> {
+        let token = hex(&random::<24>());
+        self.write(STOP_TOKEN, &token).map(|()| token)
+    }
+
+    /// The one that is issued and not withdrawn, if any.
+    pub fn stop_token(&self) -> Option<String> {
+        self.read(STOP_TOKEN).ok().filter(|token| token.len() >= LEAST_TOKEN_BYTES)
+    }
+
+    /// Undoes [`Folder::issue_stop_token`].
+    pub fn withdraw_stop_token(&self) {
+        let _ = fs::remove_file(self.path.join(STOP_TOKEN));
     }
 
     /// Deleting the token is the way to get a new one.
@@ -247,7 +270,20 @@ impl Folder {
         self.write(LINK, &page).map(|()| self.path.join(LINK))
     }
 
-    fn require_peer(&self) -> Result<()> {
+    /// Makes or empties a private file here. It is the peer's owner's, also if root makes it.
+    pub fn create_file(&self, path: &Path) -> std::io::Result<File> {
+        platform::create_for_the_owner_of(&self.path.join(KEY), path)
+    }
+
+    /// Under root, this process becomes the peer's owner for good, so that all it stores stays theirs.
+    pub fn become_its_owner(&self) -> Result<()> {
+        platform::become_the_owner_of(&self.path.join(KEY)).with_context(|| {
+            format!("cannot run as the user who owns {}; let them reach it, or `chown -R` it", self.path.display())
+        })
+    }
+
+    /// Fails if this is no peer's folder.
+    pub fn require_peer(&self) -> Result<()> {
         let shown = self.path.display();
         ensure!(
             self.has_settings_or_key(),
@@ -265,7 +301,7 @@ impl Folder {
     /// Private, and all or nothing unless the power fails.
     pub(crate) fn write_unsynced(&self, file: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
-        let written = platform::create_private_file(&draft).and_then(|mut file| file.write_all(text.as_bytes()));
+        let written = self.create_file(&draft).and_then(|mut file| file.write_all(text.as_bytes()));
         written.and_then(|()| fs::rename(&draft, &path)).with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -273,7 +309,7 @@ impl Folder {
     pub(crate) fn write(&self, file: &str, text: &str) -> Result<()> {
         let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
         let write = || {
-            let mut file = platform::create_private_file(&draft)?;
+            let mut file = self.create_file(&draft)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
             drop(file);

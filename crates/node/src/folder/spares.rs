@@ -3,7 +3,7 @@
 //! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is empty, is no longer
 //! text, or has changed although nobody has written to it.
 
-use super::{CONTACTS, Contacts, Folder, KEY, LINK_RULES, SETTINGS, TOKEN};
+use super::{CONTACTS, Contacts, Folder, KEY, LINK_RULES, SETTINGS, Settings, TOKEN};
 use crate::bill::Files;
 use crate::platform::{ChangeTime, change_time_at};
 use anyhow::Result;
@@ -50,6 +50,11 @@ impl Folder {
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         Ok(())
+    }
+
+    /// The settings that the next start will run with, which are the spare's if the file is damaged.
+    pub fn next_settings(&self) -> Result<Settings> {
+        self.damage_to(SETTINGS).and_then(|it| it.spare).map_or_else(|| self.settings(), |text| Settings::parse(&text))
     }
 
     /// The contacts, for a command that adds to them. Of deleted ones, all that stays is which fleet they were of.

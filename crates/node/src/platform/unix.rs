@@ -63,6 +63,32 @@ pub fn create_private_file(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(PRIVATE_FILE).open(path)
 }
 
+/// The user and the group of `path`, if this process is root's and that is not.
+fn other_owner(path: &Path) -> Option<(u32, u32)> {
+    let file = path.metadata().ok().filter(|it| rustix::process::geteuid().is_root() && it.uid() != 0)?;
+    Some((file.uid(), file.gid()))
+}
+
+/// Like [`create_private_file`], but root makes it for the owner of `model`.
+pub fn create_for_the_owner_of(model: &Path, path: &Path) -> io::Result<File> {
+    let Some((user, group)) = other_owner(model) else { return create_private_file(path) };
+    // That user could have put a link there, to be given what it leads to.
+    let _or_there_is_none = std::fs::remove_file(path);
+    let file = File::options().write(true).create_new(true).mode(PRIVATE_FILE).open(path)?;
+    std::os::unix::fs::fchown(&file, Some(user), Some(group)).map(|()| file)
+}
+
+/// Does nothing unless this process is root's. Fails if that owner cannot reach `model`.
+#[allow(unsafe_code, reason = "only the C library changes the user of every thread")]
+pub fn become_the_owner_of(model: &Path) -> io::Result<()> {
+    let Some((user, group)) = other_owner(model) else { return Ok(()) };
+    // SAFETY: the list has the one group that is counted, and the other calls take plain numbers.
+    if unsafe { libc::setgroups(1, &group) != 0 || libc::setgid(group) != 0 || libc::setuid(user) != 0 } {
+        return Err(io::Error::last_os_error());
+    }
+    model.metadata().map(drop)
+}
+
 /// Makes a new folder that only this user can enter.
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
     DirBuilder::new().mode(PRIVATE_FOLDER).create(path)

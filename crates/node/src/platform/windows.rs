@@ -120,6 +120,16 @@ pub fn open_to_lock(folder: &Path) -> io::Result<File> {
     options.open(&path).or_else(|_| options.write(true).create(true).open(&path))
 }
 
+/// A new file takes after its folder.
+pub fn create_for_the_owner_of(_model: &Path, path: &Path) -> io::Result<File> {
+    create_private_file(path)
+}
+
+/// There is no need to, since a new file takes after its folder.
+pub fn become_the_owner_of(_model: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 /// Whether the drive itself has failed to read or write.
 pub fn is_drive_error(error: &io::Error) -> bool {
     is_one_of(error, [ERROR_CRC, ERROR_IO_DEVICE])

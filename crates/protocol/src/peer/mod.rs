@@ -19,6 +19,7 @@ mod history;
 mod holders;
 mod inspector;
 mod inviting;
+mod listed;
 mod lookup;
 mod mail;
 mod own_tickets;
@@ -46,6 +47,7 @@ pub use founding::{Founding, Past, found, narrow};
 pub use gate::Gate;
 pub use history::{Recent, keep_history};
 pub use inspector::Inspector;
+pub use listed::Listed;
 pub use registry::Registry;
 pub use space::Space;
 

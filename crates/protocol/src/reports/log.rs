@@ -3,7 +3,6 @@
 use super::cases::Case;
 use super::judge::Verdict;
 use super::place::Landmarks;
-use super::quiet::Bounds;
 use super::receipts::Receipts;
 use crate::api::{Cause, Outcome, Report};
 use crate::change::{Change, DocId, Index};
@@ -14,6 +13,9 @@ use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
+
+/// The characters on both sides of a stretch. None is an end of the text.
+pub(super) type Bounds = [Option<Id>; 2];
 
 /// Where the reports are kept.
 pub const SLOT: Slot = Kind::Reports.slot(0);

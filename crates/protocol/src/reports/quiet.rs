@@ -4,7 +4,7 @@
 //! nothing has happened to it that cannot happen to any edit. So its report is made like the rest, but is *quiet*: no client is
 //! told, unless the edit may have moved, or its author turns out to have been removed, or to have an old or damaged disk.
 
-use super::log::{Entry, SLOT};
+use super::log::{Bounds, Entry, SLOT};
 use super::state::Reports;
 use crate::api::Report;
 use crate::change::{Change, DocId};
@@ -13,9 +13,6 @@ use crate::env::Env;
 use crate::store::Store;
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::FxHashMap;
-
-/// The characters on both sides of a stretch. None is an end of the text.
-pub(super) type Bounds = [Option<Id>; 2];
 
 /// Changes that were stranded together.
 #[derive(Default)]

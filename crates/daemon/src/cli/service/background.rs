@@ -5,7 +5,6 @@ use crate::cli::say;
 use crate::client::{Client, NoPeer};
 use crate::platform;
 use anyhow::{Context, Result, bail, ensure};
-use driftline_node::platform::create_private_file;
 use driftline_node::{Code, Folder, Problem};
 use serde::de::IgnoredAny;
 use std::fs::{self, File};
@@ -31,17 +30,18 @@ pub async fn stop(folder: &Folder) -> Result<()> {
 /// Returns once the peer answers, and says whether it had to be started.
 pub async fn ensure_running(folder: &Folder) -> Result<bool> {
     folder.require_finished()?;
-    folder.settings()?;
+    folder.next_settings()?;
     if answers(folder).await {
         return Ok(false);
     }
     let service = plan_for(folder).ok().filter(is_installed).unwrap_or_default();
-    let mut child = match &service.start {
-        None if !is_locked(folder) => Some(spawn(folder).context("cannot start the peer")?),
-        _ => None,
-    };
+    let mut child = None;
     let (began, log, mut orders) = (Instant::now(), folder.path().join(LOG), 0);
     while !answers(folder).await {
+        // The last process may still be ending, or `doctor` reading.
+        if service.start.is_none() && child.is_none() && !is_locked(folder) {
+            child = Some(spawn(folder).context("cannot start the peer")?);
+        }
         // A manager ignores the order if it has yet to notice that the last process has ended.
         if let Some(line) = service.start.as_ref().filter(|_| began.elapsed() >= BETWEEN_ORDERS * orders) {
             obey(line)?;
@@ -61,11 +61,13 @@ pub async fn ensure_running(folder: &Folder) -> Result<bool> {
 
 /// Returns once its folder is free, and says whether it was running.
 pub async fn stop_if_running(folder: &Folder) -> Result<bool> {
+    folder.require_peer()?;
     let began = Instant::now();
     let mut was_running = false;
-    loop {
+    while is_locked(folder) {
+        ensure!(began.elapsed() < PATIENCE, "the peer has not stopped within a minute; see its log");
         // One that is still starting does not listen yet.
-        match Client::of(folder)?.post::<IgnoredAny>("/v1/stop", &()).await {
+        match ask_to_stop(folder).await? {
             Ok(_) => was_running = true,
             Err(error) if Problem::code_of(&error) == Some(Code::NotFound) => {
                 let process = folder.running().map(|it| format!(": `kill {}`", it.pid)).unwrap_or_default();
@@ -74,12 +76,22 @@ pub async fn stop_if_running(folder: &Folder) -> Result<bool> {
             Err(error) if matches!(error.downcast_ref(), Some(NoPeer::Mute(_))) => return Err(error),
             Err(_) => {}
         }
-        if !is_locked(folder) {
-            return Ok(was_running);
-        }
-        ensure!(began.elapsed() < PATIENCE, "the peer has not stopped within a minute; see its log");
         tokio::time::sleep(GLANCE).await;
     }
+    Ok(was_running)
+}
+
+/// The peer's answer. If its token is no longer in the folder, the right to write there stands in for that.
+async fn ask_to_stop(folder: &Folder) -> Result<Result<IgnoredAny>> {
+    let answer = async { Client::of(folder)?.post("/v1/stop", &()).await }.await;
+    let has_another_token =
+        |error: &anyhow::Error| folder.token().is_err() || matches!(error.downcast_ref(), Some(NoPeer::Impostor(_)));
+    let Some(running) = folder.running().filter(|_| answer.as_ref().is_err_and(has_another_token)) else {
+        return Ok(answer);
+    };
+    let answer = Client::new(running.http, folder.issue_stop_token()?).post("/v1/stop", &()).await;
+    folder.withdraw_stop_token();
+    Ok(answer)
 }
 
 /// A refusal is an answer too, as from a peer whose disk has failed.
@@ -98,7 +110,7 @@ fn spawn(folder: &Folder) -> Result<Child> {
     let path = folder.path().join(LOG);
     let _or_there_is_none = fs::rename(&path, path.with_extension("old"));
     // A full disk must not keep the peer from starting.
-    let log = create_private_file(&path).map(drop).and_then(|()| File::options().append(true).open(&path));
+    let log = folder.create_file(&path).map(drop).and_then(|()| File::options().append(true).open(&path));
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("run").arg("--dir").arg(folder.path()).current_dir(folder.path());
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.map_or_else(|_| Stdio::null(), Stdio::from));

@@ -65,7 +65,7 @@ fn is_installed(plan: &Plan) -> bool {
 
 async fn install(folder: &Folder, plan: Plan) -> Result<()> {
     folder.require_finished()?;
-    let settings = folder.settings()?;
+    let settings = folder.next_settings()?;
     let was_installed = is_installed(&plan);
     if was_installed {
         let _or_it_was_not_enabled = plan.disable.as_ref().map(obey);

@@ -10,8 +10,8 @@ use axum::extract::{self, State};
 use driftline_node::engine::NodeView;
 use driftline_node::ids::Ids;
 use driftline_node::problem::Problem;
-use driftline_protocol::Transcript;
 use driftline_protocol::api::Rejection;
+use driftline_protocol::{Listed, Transcript};
 use query::{Query, Rank};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -72,7 +72,7 @@ pub(super) async fn search(
     extract::Query(question): extract::Query<Question>,
 ) -> Answer<Vec<Found>> {
     let query = Arc::new(Query::new(&question.q)?);
-    let mut unread = app.engine.inspect(|node| Ok(node.peer.names()?)).await?;
+    let mut unread = app.engine.inspect(|node| Ok(Listed::all(&node.peer)?)).await?;
     let (mut matching, mut held_back) = (JoinSet::new(), Vec::new());
     while !unread.is_empty() && !query.is_empty() {
         let (room, query) = (BATCHES.acquire().await.expect("it is never closed"), query.clone());
@@ -108,18 +108,19 @@ struct Batch {
 }
 
 /// Fails while the peer must catch up before it lists. A damaged document, which its status names, is passed over.
-fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Batch, Problem> {
+/// So is one that has gone since it was listed.
+fn read_some(node: &mut NodeView, unread: &mut Vec<Listed>) -> Result<Batch, Problem> {
     let (started, mut batch, mut bytes) = (Instant::now(), Batch::default(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
-        && let Some(name) = unread.pop()
+        && let Some(Listed { name, identity }) = unread.pop()
     {
-        match node.peer.transcript(&name) {
+        match node.peer.transcript(&identity) {
             Ok(transcript) => {
                 bytes += transcript.bytes();
                 batch.texts.push((name, transcript));
             }
-            Err(Rejection::Damaged) => {}
+            Err(Rejection::Damaged | Rejection::NoSuchDocument | Rejection::Emptied | Rejection::NotHeld) => {}
             Err(Rejection::Joining) if node.peer.may_list().is_ok() => batch.held_back.push(name),
             Err(rejection) => return Err(rejection.into()),
         }

@@ -12,6 +12,7 @@ use anyhow::Result;
 use driftline_protocol::identity::Key;
 use if_addrs::Interface;
 use mdns::Mdns;
+pub use socket::bind;
 use socket::in_words;
 use std::io;
 use std::net::SocketAddr;

@@ -15,6 +15,7 @@ use std::mem::discriminant;
 impl Inspector<'_> {
     /// As of this moment. A [`Watch`](crate::wait::Watch) tells those that last from those that pass.
     pub fn waits(&self) -> Vec<Wait> {
+        let reasons = Reasons { of: self };
         let mut waits = Vec::new();
         let mut add =
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
@@ -24,23 +25,23 @@ impl Inspector<'_> {
         add(Work::Delivery, Vec::from_iter(self.0.has_twin().then(|| Cause::Cloned.into())));
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
             (State::Retired | State::Revoked, _) => {}
-            (State::Removed, _) => add(Work::Return, vec![self.why_not_admitted()]),
-            (_, None) => add(Work::Join, vec![self.why_not_admitted()]),
+            (State::Removed, _) => add(Work::Return, vec![reasons.why_not_admitted()]),
+            (_, None) => add(Work::Join, vec![reasons.why_not_admitted()]),
             (state, Some(ledger)) => {
                 match state {
-                    State::Joining => add(Work::Join, vec![self.why_behind(ledger)]),
-                    State::Rejoining => add(Work::Return, vec![self.why_stranded(ledger)]),
+                    State::Joining => add(Work::Join, vec![reasons.why_behind(ledger)]),
+                    State::Rejoining => add(Work::Return, vec![reasons.why_stranded(ledger)]),
                     _ if self.0.replica.documents.stranded.count() > 0 => {
-                        add(Work::Delivery, vec![self.why_stranded(ledger)])
+                        add(Work::Delivery, vec![reasons.why_stranded(ledger)])
                     }
                     _ => {}
                 }
-                add(Work::Delivery, self.why_undelivered(ledger));
-                add(Work::Cleanup, self.why_not_clean(ledger));
+                add(Work::Delivery, reasons.why_undelivered(ledger));
+                add(Work::Cleanup, reasons.why_not_clean(ledger));
                 for (work, oldest) in self.0.submissions.pending_work() {
                     let obstacle = self.0.council.listening().or_else(|| self.0.council.obstacle_to_removals());
                     let obstacle = obstacle.filter(|_| work == Work::Motion);
-                    add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
+                    add(work, vec![obstacle.unwrap_or_else(|| reasons.why_undecided(ledger, oldest))]);
                 }
                 add(Work::Join, Vec::from_iter(absent_inviters(self.0, ledger)));
                 add(Work::Profile, Vec::from_iter(self.0.own_profile.obstacle(&self.0.config, ledger.roster())));
@@ -63,7 +64,22 @@ impl Inspector<'_> {
         let (network, is_partial) = (&self.0.network, self.0.config.profile.partial);
         wants_contact(reason.cause) && reason.whom.iter().any(|key| is_partial || network.is_partial(key))
     }
+}
 
+/// Works out why each kind of work waits.
+struct Reasons<'a, 'peer> {
+    of: &'a Inspector<'peer>,
+}
+
+impl<'peer> std::ops::Deref for Reasons<'_, 'peer> {
+    type Target = Inspector<'peer>;
+
+    fn deref(&self) -> &Inspector<'peer> {
+        self.of
+    }
+}
+
+impl Reasons<'_, '_> {
     fn why_not_admitted(&self) -> Reason {
         let peer = &*self.0;
         let hosts = peer.links.iter().filter(|link| link.upward && peer.network.is_alive(link.id()));
@@ -274,7 +290,7 @@ fn wants_contact(cause: Cause) -> bool {
 /// Names the absent members that could bring this peer up to date.
 fn lack_of_a_parent(inspector: &Inspector, ledger: &Ledger) -> Option<Reason> {
     let network = &inspector.0.network;
-    let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), inspector.absent(ledger));
+    let mut reason = Cause::NoMemberInReach.about_peers(ledger.roster(), Reasons { of: inspector }.absent(ledger));
     if reason.whom.iter().any(|key| network.is_partial(key)) {
         reason = Cause::NoFullPeerInReach.about(reason.whom.into_iter().filter(|key| !network.is_partial(key)));
     }
@@ -298,7 +314,7 @@ fn why_a_folder_is_lacking(inspector: &Inspector, ledger: &Ledger) -> Option<Rea
     let (peer, holding) = (&*inspector.0, &inspector.0.replica.documents.holding);
     (holding.is_filling() || holding.sought() != holding.selection()).then(|| {
         let [_, arriving] = holding.away();
-        let mut reason = inspector.why_undecided(ledger, arriving as u64);
+        let mut reason = Reasons { of: inspector }.why_undecided(ledger, arriving as u64);
         let parent = peer.links.parent().map(|link| link.key).filter(|key| !reason.whom.contains(key));
         reason.whom.extend(parent.filter(|_| matches!(reason.cause, Cause::UnderWay { .. })));
         reason

@@ -1,9 +1,11 @@
 // The page's sync code for other programs: one document, kept in step with a peer through any number of restarts.
 
 import { ChangeSet, type ChangeSpec, type Text } from "@codemirror/state";
-import { effect } from "@preact/signals";
+import { effect, signal, untracked } from "@preact/signals";
+import { carryOver, inWholeCharacters } from "../sync/patches";
 import { Replica } from "../sync/replica";
 import { Session } from "../sync/session";
+import { type Hearer, Hearers } from "./hearers";
 
 export interface Options {
   /** Where the peer serves its API, such as `http://127.0.0.1:7700`. */
@@ -12,7 +14,7 @@ export interface Options {
   token: string;
   /** It must exist. */
   name: string;
-  /** Gets typing that has left the text, and will not be saved. Show it to its author. */
+  /** Gets typing that has left the text, and will not be saved. Show it to its author. It is called in a microtask. */
   onUnsaved(unsaved: Unsaved): void;
 }
 
@@ -32,7 +34,7 @@ export type Listener = (changes: ChangeSet, author: string | null) => void;
 export interface Binding {
   /** For changes that the editor has made to `before`. If they cannot be saved they go to `onUnsaved`, and it returns false. */
   edit(changes: ChangeSet, before: Text): boolean;
-  /** Its listener hears no more. */
+  /** Its listener hears no more, and its edits go to `onUnsaved`. */
   end(): void;
 }
 
@@ -46,10 +48,13 @@ export interface LiveDocument {
   readonly isFresh: boolean;
   /** Takes effect in `text` at once, and is sent as soon as the peer can take it. */
   edit(changes: ChangeSpec): void;
-  /** Hears of every change to `text` but those of `edit`. Returns how to stop. */
+  /** Hears of every change to `text` but those of `edit` and of editors. Returns how to stop. */
   onChange(listener: Listener): () => void;
-  /** For an editor with a text of its own. `listener` hears of every change to `text` but those of this binding. */
-  bind(listener: Listener): Binding;
+  /**
+   * For an editor with a text of its own. `listener` hears of every change to `text` but those of this binding. They
+   * wait while it is not `isReady`, and its own edits are carried over those that wait.
+   */
+  bind(listener: Listener, isReady?: () => boolean): Binding;
   /** Resolves once `isSaved`. */
   saved(): Promise<void>;
   /** The connection ends once all is saved. */
@@ -74,6 +79,7 @@ export function open({ url, token, name, onUnsaved }: Options): Promise<LiveDocu
           setTimeout(() => {
             socket.onclose?.(new Event("close") as CloseEvent);
             if (!session.hasText.peek()) fail(`no peer at ${url} takes this token`);
+            else void isTokenRefused(url, token).then((isRefused) => isRefused && shutOut());
           }),
         );
         return socket;
@@ -82,55 +88,75 @@ export function open({ url, token, name, onUnsaved }: Options): Promise<LiveDocu
       heed: () => "ours",
       setAside(pieces, reason) {
         const typing = pieces.map(({ text, deleted, before, after }) => ({ text, deleted, before, after }));
-        if (typeof reason === "object") onUnsaved({ reason: "refused", detail: reason.refused, typing });
-        else onUnsaved({ reason: reason === "no-place" ? reason : "unknown", typing });
+        if (typeof reason === "object") handBack({ reason: "refused", detail: reason.refused, typing });
+        else handBack({ reason: reason === "no-place" ? reason : "unknown", typing });
       },
       noteSaved() {},
       keep() {},
       forget() {},
     });
-    const document = liveDocument(session, onUnsaved);
+    const shutOut = () => {
+      session.abandon("the peer no longer takes this token");
+      document.close();
+    };
+    // Later, because the session and the editors are in the middle of a change, and `onUnsaved` may edit or throw.
+    const owed = signal(0);
+    const handBack = (unsaved: Unsaved) => {
+      owed.value++;
+      queueMicrotask(() => {
+        try {
+          onUnsaved(unsaved);
+        } finally {
+          owed.value--;
+        }
+      });
+    };
+    const document = liveDocument(session, handBack, () => session.isSaved.value && owed.value === 0);
     void until(() => session.hasText.value || (session.refusal.value?.code ?? "joining") !== "joining").then(() =>
       session.hasText.peek() ? resolve(document) : fail(session.refusal.peek()!.detail),
     );
   });
 }
 
+/** A socket that fails does not say why. */
+function isTokenRefused(url: string, token: string): Promise<boolean> {
+  const asking = fetch(`${url.replace(/\/$/, "")}/v1/status`, { headers: { authorization: `Bearer ${token}` } });
+  return asking.then(
+    ({ status }) => status === 401,
+    () => false,
+  );
+}
+
 /** How much of the text on each side goes with typing that is handed back. */
 const CONTEXT = 40;
 
-function liveDocument(session: Session, onUnsaved: Options["onUnsaved"]): LiveDocument {
-  const [listeners, editors] = [new Set<Listener>(), new Set<Listener>()];
-  const untold: (() => void)[] = [];
+function liveDocument(session: Session, handBack: Options["onUnsaved"], isSaved: () => boolean): LiveDocument {
+  const hearers = new Hearers();
   let isClosed = false;
 
-  /** A listener may edit, and the others must still hear of the two changes in order. */
-  function tell(hearers: Listener[], changes: ChangeSet, author: string | null): void {
-    if (changes.empty) return;
-    const isTelling = untold.length > 0;
-    for (const hear of hearers) untold.push(() => (editors.has(hear) || listeners.has(hear)) && hear(changes, author));
-    for (; !isTelling && untold.length > 0; untold.shift()) {
-      try {
-        untold[0]();
-      } catch (error) {
-        queueMicrotask(() => {
-          throw error;
-        });
-      }
-    }
+  function add(listener: Listener, isEditor: boolean, isReady = () => true): Hearer {
+    const hearer = { listener, isEditor, isReady, text: session.replica.shown, unheard: [] };
+    hearers.all.add(hearer);
+    return hearer;
   }
-  function type(changes: ChangeSet, by?: Listener): void {
+  function type(typed: ChangeSet, by?: Hearer): void {
+    const before = session.replica.shown;
+    const changes = inWholeCharacters(before, typed);
     session.type(changes);
-    const others = [...editors].filter((it) => it !== by);
-    tell(others, changes, null);
+    hearers.note({ changes, author: null }, (it) => it.isEditor && it !== by);
+    if (by) hearers.note({ changes: repairsOf(typed.apply(before), changes), author: null }, (it) => it === by);
+    hearers.tell();
   }
-  session.onChanges = (changes, author) => tell([...editors, ...listeners], changes, author);
+  session.onChanges = (changes, author) => {
+    hearers.note({ changes, author }, () => true);
+    hearers.tell();
+  };
   return {
     get text() {
       return session.replica.shown;
     },
     get isSaved() {
-      return session.isSaved.peek();
+      return untracked(isSaved);
     },
     get isFresh() {
       return session.isFresh.peek();
@@ -141,28 +167,40 @@ function liveDocument(session: Session, onUnsaved: Options["onUnsaved"]): LiveDo
       type(ChangeSet.of(changes, session.replica.shown.length, "\n"));
     },
     onChange(listener) {
-      listeners.add(listener);
-      return () => listeners.delete(listener);
+      const hearer = add(listener, false);
+      return () => hearers.all.delete(hearer);
     },
-    bind(listener) {
-      editors.add(listener);
+    bind(listener, isReady) {
+      const editor = add(listener, true, isReady);
       return {
         edit(changes, before) {
-          const isInStep = before.length === session.replica.shown.length;
-          const detail = isClosed ? "the document is closed" : "the editor's text is not the document's";
-          if (isClosed || !isInStep) onUnsaved({ reason: "refused", detail, typing: typingOf(changes, before) });
-          else type(changes, listener);
-          return isInStep && !isClosed;
+          if (isClosed || !hearers.all.has(editor) || !before.eq(editor.text)) {
+            const detail = isClosed ? "the document is closed" : "the editor's text is not the document's";
+            handBack({ reason: "refused", detail, typing: typingOf(changes, before) });
+            return false;
+          }
+          editor.text = changes.apply(before);
+          type(carryOver(changes, editor.unheard), editor);
+          return true;
         },
-        end: () => editors.delete(listener),
+        end: () => hearers.all.delete(editor),
       };
     },
-    saved: () => until(() => session.isSaved.value),
+    saved: () => until(isSaved),
     close() {
       isClosed = true;
       session.leave();
     },
   };
+}
+
+/** What an editor that has `text` must do, where `whole` has put U+FFFD for half of a character. */
+function repairsOf(text: Text, whole: ChangeSet): ChangeSet {
+  const repairs: ChangeSpec[] = [];
+  whole.iterChanges((_from, _to, from, to, insert) => {
+    if (!text.slice(from, to).eq(insert)) repairs.push({ from, to, insert });
+  });
+  return ChangeSet.of(repairs, text.length);
 }
 
 function typingOf(changes: ChangeSet, text: Text): Unsaved["typing"] {

@@ -5,6 +5,7 @@
 import type { ChangeSet, Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
+import { carryOver } from "../sync/patches";
 import type { Step } from "../sync/replica";
 
 /** A composition that has rested this long is ended, so that others' edits do not wait for good. */
@@ -43,10 +44,8 @@ export class HeldChanges {
     const { changes, startState } = transaction;
     if (transaction.isUserEvent("input.type.compose.start"))
       changes.iterChangedRanges((from) => (this.beginsLine = from === startState.doc.lineAt(from).from));
-    let typed = changes;
     this.typedAt = performance.now();
-    for (const step of this.steps) [typed, step.changes] = [typed.map(step.changes, true), step.changes.map(typed)];
-    return typed;
+    return carryOver(changes, this.steps);
   }
 
   private disturbs(changes: ChangeSet): boolean {

@@ -15,6 +15,12 @@ export function inWholeCharacters(text: Text, changes: ChangeSet): ChangeSet {
   return ChangeSet.of(specs, text.length, "\n");
 }
 
+/** What `typed` does after `steps`, which its typist has not seen. Each step is changed to follow it. */
+export function carryOver(typed: ChangeSet, steps: { changes: ChangeSet }[]): ChangeSet {
+  for (const step of steps) [typed, step.changes] = [typed.map(step.changes, true), step.changes.map(typed)];
+  return typed;
+}
+
 /** All the deletes, and then the inserts from left to right. So the last ids of the edit are those of its text. */
 export function toPatches(text: Text, changes: ChangeSet): Patch[] {
   const after = changes.apply(text);

@@ -120,6 +120,14 @@ export class Session {
     this.flush();
   }
 
+  /** Sets the pending typing aside, because the peer will never take it. */
+  abandon(why: string): void {
+    const mayBeSaved = this.replica.unanswered !== undefined;
+    this.answer = undefined;
+    this.show(this.replica.giveUp(mayBeSaved), null, mayBeSaved ? "unknown" : { refused: why });
+    this.flush();
+  }
+
   private connect(): void {
     const socket = (this.socket = this.owner.openSocket());
     this.address = this.identity ?? this.doc;

@@ -2,7 +2,7 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { docLink, historyLink } from "../src/route";
 import { comesToSay, comesToShow, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
-import { lonePeer, stationAndShip } from "./support/fleet";
+import { lonePeer, type Peer, stationAndShip } from "./support/fleet";
 
 const press = (page: Page, name: string | RegExp) => page.getByRole("button", { name, exact: true }).last().click();
 const marked = (page: Page, tag: string) => expect.poll(() => page.locator(`.difference ${tag}`).allTextContents());
@@ -132,4 +132,156 @@ test("a colleague's caret follows their typing, bears their name, and goes when 
   for (const line of [0, 1]) await expect.poll(() => isBehind(line)).toBe(true);
   await page.keyboard.type("Mine.");
   await expect.poll(() => page.locator(".colleague").count()).toBe(0);
+});
+
+const SAMPLE = "Intro line.\nDo not open valve 3.\nSet pressure to 45 psi.\nClose the hatch.\n";
+
+async function sampleOnBoth() {
+  const { station, ship } = await stationAndShip();
+  await station.create("valves.md", SAMPLE);
+  await ship.comesToShow("valves.md", SAMPLE);
+  const meet = async (from: Peer, to: Peer) => to.comesToShow("valves.md", await from.text("valves.md"));
+  return { station, ship, meet };
+}
+
+test("a word that a colleague backspaces amid typing is in a version, which a put back leaves listed", async () => {
+  const { station, ship, meet } = await sampleOnBoth();
+  for (const position of [18, 17, 16, 15]) await ship.edit("valves.md", [position, 1, ""]);
+  await meet(ship, station);
+  await station.edit("valves.md", [0, 0, "A"]);
+  const page = await visit(station, historyLink("valves.md"));
+  await versions(page).filter({ hasText: "bo" }).click();
+  await marked(page, "del").toEqual(["not "]);
+  await press(page, "Put back");
+  await comesToSay(page, "It is back");
+  await expect.poll(() => versions(page).count()).toBe(4);
+  await marked(page, ".credit bdi").toEqual(["bo"]);
+  expect(await station.text("valves.md")).toBe(`A${SAMPLE}`);
+});
+
+test("a put back replaces its deleter's words, and is refused beside somebody else's", async () => {
+  const { station, ship, meet } = await sampleOnBoth();
+  const at = SAMPLE.indexOf("45");
+  for (const [index, key] of [..."3 bar"].entries()) await ship.edit("valves.md", [at + index, index ? 0 : 6, key]);
+  await meet(ship, station);
+  await station.edit("valves.md", [at, 1, "5"]);
+  const page = await visit(station, historyLink("valves.md"));
+  await versions(page).filter({ hasText: "bo" }).click();
+  await marked(page, "del").toEqual(["45 psi"]);
+  await press(page, "Put back");
+  await comesToSay(page, /now reads "5 bar"; nothing was put back/);
+  await meet(station, ship);
+  await ship.edit("valves.md", [at, 1, "4"]);
+  await meet(ship, station);
+  await press(page, "Put back");
+  await station.comesToShow("valves.md", SAMPLE);
+});
+
+test("a word goes back to its own place after a wipe and a restore, and never into another line", async () => {
+  const { station, ship, meet } = await sampleOnBoth();
+  const without = SAMPLE.replace("not ", "");
+  await ship.edit("valves.md", [15, 4, ""]);
+  await meet(ship, station);
+  await station.edit("valves.md", [12, 17, ""]);
+  await station.edit("valves.md", [without.length - 17, 0, "Do open valve 3.\n"]);
+  const page = await visit(station, historyLink("valves.md"));
+  await versions(page).filter({ hasText: "bo" }).click();
+  await marked(page, "del").toEqual(["not "]);
+  await press(page, "Put back");
+  await comesToSay(page, /nothing was put back/);
+  await station.edit("valves.md", [0, without.length, ""]);
+  await station.edit("valves.md", [0, 0, without]);
+  await press(page, "Put back");
+  await station.comesToShow("valves.md", SAMPLE);
+});
+
+test("there is a way back in time when every document is in the trash", async () => {
+  const peer = await lonePeer();
+  for (const name of ["ice.md", "wind.md"]) await peer.create(name, `Text of ${name}`);
+  const moment = (await peer.status()).now + 1;
+  await expect.poll(async () => (await peer.status()).now).toBeGreaterThanOrEqual(moment);
+  for (const name of ["ice.md", "wind.md"]) await peer.command("rm", name);
+  const page = await visit(peer, "#/", await newProfile(PHONE));
+  await comesToSay(page, "No documents yet");
+  await isUsable(page);
+  await press(page, "Go back in time");
+  await page.getByLabel("The moment").fill(new Date(moment * 1000).toISOString().slice(0, 19).replace(/:00$/, ""));
+  await press(page, "See what would change");
+  await press(page, "Restore 2 documents");
+  await expect.poll(() => page.locator(".listing").count()).toBe(2);
+  await comesToSay(page, "Restored 2 documents");
+});
+
+test("the page stays with its document through a rename, a reload, an erasure and the trash", async () => {
+  const peer = await lonePeer();
+  await peer.create("w.md", "Key: hunter2.");
+  const page = await visit(peer, historyLink("w.md"));
+  await marked(page, "ins").toEqual(["Key: hunter2."]);
+  await peer.command("mv", "w.md", "w-old.md");
+  await peer.create("w.md", "Another.");
+  await peer.edit("w-old.md", [5, 7, ""]);
+  await comesToSay(page, "History of w-old.md");
+  await expect.poll(() => versions(page).count()).toBe(2);
+  await marked(page, "ins").toEqual(["Key: hunter2."]);
+  await page.reload();
+  await marked(page, "del").toEqual(["hunter2"]);
+  await peer.command("history", "erase", "w-old.md", "--yes");
+  await expect.poll(() => page.locator(".difference").textContent()).toBe("Key: .");
+
+  await peer.command("rm", "w-old.md");
+  await page.reload();
+  await press(page, "Erase history");
+  expect(await page.locator("dialog b").textContent()).toBe("w-old.md");
+  await press(page, "Cancel");
+  await page.getByRole("link", { name: "w-old.md" }).click();
+  await comesToSay(page, "In the trash");
+  await peer.ask("DELETE", "/trash");
+  await comesToSay(page, "Deleted for good");
+  expect(await page.getByRole("button", { name: "Restore" }).count()).toBe(0);
+});
+
+test("an erasure is confirmed and truly dated, and a wipe just after it can be undone", async () => {
+  const { station, ship } = await stationAndShip();
+  const made = (await station.status()).now + 1;
+  await expect.poll(async () => (await station.status()).now).toBeGreaterThanOrEqual(made);
+  await station.create("valves.md", `hunter2${SAMPLE}`);
+  await station.edit("valves.md", [0, 7, ""]);
+  await ship.comesToShow("valves.md", SAMPLE);
+  const page = await visit(station, historyLink("valves.md"));
+  await press(page, "Erase history");
+  await press(page, "Erase everywhere");
+  await comesToSay(page, "The history is erased here");
+  await ship.edit("valves.md", [0, SAMPLE.length, ""]);
+  await versions(page).filter({ hasText: "bo" }).waitFor();
+  expect(await versions(page).count()).toBe(2);
+  const shown = await versions(page).last().locator("b").textContent();
+  expect(Date.parse(shown!) / 1000).toBeGreaterThanOrEqual(made);
+  await versions(page).last().click();
+  await press(page, "Restore this version");
+  await press(page, "Restore");
+  await ship.comesToShow("valves.md", SAMPLE);
+});
+
+test("two quick taps restore one row of the trash, though the next slides under the finger", async () => {
+  const peer = await lonePeer();
+  for (const name of ["a.md", "b.md", "c.md"]) await peer.create(name, name).then(() => peer.command("rm", name));
+  const page = await visit(peer, "#/trash");
+  const asked: string[] = [];
+  page.on("request", (it) => it.url().endsWith("/restore") && asked.push(it.url()));
+  const tap = (timeStamp: number, row: number) =>
+    page
+      .getByRole("button", { name: "Restore", exact: true })
+      .nth(row)
+      .evaluate((button, value) => {
+        const click = new MouseEvent("click", { detail: 1, clientX: 900, clientY: 200 });
+        button.dispatchEvent(Object.defineProperty(click, "timeStamp", { value }));
+      }, timeStamp);
+  const rows = () => expect.poll(() => page.locator(".filed a").allTextContents());
+  await tap(1000, 0);
+  await rows().toHaveLength(2);
+  const [next] = await page.locator(".filed a").allTextContents();
+  await tap(1170, 0);
+  await tap(3000, -1);
+  await rows().toEqual([next]);
+  expect(asked).toHaveLength(2);
 });

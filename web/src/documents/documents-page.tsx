@@ -89,12 +89,18 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   const [showsTree, setShowsTree] = useState(false);
   useLayoutEffect(() => setShowsTree(false), [folder]);
   const { compare, chooser } = useOrder();
+  // The keys keep an open "Go back in time" in place when the documents come back.
   if (listings.length === 0) {
     return (
-      <Empty title="No documents yet">
-        Make the first one. Every member of the fleet will get a copy. Deleted ones are in the{" "}
-        <a href="#/trash">trash</a>.
-      </Empty>
+      <div>
+        <div key="list">
+          <ListTools key="tools" folder="" size={0} />
+          <Empty title="No documents yet">
+            Make the first one. Every member of the fleet will get a copy. Deleted ones are in the{" "}
+            <a href="#/trash">trash</a>.
+          </Empty>
+        </div>
+      </div>
     );
   }
   const prefix = folder && `${folder}/`;
@@ -105,8 +111,8 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
         <span class="faint">Folder</span> {folder || "All documents"}
       </button>
       <FolderTree listings={listings} chosen={folder} />
-      <div>
-        <ListTools folder={folder} size={listed.length} />
+      <div key="list">
+        <ListTools key="tools" folder={folder} size={listed.length} />
         {listed.length === 0 ? <p class="faint">There are no documents in {prefix}</p> : chooser}
         <Some name="documents" of={listed} first={50}>
           {(shown) =>

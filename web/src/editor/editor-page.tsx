@@ -6,6 +6,7 @@ import { ChooseFoldersButton } from "../documents/held-folders";
 import { failure } from "../failure";
 import { number, splitName } from "../format";
 import { Unseen } from "../history/unseen";
+import { useFiling } from "../names/filing";
 import { NameTools, useName } from "../names/open-document";
 import { Empty } from "../parts/empty";
 import { MODIFIER, once, useShortcut, useTitle } from "../parts/hooks";
@@ -40,6 +41,7 @@ export function EditorPage(props: { name: string }) {
   const isPreview = query.has("preview");
   const top = useRef<() => number>(() => 0);
   const isReadOnly = useComputed(() => session.isRevoked.value || !mayWrite.value || !!failure.value).value;
+  const isGone = useFiling(session.isTrashed.value ? session.identity : undefined)?.place === "deleted for good";
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
   useShortcut("F2", newEntry);
@@ -104,7 +106,7 @@ export function EditorPage(props: { name: string }) {
         )}
         {session.isGuarded.value && <span class="tag stale">No selecting or deleting until your typing is back</span>}
         {view && isReadOnly && <span class="tag">Read only</span>}
-        {session.isTrashed.value && <span class="tag stale">In the trash</span>}
+        {session.isTrashed.value && <span class="tag stale">{isGone ? "Deleted for good" : "In the trash"}</span>}
         {view && session.identity && <Unseen view={view} identity={session.identity} />}
         <PrintedWhen />
         {view && (
@@ -130,7 +132,7 @@ export function EditorPage(props: { name: string }) {
             <button class="quiet" onClick={() => download(file, view.state.doc.toString())}>
               Download
             </button>
-            {!isReadOnly && <NameTools session={session} />}
+            {!isReadOnly && !isGone && <NameTools session={session} />}
           </Tools>
         )}
       </div>

@@ -46,7 +46,8 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
   const [time, setTime] = useState(() => new Date((status.peek()!.now - 3600) * 1000).toISOString().slice(0, 19));
   const [answer, setAnswer] = useState<RestoredAll & { time: string; isDone: boolean }>();
   const plan = answer?.time === time ? answer : undefined;
-  const restored = plan?.docs.filter(({ outcome }) => outcome === "restored").length ?? 0;
+  const those = (outcome: RestoredDocument["outcome"]) => plan?.docs.filter((it) => it.outcome === outcome) ?? [];
+  const [restored, missed] = [those("restored").length, [...those("failed"), ...those("unknown")]];
   const asking = (apply: boolean) => async () => {
     const before = new Date(`${time}Z`).toISOString();
     setAnswer({ ...(await ask<RestoredAll>("POST", "/restore", { before, apply })), time, isDone: apply });
@@ -57,7 +58,10 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
   const submit = !plan ? look : !plan.isDone && restored > 0 ? { ...go, run: asking(true) } : undefined;
   return (
     <Dialog title="Go back in time" submit={submit} onClose={onClose}>
-      <p>Give every document the text that this laptop had at one moment, on every laptop.</p>
+      <p>
+        Give every document the text that this laptop had just before one moment, on every laptop. Enter the time that
+        History shows for the first bad version.
+      </p>
       <label>
         The moment, in UTC
         <input
@@ -74,7 +78,13 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
             {plan.isDone ? "Restored" : "This would restore"} {count(restored, "document")}. Unchanged since then:{" "}
             {number(plan.unchanged)}.
           </p>
-          <Some of={plan.docs} first={5}>
+          {missed.length > 0 && (
+            <p class="error" role="alert">
+              {count(missed.length, "document")} {plan.isDone ? "could not" : "cannot"} be restored here. Choose a
+              version in its History, or use another laptop.
+            </p>
+          )}
+          <Some of={[...missed, ...those("restored"), ...those("newer")]} first={5}>
             {(shown) => (
               <ul class="restored">
                 {shown.map((it) => (
@@ -94,7 +104,8 @@ export function GoBackDialog({ onClose }: { onClose: () => void }) {
 
 function inWords({ outcome, from_trash, added, deleted, detail }: RestoredDocument): string {
   if (outcome === "newer") return "left alone: it had no text here at that time";
-  if (outcome === "unknown") return "left alone: its history here begins later";
+  if (outcome === "unknown") return `left alone: ${detail ?? "its history here begins later"}`;
   if (outcome === "failed") return `failed: ${detail}`;
+  if (from_trash && added + deleted === 0) return "out of the trash";
   return `${from_trash ? "out of the trash, " : ""}${count(added, "character")} back, ${number(deleted)} out`;
 }

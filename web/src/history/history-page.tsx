@@ -1,11 +1,13 @@
 // A document's earlier versions: who changed what, and the ways to bring it back.
 
 import { useComputed } from "@preact/signals";
-import { useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { count, names, number, splitName, utcToTheSecond } from "../format";
+import { useFiling } from "../names/filing";
 import { Empty } from "../parts/empty";
 import { useLoaded, useTitle } from "../parts/hooks";
 import { ask, docPath, freshId } from "../peer/api";
+import { repeat } from "../peer/polling";
 import { mayWrite, status } from "../peer/status";
 import type { Changes, Document, EarlierVersion } from "../peer/types";
 import { docLink, historyLink, replaceRoute, route } from "../route";
@@ -14,29 +16,58 @@ import { Difference } from "./difference";
 import "./history.css";
 
 const FIRST_VERSIONS = 50;
+const LIST_EVERY_MS = 4000;
 
+/** The address is given the document's identity, so that no rename can have a reload or a click reach another one. */
 export function HistoryPage({ name }: { name: string }) {
+  const { value: doc, error } = useLoaded(() => ask<Document>("GET", docPath(name)), name);
+  useLayoutEffect(() => {
+    const { name: _, ...choices } = Object.fromEntries(route.peek().query);
+    if (doc && doc.identity !== name) replaceRoute(historyLink(doc.identity, choices));
+  }, [doc]);
+  return doc?.identity === name ? <Versions identity={name} /> : <Unopened why={error} />;
+}
+
+function Unopened({ why }: { why?: string }) {
+  return why ? <Empty title="This history cannot be opened">{why}</Empty> : null;
+}
+
+/** A version takes in later typing, and is then listed under a later id. */
+function versionWith(versions: EarlierVersion[], id: string | null | undefined): EarlierVersion | undefined {
+  return id ? versions.filter((it) => parseInt(it.id, 16) >= parseInt(id, 16)).pop() : undefined;
+}
+
+function Versions({ identity: name }: { identity: string }) {
   const [limit, setLimit] = useState(FIRST_VERSIONS);
   const [round, setRound] = useState(0);
+  const [polls, setPolls] = useState(0);
   const [isErasing, setErasing] = useState(false);
+  const [isErased, setErased] = useState(false);
   const isOperator = useComputed(() => status.value!.operator).value;
-  // By its identity from then on, so that a rename cannot have a restore reach another document.
-  const { value: doc, error } = useLoaded(() => ask<Document>("GET", docPath(name)), name);
-  const title = doc?.name ?? name.split("\x1f")[0];
-  const path = doc && docPath(doc.identity);
+  const filing = useFiling(name);
+  const title = filing?.name ?? "";
+  const path = docPath(name);
+  useEffect(() => repeat(async () => document.hidden || setPolls((it) => it + 1), LIST_EVERY_MS), []);
   const list = useLoaded(
-    async () => (path ? ask<EarlierVersion[]>("GET", `${path}/versions?limit=${limit + 1}`) : undefined),
-    `${path} ${limit} ${round}`,
+    async () => ({ round, versions: await ask<EarlierVersion[]>("GET", `${path}/versions?limit=${limit + 1}`) }),
+    `${limit} ${round} ${polls}`,
   );
-  useTitle(`History of ${splitName(title).file}`);
-  if (!path || !list.value) {
-    const why = error ?? list.error;
-    return why ? <Empty title="This history cannot be opened">{why}</Empty> : null;
-  }
   const { query } = route.value;
-  const versions = list.value;
-  const seen = query.get("seen");
-  const chosen = seen === null ? (versions.find(({ id }) => id === query.get("version")) ?? versions[0]) : undefined;
+  const versions = list.value?.versions ?? [];
+  // A colleague's new version must not take the place of the one that is being read.
+  const opened = useMemo(() => versions[0]?.id, [list.value?.round]);
+  const chosen = query.has("seen") ? undefined : (versionWith(versions, query.get("version") ?? opened) ?? versions[0]);
+  const isBeyondTheList = chosen !== undefined && chosen === versions[limit];
+  useLayoutEffect(() => void (isBeyondTheList && setLimit(limit * 4)), [isBeyondTheList, limit]);
+  useTitle(title ? `History of ${splitName(title).file}` : "History");
+  if (filing?.place === "deleted for good")
+    return <Empty title="Deleted for good">The trash has been emptied of this document, and of its history.</Empty>;
+  if (!filing || !list.value) return <Unopened why={list.error} />;
+  function onErased() {
+    setErased(true);
+    replaceRoute(historyLink(name));
+    onChanged();
+  }
   function onChanged() {
     setRound(round + 1);
   }
@@ -44,7 +75,7 @@ export function HistoryPage({ name }: { name: string }) {
     <div class="page history">
       <div class="heading">
         <h1>
-          History of <a href={docLink(doc.name ?? doc.identity)}>{title}</a>
+          History of <a href={docLink(name)}>{title}</a>
         </h1>
         {isOperator && (
           <button class="quiet" onClick={() => setErasing(true)}>
@@ -52,6 +83,11 @@ export function HistoryPage({ name }: { name: string }) {
           </button>
         )}
       </div>
+      {isErased && (
+        <p class="notice" role="status">
+          The history is erased here. Every other laptop does the same when it hears of this.
+        </p>
+      )}
       <nav class="versions card" aria-label="Versions">
         <ol>
           {versions.slice(0, limit).map((version) => (
@@ -60,7 +96,7 @@ export function HistoryPage({ name }: { name: string }) {
                 href={historyLink(name, { version: version.id })}
                 aria-current={version === chosen ? "true" : undefined}
               >
-                <b>{utcToTheSecond(version.at)}</b>
+                <b>{whenBegun(version)}</b>
                 <Tally {...version} />
                 <small>{whoMade(version)}</small>
               </a>
@@ -74,9 +110,14 @@ export function HistoryPage({ name }: { name: string }) {
         )}
       </nav>
       <Comparison {...{ name, path, versions, chosen, round, onChanged }} />
-      {isErasing && <EraseDialog name={title} path={path} onDone={onChanged} onClose={() => setErasing(false)} />}
+      {isErasing && <EraseDialog name={title} path={path} onDone={onErased} onClose={() => setErasing(false)} />}
     </div>
   );
+}
+
+/** Going back to this time undoes the version. */
+function whenBegun({ began }: EarlierVersion): string {
+  return utcToTheSecond(Date.parse(began) / 1000);
 }
 
 function whoMade({ authors }: EarlierVersion): string {
@@ -108,13 +149,17 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
   const isReadOnly = !mayWrite.value;
   const { query } = route.value;
   const at = chosen ? versions.indexOf(chosen) : -1;
-  const other = versions.find(({ id }) => id === query.get("with") && id !== chosen?.id);
+  const rival = versionWith(versions, query.get("with"));
+  const other = rival === chosen ? undefined : rival;
   const [to, from] = other && versions.indexOf(other) < at ? [other, chosen] : [chosen, other];
-  const asked = new URLSearchParams(to ? { to: to.id, ...(from && { from: from.id }) } : { seen: query.get("seen")! });
+  const asked = new URLSearchParams(
+    to ? { to: to.id, ...(from && { from: from.id }) } : { seen: query.get("seen") ?? "last" },
+  );
   const key = `${asked}`;
   const { value, error } = useLoaded(
     async () => ({ key, ...(await ask<Changes>("GET", `${path}/changes?${key}`)) }),
-    `${key} ${round}`,
+    // After an erasure the oldest version is another, and what is shown may be gone.
+    `${key} ${round} ${versions.at(-1)?.id}`,
   );
   function onRestored() {
     replaceRoute(historyLink(name));
@@ -129,7 +174,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
   return (
     <section class="comparison card" aria-label="Changes">
       <div class="about">
-        <h2>{chosen ? utcToTheSecond(chosen.at) : "Since you last looked"}</h2>
+        <h2>{chosen ? whenBegun(chosen) : "Since you last looked"}</h2>
         <span class="faint">{chosen && whoMade(chosen)}</span>
         {chosen && at > 0 && !isReadOnly && (
           <button class="primary" onClick={() => setRestoring(chosen)}>
@@ -153,7 +198,7 @@ function Comparison({ name, path, versions, chosen, round, onChanged }: Comparis
                 (it, index) =>
                   it !== chosen && (
                     <option value={it.id}>
-                      {index === 0 ? "the newest" : `${utcToTheSecond(it.at)} ${names(it.authors, 2)}`}
+                      {index === 0 ? "the newest" : `${whenBegun(it)} ${names(it.authors, 2)}`}
                     </option>
                   ),
               )}

@@ -6,7 +6,7 @@ import { foldersAround } from "../documents/folders";
 import { count, utc } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
-import { once, useAction, useTitle } from "../parts/hooks";
+import { oncePerRow, useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, freshId, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
@@ -124,7 +124,7 @@ export function FilingButton({ label, path, to }: { label: string; path: string;
     <>
       <button
         hidden={!mayWrite.value}
-        onClick={once(() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain)))}
+        onClick={oncePerRow(() => action.run(() => ask("POST", path, { id: freshId(), to }).then(pollAgain)))}
       >
         {label}
       </button>

@@ -266,7 +266,7 @@ def meet(laptops: list[Laptop]) -> dict[str, str]:
     return texts(laptops[0])
 
 
-def keep(story: Callable[[Fleet], None], commit: str) -> None:
+def keep(story: Callable[[Fleet], None], commit: str, look: Callable[[Laptop], Any] = look_alone) -> None:
     with tempfile.TemporaryDirectory() as root:
         it = Fleet(Path(root))
         try:
@@ -275,7 +275,7 @@ def keep(story: Callable[[Fleet], None], commit: str) -> None:
             with tarfile.open(archive, "w:gz") as tar:
                 for folder in [*(laptop.dir for laptop in it.laptops), *it.root.glob("export")]:
                     tar.add(folder, folder.name)
-            peers = {laptop.name: look_alone(laptop) for laptop in it.laptops}
+            peers = {laptop.name: look(laptop) for laptop in it.laptops}
             facts = {"commit": commit, **it.facts, "peers": peers, "together": meet(it.laptops)}
             kept = HERE / "kept" / (it.laptops[0].dir / "data/format").read_text().split()[0]
             kept.mkdir(parents=True, exist_ok=True)

@@ -3,7 +3,7 @@
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { foldersAround } from "../documents/folders";
-import { count, utc } from "../format";
+import { count, utc, utcToTheSecond } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
 import { oncePerRow, useAction, useTitle } from "../parts/hooks";
@@ -55,13 +55,13 @@ export function TrashPage() {
       <Some name="trash" of={trash} first={50}>
         {(shown) => (
           <ul class="filed card">
-            {shown.map(({ name, identity, by, at, edited, contents }) => (
+            {shown.map(({ name, identity, by, at, arrived, edited, contents }) => (
               <li key={identity}>
                 <div>
                   <a href={docLink(identity)}>{name}</a>{" "}
                   {edited && <span class="tag stale">Edited after it was deleted</span>}
                   <small>
-                    Deleted by {by} on {utc(at)}
+                    Deleted by {by} on {arrived ? utcToTheSecond(Date.parse(arrived) / 1000) : utc(at)}
                   </small>
                 </div>
                 {isOperator && (

@@ -725,6 +725,7 @@ export interface TopFolders {
 }
 
 export interface Trashed {
+  arrived: string | null;
   at: number;
   by: string;
   contents: string | null;

@@ -151,8 +151,9 @@ pub async fn trash(peer: &Client, Trash { action, format }: Trash) -> Result<()>
 }
 
 fn list_of(trash: &[Trashed]) -> String {
-    let rows = trash.iter().map(|Trashed { name, by, at, edited, .. }| {
-        [name.clone(), by.clone(), date(*at), if *edited { "edited after it was deleted" } else { "" }.into()]
+    let rows = trash.iter().map(|Trashed { name, by, at, arrived, edited, .. }| {
+        let when = arrived.clone().unwrap_or_else(|| date(*at));
+        [name.clone(), by.clone(), when, if *edited { "edited after it was deleted" } else { "" }.into()]
     });
     if trash.is_empty() { "The trash is empty.".into() } else { table(["name", "deleted by", "when", ""], rows) }
 }

@@ -7,8 +7,9 @@ use axum::extract::{Path, Query, State};
 use driftline_node::chronicle::{Kind, Past, Point, VersionId, no_such_version};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Recent;
-use driftline_protocol::api::Request;
+use driftline_protocol::api::{Known, Request};
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::naming::unpinned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +41,16 @@ pub(crate) fn time_ms(text: &str) -> Result<u64, Problem> {
     // The commands print times with "UTC".
     let nanoseconds = text.replace(" UTC", "Z").parse::<jiff::Timestamp>().map_err(wrong)?.as_nanosecond();
     Ok((nanoseconds.max(0) as u128).div_ceil(1_000_000) as u64)
+}
+
+/// The reverse of [`time_ms`].
+pub(super) fn time_in_words(ms: u64) -> String {
+    jiff::Timestamp::from_millisecond(ms as i64).unwrap_or_default().to_string()
+}
+
+/// What the history calls a document.
+pub(super) fn in_history(doc: &Known) -> Arc<str> {
+    unpinned(&doc.identity).unwrap_or(&doc.identity).into()
 }
 
 async fn names_of(app: &App, authors: BTreeSet<Option<PeerId>>) -> Result<BTreeMap<Option<PeerId>, String>, Problem> {
@@ -106,7 +117,7 @@ pub(super) async fn versions(
     let listed = all.into_iter().map(|it| EarlierVersion {
         id: it.id.to_string(),
         at: it.at_ms / 1000,
-        began: jiff::Timestamp::from_millisecond(it.began_ms as i64).unwrap_or_default().to_string(),
+        began: time_in_words(it.began_ms),
         authors: it.authors.iter().map(|author| names[author].clone()).collect(),
         added: it.added,
         deleted: it.deleted,

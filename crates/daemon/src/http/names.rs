@@ -1,6 +1,7 @@
 //! Renaming and moving documents, the trash, and the collisions between those.
 
 use super::documents::Named;
+use super::history::{in_history, time_in_words};
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -12,7 +13,11 @@ use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use utoipa::{IntoParams, ToSchema};
+
+/// The trash is listed even if the history is stuck.
+const PATIENCE_WITH_HISTORY: Duration = Duration::from_secs(5);
 
 /// A document that a request was about.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -107,6 +112,8 @@ pub struct Trashed {
     pub by: String,
     /// When, on that peer's clock.
     pub at: u64,
+    /// When that reached this peer, in RFC 3339, if its history can tell. A restore to that time undoes it.
+    pub arrived: Option<String>,
     /// It has an edit that that peer had not seen, and stays until someone decides.
     pub edited: bool,
     /// Changes with every edit. Give it as `seen` to delete an edited document. None if the document is damaged.
@@ -148,17 +155,22 @@ pub(super) async fn trash(State(app): State<App>, Query(Viewing { viewer }): Que
         node.peer.may_list()?;
         let all = Registry::of(&mut node.peer).trash();
         let edited = Vec::from_iter(all.iter().filter(|it| it.is_edited).filter_map(|it| it.contents));
+        let arrivals = node.chronicle.trashed_at(all.iter().map(|it| in_history(&it.doc)).collect());
         let all = all.into_iter().map(|api::Trashed { doc, by, at, is_edited, contents }| Trashed {
             name: doc.name.to_string(),
             identity: doc.identity.to_string(),
             by: node.name_of(by),
             at: at.unix_seconds,
+            arrived: None,
             edited: is_edited,
             contents: contents.map(|it| format!("{it:016x}")),
         });
-        Ok((all.collect(), edited))
+        Ok((Vec::from_iter(all), edited, arrivals))
     });
-    let (all, edited) = trash.await?;
+    let (mut all, edited, arrivals) = trash.await?;
+    if let Ok(Ok(arrivals)) = tokio::time::timeout(PATIENCE_WITH_HISTORY, arrivals.get()).await {
+        all.iter_mut().zip(arrivals).for_each(|(it, at_ms)| it.arrived = at_ms.map(time_in_words));
+    }
     app.shown_trash.lock().expect("nothing panics with it").insert(viewer.unwrap_or_default(), edited);
     Ok(Json(all))
 }

@@ -1,7 +1,7 @@
 //! Bringing back an earlier version or one deletion, and taking every document back to a moment. Each is an ordinary edit.
 
 use super::documents::{Named, Saved, save};
-use super::history::{time_ms, version_id, with_past};
+use super::history::{in_history, time_ms, version_id, with_past};
 use super::names::file;
 use super::{Answer, App, Body};
 use axum::Json;
@@ -11,7 +11,7 @@ use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::Registry;
 use driftline_protocol::api::{Filing, Request, Revision};
-use driftline_protocol::naming::{pinned, unpinned};
+use driftline_protocol::naming::pinned;
 use driftline_text::Splice;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -199,14 +199,14 @@ pub struct RestoredAll {
 }
 
 fn outcome_of(difference: &Difference) -> Restoral {
-    if difference.parts.iter().all(|part| part.kind == Kind::Same) && difference.reaches {
+    if !difference.reaches {
+        Restoral::Unknown
+    } else if difference.parts.iter().all(|part| part.kind == Kind::Same) {
         Restoral::Unchanged
     } else if difference.parts.iter().all(|part| matches!(part.kind, Kind::Added(_))) {
         Restoral::Newer
-    } else if difference.reaches {
-        Restoral::Restored
     } else {
-        Restoral::Unknown
+        Restoral::Restored
     }
 }
 
@@ -222,7 +222,7 @@ pub(super) async fn restore_all(State(app): State<App>, Body(it): Body<RestoreAl
         Ok(all)
     });
     let (app, apply, all) = (&app, it.apply, all.await?);
-    let identities = Vec::from_iter(all.iter().map(|it| Arc::from(unpinned(&it.identity).unwrap_or(&it.identity))));
+    let identities = Vec::from_iter(all.iter().map(in_history));
     let were_trashed = app.engine.inspect(move |node| Ok(node.chronicle.were_trashed(identities, time))).await?;
     let mut all = Vec::from_iter(all.into_iter().zip(were_trashed.get().await?));
     all.retain(|(doc, was_trashed)| !doc.is_trashed || *was_trashed != Some(true));

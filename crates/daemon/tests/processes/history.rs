@@ -15,12 +15,12 @@ pub async fn edit(station: &Station, doc: &str, position: usize, deleted: usize,
     station.client().post::<Saved>(&format!("{}/edits", document_path(doc)), &edit).await.unwrap();
 }
 
-async fn versions(station: &Station) -> Vec<EarlierVersion> {
+pub async fn versions(station: &Station) -> Vec<EarlierVersion> {
     station.client().get("/v1/docs/log/versions").await.unwrap()
 }
 
 /// Each with its authors, oldest first.
-async fn story(station: &Station) -> Vec<String> {
+pub async fn story(station: &Station) -> Vec<String> {
     let mut all = Vec::new();
     for EarlierVersion { id, authors, .. } in versions(station).await.into_iter().rev() {
         let found: EarlierText = station.client().get(&format!("/v1/docs/log/versions/{id}")).await.unwrap();

@@ -27,6 +27,7 @@ mod names;
 mod paths;
 mod privacy;
 mod readers;
+mod restores;
 mod retries;
 mod saved_files;
 mod search;

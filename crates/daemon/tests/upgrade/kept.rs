@@ -45,6 +45,10 @@ impl Kept {
         all
     }
 
+    pub fn one(format: u32, fleet: &str) -> Kept {
+        Kept::unpack(format!("{RIG}/kept/{format}").as_ref(), fleet)
+    }
+
     fn unpack(folder: &Path, fleet: &str) -> Kept {
         let (archive, unpacked) = (folder.join(format!("{fleet}.tar.gz")), tempfile::tempdir().unwrap());
         run(Command::new("tar").arg("-xzof").arg(archive).arg("-C").arg(unpacked.path()));

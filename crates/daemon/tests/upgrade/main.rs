@@ -1,6 +1,7 @@
 //! Folders that earlier builds made, opened by this one. They are in `rigs/upgrade/kept`: see docs/upgrading.md.
 
 mod given_up;
+mod history;
 mod interruptions;
 mod kept;
 mod mishaps;

@@ -35,8 +35,8 @@ pub fn legs(newest: Chapter, records: impl Iterator<Item = Record>) -> impl Iter
             let text;
             (ahead, text) = next_readable(&mut chapters)?;
             // Format 9 did not note when a gap ended, so there it lasts until the next moment.
-            let from = ahead[0].told_ms + 1;
-            let (until, from) = (known[usize::from(known[0] <= from)], from.min(earlier));
+            let from = ahead[0].told_ms;
+            let (until, from) = (known[usize::from(known[0] <= from + 1)], from.min(earlier));
             let moment = Moment {
                 serial: earlier,
                 lead_ms: earlier - from,

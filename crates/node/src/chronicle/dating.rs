@@ -2,10 +2,14 @@
 
 use super::progress::Times;
 use super::record::{Chapter, Moment, Progress, Stamp, Step, Told};
+use super::stamping::Typing;
 use driftline_protocol::chronicle::{self, Arrival, Checksum, Recording, Shown, is_within};
 use driftline_text::Id;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+
+/// Beyond this many streams, the changes of an undone compaction are listed a second time, after a gap.
+const MOST_COMPACTED_TIPS: usize = 32;
 
 /// Which stamp belongs to which change of a copy.
 struct Matches {
@@ -53,12 +57,21 @@ pub struct Dated {
 pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, times: Times) -> Dated {
     let Shown { mut copy, next, reach, erasure, .. } = shown;
     let (matches, is_newer_base) = (Matches::of(stamps, &copy), copy.level > progress.told.level);
-    let told = Told { level: reach, tips: tips_of(next.as_ref().unwrap_or(&copy)) };
+    let mut told = Told { level: reach, tips: tips_of(next.as_ref().unwrap_or(&copy)) };
+    // A crash can undo a compaction, and its changes must not pass for new ones then.
+    let compacted =
+        progress.told.tips.iter().filter(|tip| next.is_none() && told.tips.iter().all(|it| it.stream != tip.stream));
+    told.tips.extend(Vec::from_iter(compacted.take(MOST_COMPACTED_TIPS)));
     let stamp_of = |id: &Id| matches.by_change.get(id).copied();
+    let unseen = stamps.iter().filter(|it| it.change.is_none()).map(|it| it.moment.at_ms()).max().unwrap_or(0);
+    let on_this_base =
+        progress.found.iter().find(|it| is_newer_base && it.told.level == copy.level && it.at_ms >= unseen);
     // No note has been lost since this time.
-    let unseen = stamps.iter().filter(|it| it.change.is_none()).map(|it| it.moment.at_ms());
-    let horizon = Some(unseen.fold(times.started, u64::max)).filter(|&it| it >= progress.told_ms).unwrap_or(times.now);
-    let is_sure = |id: &Id| stamp_of(id).is_some_and(|at| stamps[at].moment.earliest_ms() >= horizon);
+    let horizon = Some(unseen.max(times.started)).filter(|&it| it >= progress.told_ms).unwrap_or(times.now);
+    let is_sure = |id: &Id| {
+        let moment = stamp_of(id).map(|at| stamps[at].moment);
+        moment.is_some_and(|it| on_this_base.map_or(it.earliest_ms() >= horizon, |found| it.serial > found.serial))
+    };
     let erases_all = erases && erasure.unbounded.is_some_and(|it| !progress.erasures.contains(&it));
     let known = [0, 1].map(|list| {
         let unstamped = copy.outline(list).take_while(|(id, _)| stamp_of(id).is_none() && progress.end.is_some());
@@ -67,6 +80,9 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     let covered = [0, 1]
         .map(|list| through_last(copy.outline(list).map(|(id, basis)| erases_all || erasure.may_cover(id, basis))));
     let unsure = [0, 1].map(|list| copy.outline(list).take_while(|(id, _)| !is_sure(id)).count());
+    let is_from_before = |id: &Id| (progress.end.is_none() || is_newer_base) && stamp_of(id).is_none();
+    let older_than_the_base = [0, 1]
+        .map(|list| through_last(copy.outline(list).map(|(id, basis)| is_from_before(&id) && basis < copy.level)));
 
     let (mut player, lists) = copy.begin();
     let mut lists = lists.map(Iterator::peekable);
@@ -78,16 +94,23 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     };
     // Changes that were shown on another base would give texts on this one that nobody has seen.
     let mut left_out = [0, 1].map(|list| {
-        let covered = if erases || follows_a_gap { covered[list] } else { 0 };
-        covered.max(if follows_a_gap && is_newer_base { unsure[list] } else { 0 }).saturating_sub(known[list])
+        let covered = if erases || follows_a_gap || progress.end.is_none() { covered[list] } else { 0 };
+        covered
+            .max(older_than_the_base[list])
+            .max(if follows_a_gap && is_newer_base { unsure[list] } else { 0 })
+            .saturating_sub(known[list])
     });
     let time_of = |stamp: Option<usize>| stamp.map_or(times.now, |at| stamps[at].moment.earliest_ms());
     let since_ms = match follows_a_gap {
-        true if is_newer_base => horizon,
+        true if is_newer_base => on_this_base.map_or(horizon, |it| it.at_ms),
         true => horizon.min(time_of(matches.next_from(0))),
         false => progress.recorded.at_ms(),
     };
-    let earlier = progress.recorded.serial.max(times.begun) + u64::from(erases || follows_a_gap);
+    // An earlier run may have listed ids that the files lack.
+    let earlier = match progress.recorded.serial.max(times.begun) {
+        serial if erases || follows_a_gap => (serial + 1).max(times.started),
+        serial => serial,
+    };
     let chapter = Chapter { earlier, before, since_ms, told_ms: times.now, ..Chapter::default() };
     let mut draft = Draft { chapter, moment: Moment::at_serial(earlier), end: 0, sure_ms: progress.told_ms };
     let (mut next_stamp, mut left, mut is_past_the_start) = (0, Some(0), progress.end.is_some());
@@ -100,6 +123,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
             }
         }
     };
+    let mut unstamped = Typing::default();
     loop {
         let heads = [0, 1].map(|list| lists[list].peek().map(|it| (stamp_of(&it.span().start), list)));
         let Some((stamp, list)) = heads.into_iter().flatten().min() else { break };
@@ -108,6 +132,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
         if let Some(at) = stamp.filter(|&at| at >= next_stamp) {
             pass(&mut draft, &stamps[next_stamp..at], time_of(stamp));
             draft.begin(stamps[at].moment);
+            unstamped = Typing::default();
             (next_stamp, left, is_past_the_start) = (at + 1, stamps[at].count.map(|it| it.saturating_sub(1)), true);
             if left.is_none() {
                 // Its serial has been given out as an id.
@@ -119,11 +144,14 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
             let latest = time_of(matches.next_from(next_stamp));
             let (earliest, latest) = match draft.sure_ms {
                 sure if !is_past_the_start && is_within(&progress.told.tips, arrival.change) => (0, sure),
-                sure => (sure + 1, if horizon > sure { latest.min(horizon) } else { latest }),
+                sure => (sure, if horizon > sure { latest.min(horizon) } else { latest }),
             };
-            let moment = Moment::default().spanning(earliest.min(latest), latest).following(draft.moment.serial);
-            (draft.moment, left) =
-                (moment.beginning_a_version(arrival.deleted > 1 || arrival.deletes_anothers), Some(0));
+            let found = progress.found.iter().find(|it| is_within(&it.told.tips, arrival.change));
+            let latest = found.map_or(latest, |it| latest.min(it.at_ms));
+            // Otherwise the clock has been set back, by any amount.
+            let (earliest, latest) = if earliest <= latest { (earliest, latest) } else { (0, earliest) };
+            let moment = Moment::default().spanning(earliest, latest).following(draft.moment.serial.max(times.damaged));
+            (draft.moment, left) = (moment.beginning_a_version(unstamped.begins_version(arrival, None)), Some(0));
         }
         if left_out == [0, 0] {
             player.play(&change, |step| draft.add(step));

@@ -2,8 +2,8 @@
 //!
 //! A reader that meets damage or a torn write looks for the next frame, so it loses only those that were hit.
 
+use super::files::File;
 use super::record::DocKey;
-use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 const MAGIC: [u8; 4] = *b"\xffDH1";
@@ -43,16 +43,22 @@ pub fn parse(frame: &[u8]) -> Option<(DocKey, &[u8])> {
 }
 
 /// The bytes of one frame, unchecked.
-pub fn read(mut file: &File, place: Place) -> io::Result<Vec<u8>> {
+pub fn read(file: &dyn File, place: Place) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; place.len as usize];
-    file.seek(SeekFrom::Start(place.offset))?;
-    file.read_exact(&mut frame).map(|()| frame)
+    file.read(place.offset, &mut frame).map(|()| frame)
+}
+
+/// Where the next frame goes: at the end, or past it if the last page cannot be read.
+pub fn end(file: &dyn File) -> io::Result<u64> {
+    let len = file.bytes()?;
+    let last_page = &mut [0; PAGE_BYTES][..(len % PAGE_BYTES as u64) as usize];
+    Ok(file.read(len - last_page.len() as u64, last_page).map_or(len.next_multiple_of(PAGE_BYTES as u64), |()| len))
 }
 
 /// Visits the sound frames within the first `len` bytes.
-pub fn scan(file: impl Read + Seek, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
-    let (mut reader, mut offset, mut frame) = (BufReader::with_capacity(64 << 10, Forgiving(file)), 0, Vec::new());
-    reader.rewind()?;
+pub fn scan(file: &dyn File, len: u64, mut visit: impl FnMut(DocKey, Place, &[u8])) -> io::Result<()> {
+    let (mut reader, mut offset, mut frame) =
+        (BufReader::with_capacity(64 << 10, Forgiving { file, at: 0, len }), 0, Vec::new());
     while offset + HEADER_BYTES as u64 <= len {
         frame.resize(HEADER_BYTES, 0);
         reader.read_exact(&mut frame)?;
@@ -73,24 +79,31 @@ pub fn scan(file: impl Read + Seek, len: u64, mut visit: impl FnMut(DocKey, Plac
 }
 
 /// Gives zeros for each page that cannot be read, so that a bad sector is like any other damage.
-struct Forgiving<R>(R);
+struct Forgiving<'a> {
+    file: &'a dyn File,
+    at: u64,
+    len: u64,
+}
 
-impl<R: Read + Seek> Read for Forgiving<R> {
+impl Read for Forgiving<'_> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let start = self.0.stream_position()?;
-        self.0.read(out).or_else(|_| {
-            let len = out.len().min(PAGE_BYTES - start as usize % PAGE_BYTES);
-            self.0.seek(SeekFrom::Start(start))?;
-            self.0.read(&mut out[..len]).or_else(|_| {
-                out[..len].fill(0);
-                self.0.seek(SeekFrom::Start(start + len as u64)).map(|_| len)
-            })
-        })
+        let mut len = (out.len() as u64).min(self.len.saturating_sub(self.at)) as usize;
+        if self.file.read(self.at, &mut out[..len]).is_err() {
+            len = len.min(PAGE_BYTES - self.at as usize % PAGE_BYTES);
+            self.file.read(self.at, &mut out[..len]).unwrap_or_else(|_| out[..len].fill(0));
+        }
+        self.at += len as u64;
+        Ok(len)
     }
 }
 
-impl<R: Seek> Seek for Forgiving<R> {
+impl Seek for Forgiving<'_> {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.0.seek(to)
+        self.at = match to {
+            SeekFrom::Start(at) => at,
+            SeekFrom::Current(by) => self.at.saturating_add_signed(by),
+            SeekFrom::End(by) => self.len.saturating_add_signed(by),
+        };
+        Ok(self.at)
     }
 }

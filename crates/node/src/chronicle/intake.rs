@@ -1,22 +1,25 @@
 //! The one file to which every record is appended, until there are enough to be worth [shelving](super::shelves).
 
+use super::files::{File, Folder};
 use super::frames::{self, Place};
 use super::record::{DocKey, Progress, Record};
-use crate::{disk, platform, random};
+use crate::random;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::rc::Rc;
 
-/// The first frame has this key. It holds the batch, when the history began, and since format 10 one more byte.
+const NAME: &str = "intake";
+const DRAFT: &str = "intake.new";
+/// The first frame has this key. It holds the batch, when the history began, and since format 10 when damage was last found.
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
 
 pub struct Intake {
-    path: PathBuf,
+    folder: Rc<dyn Folder>,
     /// None until it could be opened or made.
-    file: Option<File>,
+    file: Option<Box<dyn File>>,
+    has_durable_name: bool,
     written: u64,
     /// The frames that follow those in the file.
     unwritten: Vec<u8>,
@@ -25,6 +28,8 @@ pub struct Intake {
     pub batch: u64,
     /// When this peer's history began, in milliseconds since 1970.
     pub begun_ms: u64,
+    /// When a start last found bytes here that it could not read.
+    pub damaged_ms: u64,
     /// What has been added since it was begun.
     pub new_bytes: u64,
     /// Only a build of format 9 had written to it.
@@ -33,41 +38,56 @@ pub struct Intake {
 
 impl Intake {
     /// Hands `visit` each record that can be read. Fails if there is a file, and it cannot be opened.
-    pub fn open(folder: &Path, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> io::Result<Intake> {
-        let mut intake = Intake::empty(folder.join("intake"), now_ms);
-        intake.file = match File::options().read(true).write(true).open(&intake.path) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => None,
-            opened => Some(opened?),
-        };
-        let mut has_head = false;
-        if let Some(file) = &intake.file {
-            intake.written = file.metadata()?.len();
-            let scanned = frames::scan(file, intake.written, |key, place, contents| {
+    pub fn open(folder: Rc<dyn Folder>, now_ms: u64, mut visit: impl FnMut(DocKey, &Record)) -> io::Result<Intake> {
+        let mut intake = Intake { file: folder.open(NAME)?, ..Intake::empty(folder, now_ms) };
+        let (mut has_head, mut sound_bytes) = (false, 0);
+        if let Some(file) = intake.file.as_deref() {
+            intake.written = frames::end(file)?;
+            intake.new_bytes = intake.written;
+            let scanned = frames::scan(file, file.bytes()?, |key, place, contents| {
+                sound_bytes += u64::from(place.len);
                 if let Some(Ok((head, rest))) = (key == HEAD).then(|| postcard::take_from_bytes(contents)) {
                     ((intake.batch, intake.begun_ms), has_head, intake.is_old) = (head, true, rest.is_empty());
+                    intake.damaged_ms = postcard::from_bytes(rest).unwrap_or(0);
                 } else if let Ok(record) = postcard::from_bytes(contents) {
                     visit(key, &record);
                     if is_read_back(&record) {
                         intake.places.entry(key).or_default().push(place);
                     }
-                    intake.new_bytes += if matches!(record, Record::Progress(_)) { 0 } else { place.len.into() };
+                    intake.new_bytes -= if matches!(record, Record::Progress(_)) { place.len.into() } else { 0 };
                 }
             });
             scanned.unwrap_or_else(|error| tracing::warn!(%error, "some of the history cannot be read"));
         }
-        if !has_head || intake.is_old {
+        let is_damaged = sound_bytes < intake.written;
+        if is_damaged {
+            intake.damaged_ms = intake.damaged_ms.max(now_ms);
+        }
+        if !has_head || intake.is_old || is_damaged {
             intake.push_head();
         }
         Ok(intake)
     }
 
-    fn empty(path: PathBuf, begun_ms: u64) -> Intake {
+    fn empty(folder: Rc<dyn Folder>, begun_ms: u64) -> Intake {
         let (batch, (file, written, unwritten, places, new_bytes)) = (u64::from_le_bytes(random()), Default::default());
-        Intake { path, file, written, unwritten, places, batch, begun_ms, new_bytes, is_old: false }
+        Intake {
+            folder,
+            file,
+            has_durable_name: false,
+            written,
+            unwritten,
+            places,
+            batch,
+            begun_ms,
+            damaged_ms: 0,
+            new_bytes,
+            is_old: false,
+        }
     }
 
     fn push_head(&mut self) {
-        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms, 10u8)));
+        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms, self.damaged_ms)));
     }
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
@@ -98,8 +118,7 @@ impl Intake {
             }
         };
         if !keys.is_empty() {
-            let _logged_at_the_start = self.file.as_ref().map(|file| frames::scan(file, self.written, &mut visit));
-            let _in_memory = frames::scan(io::Cursor::new(&self.unwritten), self.unwritten.len() as u64, &mut visit);
+            let _logged_at_the_start = self.file.as_deref().map(|file| frames::scan(file, self.written, &mut visit));
         }
         records.into_iter().map(|(key, records)| (key, Progress::of(records)))
     }
@@ -109,7 +128,7 @@ impl Intake {
         let decode = |frame: &[u8]| postcard::from_bytes(frames::parse(frame)?.1).ok();
         let read = |&place: &Place| match place.offset.checked_sub(self.written) {
             Some(start) => decode(&self.unwritten[start as usize..][..place.len as usize]),
-            None => decode(&frames::read(self.file.as_ref()?, place).ok()?),
+            None => decode(&frames::read(self.file.as_deref()?, place).ok()?),
         };
         self.places.get(&key).into_iter().flatten().filter_map(read).collect()
     }
@@ -118,30 +137,42 @@ impl Intake {
     pub fn write(&mut self) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
-            None if self.path.extension().is_none() && self.path.exists() => {
-                return Err(io::ErrorKind::AlreadyExists.into());
-            }
-            None => self.file.insert(create(&self.path)?),
+            None if self.folder.open(NAME)?.is_some() => return Err(io::ErrorKind::AlreadyExists.into()),
+            None => self.file.insert(self.folder.create(NAME)?),
         };
-        file.seek(SeekFrom::Start(self.written))?;
-        file.write_all(&self.unwritten)?;
+        if let Err(error) = file.write(self.written, &self.unwritten) {
+            // It may have been opened while the volume was read-only.
+            self.file = self.folder.open(NAME)?.or(self.file.take());
+            return Err(error);
+        }
         self.written += self.unwritten.drain(..).len() as u64;
         self.unwritten.shrink_to(USUAL_WRITE_BYTES);
         Ok(())
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.iter().try_for_each(File::sync_data)
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        file.sync()?;
+        if !self.has_durable_name {
+            self.folder.sync()?;
+            self.has_durable_name = true;
+        }
+        Ok(())
     }
 
-    /// Drops all its records, which are on the shelves, and keeps what they added up to.
+    /// Drops all its records, which are on the shelves, and keeps what they added up to. If that fails, nothing has changed.
+    /// The next [`Intake::sync`] makes it durable.
     pub fn begin_anew(&mut self, documents: &FxHashMap<DocKey, Progress>) -> io::Result<()> {
-        let mut next = Intake::empty(self.path.with_extension("new"), self.begun_ms);
+        let mut next = Intake {
+            file: Some(self.folder.create(DRAFT)?),
+            damaged_ms: self.damaged_ms,
+            ..Intake::empty(self.folder.clone(), self.begun_ms)
+        };
         next.push_head();
         documents.iter().for_each(|(&key, progress)| next.push(key, &Record::Progress(Box::new(progress.clone()))));
-        let done = next.write().and_then(|()| next.sync()).and_then(|()| disk::rename(&next.path, &self.path));
-        done.inspect_err(|_| drop(std::fs::remove_file(&next.path)))?;
-        *self = Intake { path: self.path.clone(), new_bytes: 0, ..next };
+        let done = next.write().and_then(|()| next.sync()).and_then(|()| self.folder.rename(DRAFT, NAME));
+        done.inspect_err(|_| drop(self.folder.remove(DRAFT)))?;
+        *self = Intake { new_bytes: 0, has_durable_name: false, ..next };
         Ok(())
     }
 }
@@ -188,12 +219,4 @@ impl postcard::ser_flavors::Flavor for Onto<'_> {
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
     }
-}
-
-/// Empty, and in a folder that only this user can enter.
-pub fn create(path: &Path) -> io::Result<File> {
-    if let Some(folder) = path.parent().filter(|folder| !folder.exists()) {
-        platform::create_private_folder(folder)?;
-    }
-    File::options().read(true).write(true).create(true).truncate(true).open(path)
 }

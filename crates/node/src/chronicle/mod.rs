@@ -14,6 +14,8 @@
 //! | `stamping`, `dating` | The times of changes, and the chapters that are made of both |
 //! | `format_9` | What an earlier build wrote |
 //! | `intake`, `shelves` | The one file to which all is appended, and the compressed ones to which that is moved |
+//! | `files` | The disk |
+//! | `oracle` | A test: random lives with faults, held against every text that was shown |
 //! | `recorder` | What the thread does with each note |
 //! | `backwards`, `past` | Reading a document's chapters, and listing its versions |
 //! | `weave`, `difference` | Comparing two versions, and the patches that bring one back |
@@ -21,9 +23,12 @@
 mod backwards;
 mod dating;
 mod difference;
+mod files;
 mod format_9;
 mod frames;
 mod intake;
+#[cfg(test)]
+mod oracle;
 mod past;
 mod progress;
 mod record;
@@ -42,9 +47,11 @@ use crate::problem::{Code, Problem};
 use crate::since_1970;
 use driftline_protocol::Recent;
 use driftline_protocol::chronicle::{Note, Sink};
+use files::OnDisk;
 use recorder::Recorder;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -61,6 +68,7 @@ const USUAL_JOBS: usize = 1024;
 enum Job {
     Note(Note),
     WereTrashed(Vec<Arc<str>>, u64, oneshot::Sender<Vec<Option<bool>>>),
+    TrashedAt(Vec<Arc<str>>, oneshot::Sender<Vec<Option<u64>>>),
     Read(Box<Recent>, oneshot::Sender<Past>),
     Look(Arc<str>, oneshot::Sender<Option<VersionId>>),
 }
@@ -109,7 +117,8 @@ impl Keeper {
             loop {
                 let work = || {
                     let started_ms = theirs.queue().oldest_ms();
-                    Recorder::open(&folder, cap_bytes, started_ms).map(|recorder| theirs.work(recorder))
+                    Recorder::open(Rc::new(OnDisk(folder.clone())), Box::new(Instant::now), cap_bytes, started_ms)
+                        .map(|recorder| theirs.work(recorder))
                 };
                 if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(work))
                     && !std::mem::replace(&mut has_warned, true)
@@ -169,6 +178,11 @@ impl Chronicle {
         self.ask(|answer| Job::WereTrashed(identities, time_ms, answer))
     }
 
+    /// When the deletion of each of these documents reached this peer, if it can tell.
+    pub fn trashed_at(&self, identities: Vec<Arc<str>>) -> Answer<Vec<Option<u64>>> {
+        self.ask(|answer| Job::TrashedAt(identities, answer))
+    }
+
     fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> Answer<T> {
         let (answer, answered) = oneshot::channel();
         self.push(job(answer), 0, true);
@@ -220,12 +234,19 @@ impl Chronicle {
                     Job::WereTrashed(docs, time, answer) => {
                         drop(answer.send(docs.iter().map(|doc| recorder.was_trashed(doc, time)).collect()))
                     }
+                    Job::TrashedAt(docs, answer) => {
+                        drop(answer.send(docs.iter().map(|doc| recorder.trashed_at(doc)).collect()))
+                    }
                     Job::Read(recent, answer) => {
                         let past = recorder.read(now_ms, *recent);
                         recorder.write(false);
                         drop(answer.send(past))
                     }
-                    Job::Look(doc, answer) => drop(answer.send(recorder.look(now_ms, &doc))),
+                    Job::Look(doc, answer) => {
+                        let before = recorder.look(now_ms, &doc);
+                        recorder.write(false);
+                        let _nobody_waits = answer.send(before);
+                    }
                 }
             }
             jobs.shrink_to(USUAL_JOBS);

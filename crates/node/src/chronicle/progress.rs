@@ -15,6 +15,8 @@ pub struct Times {
     pub begun: u64,
     /// When the peer was last opened, or a note was last dropped.
     pub started: u64,
+    /// When damage was last found. An earlier serial may have named a text in a chapter that is lost.
+    pub damaged: u64,
     pub now: u64,
 }
 
@@ -51,7 +53,7 @@ impl Progress {
             Record::Chapter(chapter, told) => {
                 self.recorded = Moment::default();
                 self.follow(chapter);
-                (self.stamps, self.has_spilled) = (Vec::new(), false);
+                (self.stamps, self.has_spilled, self.found) = (Vec::new(), false, Vec::new());
                 (self.told, self.erasures) = (told.clone(), chapter.erasures.clone());
             }
             Record::Begun(at_ms, told) => {
@@ -59,7 +61,8 @@ impl Progress {
                 self.recorded = self.recorded.spanning(*at_ms, *at_ms);
             }
             Record::Spilled(_) => (self.stamps, self.has_spilled) = (Vec::new(), true),
-            Record::Filed(moment) => self.filings.push(*moment),
+            Record::Filed(moment, is_trashed) => self.filings.push((*moment, *is_trashed)),
+            Record::Found(found) => self.found.push(found.clone()),
         }
         self.last_serial = self.last_serial.max(self.recorded.serial);
     }
@@ -93,7 +96,9 @@ impl Progress {
 
     /// Whether it was in the trash just before this time. None if that is not known.
     pub fn was_trashed(&self, time: u64) -> Option<bool> {
-        let count = self.filings.iter().rposition(|it| it.earliest_ms() < time).map_or(0, |last| last + 1);
-        self.filings[..count].last().is_none_or(|it| it.at_ms() < time).then_some(count % 2 == 1)
+        let count = self.filings.iter().rposition(|(it, _)| it.earliest_ms() < time).map_or(0, |last| last + 1);
+        let (moment, is_trashed) = self.filings[..count].last().copied().unwrap_or_default();
+        let lacks_the_next = self.filings.get(count).is_some_and(|(_, next)| *next == is_trashed);
+        (moment.at_ms() < time && !lacks_the_next).then_some(is_trashed)
     }
 }

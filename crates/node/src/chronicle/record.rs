@@ -134,8 +134,19 @@ pub struct Progress {
     pub has_spilled: bool,
     /// The serial of its user's last look.
     pub seen: Option<u64>,
-    /// When it went into the trash and came out, by turns.
-    pub filings: Vec<Moment>,
+    /// The starts that have found further changes or another base, since the last chapter.
+    pub found: Vec<Found>,
+    /// From when on it was in the trash, or not.
+    pub filings: Vec<(Moment, bool)>,
+}
+
+/// What a start has found. Whatever notes were lost before it, the doubt ends there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub at_ms: u64,
+    /// Later stamps have higher ones.
+    pub serial: u64,
+    pub told: Told,
 }
 
 /// How far a chapter has got in the peer's copy.
@@ -164,14 +175,27 @@ pub enum Record {
     Begun(u64, Told),
     /// These stamps have left the memory.
     Spilled(Vec<Stamp>),
-    Filed(Moment),
+    Filed(Moment, bool),
+    Found(Found),
 }
 
 /// The chapters among these records, back to an erasure.
 pub fn chapters(newest_first: impl Iterator<Item = Record>) -> impl Iterator<Item = Chapter> {
     let kept = format_9::without_undone(newest_first.take_while(|record| !matches!(record, Record::Erased(..))));
-    kept.filter_map(|record| match record {
-        Record::Chapter(chapter, _) => Some(chapter),
+    // Damage may have taken the record of an erasure, but the chapters on its two sides name different orders.
+    let mut orders = None;
+    let kept = kept.take_while(move |record| match record {
+        Record::Chapter(chapter, _) => *orders.get_or_insert_with(|| chapter.erasures.clone()) == chapter.erasures,
+        _ => true,
+    });
+    let mut later = u64::MAX;
+    kept.filter_map(move |record| match record {
+        // It could not be read when the later ones were written, so those tell its changes again.
+        Record::Chapter(chapter, _) if chapter.latest() > later => None,
+        Record::Chapter(chapter, _) => {
+            later = chapter.earlier;
+            Some(chapter)
+        }
         Record::OldChapter(chapter, _) => Some(chapter.into()),
         _ => None,
     })

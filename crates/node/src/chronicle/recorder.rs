@@ -1,19 +1,20 @@
 //! What the history's thread does: it turns the peer's notes into records, and decides when to write, sync and shelve them.
 
 use super::dating::{Dated, date};
+use super::files::Folder;
 use super::intake::Intake;
 use super::past::{Past, VersionId};
 use super::progress::Times;
-use super::record::{Chapter, DocKey, Moment, Progress, Record, Stamp, Told, chapters, key_of};
-use super::shelves::{Shelf, Shelves, has_room};
+use super::record::{Chapter, DocKey, Found, Moment, Progress, Record, Stamp, Told, chapters, key_of};
+use super::shelves::{Shelf, Shelves};
 use super::stamping::Typing;
-use crate::{platform, random};
+use crate::random;
 use driftline_protocol::Recent;
 use driftline_protocol::change::Index;
-use driftline_protocol::chronicle::{Arrival, Held, Note, Shown};
+use driftline_protocol::chronicle::{Arrival, Held, Note, Shown, is_within};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::io;
-use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 /// The intake is shelved when it has between this much and twice that, or an eighth of the cap.
@@ -27,7 +28,11 @@ const STAMPS_WAIT: Duration = Duration::from_secs(3);
 /// Between two tries after a failure.
 const PAUSE: Duration = Duration::from_secs(10);
 
+/// For its timers. The times of changes come with the notes.
+pub type Clock = Box<dyn Fn() -> Instant>;
+
 pub struct Recorder {
+    clock: Clock,
     intake: Intake,
     shelves: Shelves,
     documents: FxHashMap<DocKey, Progress>,
@@ -45,15 +50,17 @@ pub struct Recorder {
     /// The files still have something that is to be forgotten.
     owes_erasure: bool,
     next_erasure: Instant,
+    /// The shelves may exceed the cap.
+    owes_trim: bool,
     /// When to try again, if writing has failed.
     retry: Option<Instant>,
 }
 
 impl Recorder {
-    pub fn open(folder: &Path, cap_bytes: u64, started_ms: u64) -> io::Result<Recorder> {
+    pub fn open(folder: Rc<dyn Folder>, clock: Clock, cap_bytes: u64, started_ms: u64) -> io::Result<Recorder> {
         let (mut documents, mut undone, mut owes_erasure) =
             (FxHashMap::<_, Progress>::default(), FxHashSet::default(), false);
-        let intake = Intake::open(folder, started_ms, |key, record| {
+        let intake = Intake::open(folder.clone(), started_ms, |key, record| {
             documents.entry(key).or_default().apply(record);
             undone.extend(matches!(record, Record::Undone(_)).then_some(key));
             owes_erasure |= matches!(record, Record::Erased(..));
@@ -63,21 +70,24 @@ impl Recorder {
             typing: FxHashMap::default(),
             open_stamps: FxHashMap::default(),
             intake,
-            shelves: Shelves { folder: folder.into() },
+            shelves: Shelves { folder },
             documents,
             cap_bytes,
             started_ms,
             room_for_stamps: 0,
             batch_bytes: (BATCH_BYTES + u64::from_le_bytes(random()) % BATCH_BYTES).min(cap_bytes / 8),
-            next_sync: None,
+            // The last run may have been killed before its sync.
+            next_sync: Some(clock()),
             owes_erasure,
-            next_erasure: Instant::now(),
+            owes_trim: true,
+            next_erasure: clock(),
+            clock,
             retry: None,
         })
     }
 
     fn times(&self, now: u64) -> Times {
-        Times { begun: self.intake.begun_ms, started: self.started_ms, now }
+        Times { begun: self.intake.begun_ms, started: self.started_ms, damaged: self.intake.damaged_ms, now }
     }
 
     fn progress(&mut self, key: DocKey) -> &mut Progress {
@@ -92,7 +102,7 @@ impl Recorder {
         self.progress(key).apply(&record);
         if !self.is_blocked() || !matches!(record, Record::Stamp(_) | Record::Spilled(_) | Record::Seen(_)) {
             self.intake.push(key, &record);
-            self.next_sync.get_or_insert_with(|| Instant::now() + STAMPS_WAIT);
+            self.next_sync.get_or_insert_with(|| (self.clock)() + STAMPS_WAIT);
         }
     }
 
@@ -104,13 +114,16 @@ impl Recorder {
             Note::Shown(shown) => {
                 // A compaction is durable only with the store's next flush, but another copy is at once.
                 if shown.next.is_some() {
-                    self.next_sync = Some(Instant::now());
+                    self.next_sync = Some((self.clock)());
+                    self.typing.remove(&key_of(&shown.doc));
                 }
                 self.take_shown(now_ms, *shown);
             }
             Note::Unreadable(doc) => self.note_unknown(key_of(&doc), now),
-            Note::Filed { doc, is_trashed } => self.file(key_of(&doc), is_trashed, now),
-            Note::Flushed => self.next_sync = Some(Instant::now()),
+            Note::Filed(docs) => {
+                docs.into_iter().for_each(|(doc, is_trashed)| self.file(key_of(&doc), is_trashed, now))
+            }
+            Note::Flushed => self.next_sync = Some((self.clock)()),
             Note::Dropped(doc) => {
                 let key = key_of(&doc);
                 if self.documents.get(&key).is_some_and(|it| it.end.is_some() || it.has_begun) {
@@ -130,7 +143,7 @@ impl Recorder {
         let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
         let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
         let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
-        let since = |then: u64| Moment::default().spanning((then + 1).min(now_ms), now_ms);
+        let since = |then: u64| Moment::default().spanning(then.min(now_ms), now_ms);
         self.started_ms = now_ms;
         for Held { doc, level, tips, is_trashed } in docs {
             let key = key_of(&doc);
@@ -141,10 +154,25 @@ impl Recorder {
                 self.record(key, Record::Begun(at_ms, Told { level, tips: Vec::new() }));
             } else if is_new && progress.stamps.is_empty() && !progress.has_spilled {
                 self.record(key, Record::Begun(now_ms, Told { level, tips }));
-            } else if may_be_old {
-                self.note_unknown(key, since(last_ms));
+                if self.progress(key).filings.is_empty() {
+                    self.record(key, Record::Filed(since(0), is_trashed));
+                }
+            } else {
+                let (known, serial) =
+                    (progress.found.last().map_or(&progress.told, |it| &it.told), progress.last_serial);
+                if may_be_old || level > known.level || !tips.iter().all(|&tip| is_within(&known.tips, tip)) {
+                    self.record(key, Record::Found(Found { at_ms: now_ms, serial, told: Told { level, tips } }));
+                }
+                if may_be_old {
+                    self.note_unknown(key, since(last_ms));
+                }
             }
-            self.file(key, is_trashed, since(if is_old { 0 } else { last_ms }));
+            let filed_ms = self.progress(key).filings.last().map_or(0, |(moment, _)| moment.at_ms());
+            self.file(
+                key,
+                is_trashed,
+                since(if is_old || self.intake.damaged_ms >= last_ms { filed_ms } else { last_ms }),
+            );
         }
     }
 
@@ -154,14 +182,20 @@ impl Recorder {
     }
 
     fn file(&mut self, key: DocKey, is_trashed: bool, moment: Moment) {
-        if is_trashed != (self.progress(key).filings.len() % 2 == 1) {
-            self.record(key, Record::Filed(moment));
+        if is_trashed != self.progress(key).filings.last().is_some_and(|(_, was_trashed)| *was_trashed) {
+            self.record(key, Record::Filed(moment, is_trashed));
         }
     }
 
     /// See [`Progress::was_trashed`].
     pub fn was_trashed(&self, doc: &str, time: u64) -> Option<bool> {
         self.documents.get(&key_of(doc)).filter(|it| !it.filings.is_empty())?.was_trashed(time)
+    }
+
+    /// The last time at which a trashed document is known to have been out of the trash.
+    pub fn trashed_at(&self, doc: &str) -> Option<u64> {
+        let (moment, is_trashed) = *self.documents.get(&key_of(doc))?.filings.last()?;
+        Some(moment.earliest_ms()).filter(|&at_ms| is_trashed && at_ms > 0)
     }
 
     fn stamp(&mut self, now_ms: u64, key: DocKey, arrival: Arrival) {
@@ -227,10 +261,29 @@ impl Recorder {
         rows.into_iter().rev().flatten().collect()
     }
 
+    /// Changes with neither a stamp nor a chapter may mean that damage has taken the document's progress from the intake.
+    fn recover_progress(&mut self, key: DocKey, shown: &Shown) {
+        let (progress, first) = (self.progress(key), shown.copy.outline(0).next().map(|(id, _)| id));
+        let is_stamped = first.is_none() || progress.has_spilled || progress.stamps.iter().any(|it| it.change == first);
+        if progress.end.is_some() || is_stamped && !progress.has_begun {
+            return;
+        }
+        let ends = |it: &Record| matches!(it, Record::Chapter(..) | Record::Erased(..));
+        if let Some(newest @ Record::Chapter(..)) = self.read_back(key, |mut records| (&mut records).find(ends)) {
+            let before = self.progress(key).clone();
+            let mut progress = before.clone();
+            let begun = Found { at_ms: before.told_ms, serial: before.recorded.serial, told: before.told };
+            let found = before.has_begun.then_some(begun).into_iter().chain(before.found).collect();
+            progress.apply(&newest);
+            self.record(key, Record::Progress(Progress { stamps: before.stamps, found, ..progress }.into()));
+        }
+    }
+
     /// Adds to the document's chain what it lacks of this. Returns the present text, and an empty chapter that has it.
     fn take_shown(&mut self, now_ms: u64, shown: Shown) -> (String, Chapter) {
         let (key, times) = (key_of(&shown.doc), self.times(now_ms));
         self.close_stamp(key);
+        self.recover_progress(key, &shown);
         let (due, may_predate_orders, is_replaced) =
             (shown.erasure.due.clone(), shown.may_predate_orders, shown.next.is_some());
         let has_all = |these: &[u64], those: &[u64]| those.iter().all(|it| these.contains(it));
@@ -240,8 +293,11 @@ impl Recorder {
         }
         let (erases, stamps, progress) = (!has_all(&obeyed, &due), self.all_stamps(key), &self.documents[&key]);
         let Dated { mut chapter, told, text, follows_a_gap } = date(progress, &stamps, shown, erases, times);
-        let is_news =
-            follows_a_gap || is_replaced || progress.end.is_none() || chapter.moments.len() + stamps.len() > 0;
+        let is_news = follows_a_gap
+            || is_replaced
+            || told.level > progress.told.level
+            || progress.end.is_none()
+            || chapter.moments.len() + stamps.len() > 0;
         let may_be_erased =
             follows_a_gap && may_predate_orders && obeyed.iter().any(|it| *it != 0 && !due.contains(it));
         let since_ms = chapter.moments.last().map_or(chapter.since_ms, |(moment, _)| moment.at_ms());
@@ -259,10 +315,11 @@ impl Recorder {
         (text, Chapter { earlier, before: after, after, since_ms, told_ms: now_ms, ..Chapter::default() })
     }
 
-    /// What it lists is recorded first, so an id names the same text for ever.
+    /// What it lists is recorded and synced first, so an id names the same text for ever.
     pub fn read(&mut self, now_ms: u64, Recent { shown, revision }: Recent) -> Past {
         let (key, waiting) = (key_of(&shown.doc), shown.erasure.waiting.clone());
         let (text, newest) = self.take_shown(now_ms, shown);
+        self.next_sync = self.next_sync.map(|_| (self.clock)());
         let progress = self.progress(key);
         let (seen, is_being_erased) =
             (progress.seen.map(VersionId), waiting.iter().any(|it| !progress.erasures.contains(it)));
@@ -279,6 +336,7 @@ impl Recorder {
         let progress = self.progress(key);
         let (before, now) = (progress.seen, progress.next_moment(times).serial);
         self.record(key, Record::Seen(now));
+        self.next_sync = Some((self.clock)());
         before.map(VersionId)
     }
 
@@ -291,7 +349,7 @@ impl Recorder {
     /// Writes what has come. It leaves nothing for later if this `is_last`.
     pub fn write(&mut self, is_last: bool) {
         self.close_stamps();
-        if self.retry.is_some_and(|retry| Instant::now() < retry) && !is_last {
+        if self.retry.is_some_and(|retry| (self.clock)() < retry) && !is_last {
             return;
         }
         match (self.try_to_write(is_last), self.retry.take()) {
@@ -299,7 +357,7 @@ impl Recorder {
                 if was_failing.is_none() {
                     tracing::warn!(%error, "the history cannot be written for now; edits are saved all the same");
                 }
-                self.retry = Some(Instant::now() + PAUSE);
+                self.retry = Some((self.clock)() + PAUSE);
             }
             (Ok(()), Some(_)) => tracing::info!("the history is being written again"),
             (Ok(()), None) => {}
@@ -307,18 +365,12 @@ impl Recorder {
     }
 
     fn try_to_write(&mut self, is_last: bool) -> io::Result<()> {
-        let (now, batch_bytes) = (Instant::now(), self.batch_bytes);
+        let (now, batch_bytes) = ((self.clock)(), self.batch_bytes);
         // An erasure may use the reserve, since it frees more than it takes.
-        let fits = || {
-            self.shelves
-                .folder
-                .parent()
-                .and_then(platform::free_bytes)
-                .is_none_or(|free| free > 2 * self.intake.new_bytes)
-        };
+        let fits = || self.shelves.folder.free_bytes().is_none_or(|free| free > 2 * self.intake.new_bytes);
         let must_erase = self.owes_erasure && (now >= self.next_erasure || is_last);
         let unwritten = self.intake.unwritten_bytes() as u64;
-        let may_write = if must_erase { fits() } else { unwritten == 0 || has_room(&self.shelves.folder, unwritten) };
+        let may_write = if must_erase { fits() } else { unwritten == 0 || self.shelves.folder.has_room(unwritten) };
         if !may_write {
             return Err(io::ErrorKind::StorageFull.into());
         } else if unwritten > 0 {
@@ -326,13 +378,19 @@ impl Recorder {
         }
         if must_erase || self.intake.new_bytes > batch_bytes {
             self.shelves.take(&mut self.intake, |intake| intake.begin_anew(&self.documents))?;
-            (self.owes_erasure, self.next_sync) = (false, None);
+            (self.owes_erasure, self.owes_trim) = (false, true);
+            self.intake.sync()?;
+            self.next_sync = None;
             // Emptying a large trash gives thousands of orders, a few at a time.
-            self.next_erasure = Instant::now() + PAUSE.min(20 * now.elapsed()).max(4 * now.elapsed());
-            self.shelves.trim(self.cap_bytes - 2 * batch_bytes)?;
+            let took = (self.clock)() - now;
+            self.next_erasure = now + took + PAUSE.min(20 * took).max(4 * took);
         } else if self.next_sync.is_some_and(|due| now >= due) || is_last {
             self.intake.sync()?;
             self.next_sync = None;
+        }
+        if self.owes_trim {
+            self.shelves.trim(self.cap_bytes - 2 * batch_bytes)?;
+            self.owes_trim = false;
         }
         Ok(())
     }

@@ -1,5 +1,8 @@
 //! The recorder and its readers on real files, against a list of every text.
 
+use super::files::OnDisk;
+use super::frames::scan;
+use super::record::Record;
 use super::recorder::Recorder;
 use super::{Kind, Past, Point, VersionId};
 use driftline_protocol::Recent;
@@ -12,10 +15,16 @@ use driftline_text::{Document, Id, Splice};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::fs;
 use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Instant;
 
 const MINUTE: u64 = 60_000;
 
-fn spliced(text: &str, Splice { position, deleted, inserted }: &Splice) -> String {
+fn open(home: &tempfile::TempDir, cap_bytes: u64, now: u64) -> Recorder {
+    Recorder::open(Rc::new(OnDisk(home.path().join("history"))), Box::new(Instant::now), cap_bytes, now).unwrap()
+}
+
+pub fn spliced(text: &str, Splice { position, deleted, inserted }: &Splice) -> String {
     let chars = Vec::from_iter(text.chars());
     [String::from_iter(&chars[..*position]), inserted.to_string(), String::from_iter(&chars[position + deleted..])]
         .concat()
@@ -40,7 +49,7 @@ struct Desk {
 impl Desk {
     fn new(seed: u64, text: &str, cap_bytes: u64) -> Desk {
         let (home, now) = (tempfile::tempdir().unwrap(), 1_800_000_000_000);
-        let recorder = Recorder::open(&home.path().join("history"), cap_bytes, now).unwrap();
+        let recorder = open(&home, cap_bytes, now);
         let (mut view, journal, erasure): (Document, _, _) = Default::default();
         if !text.is_empty() {
             view.insert(Id { stream: PeerId(9).stream(1), counter: 0 }, 0, text).unwrap();
@@ -121,7 +130,7 @@ impl Desk {
     }
 
     fn kill(&mut self) {
-        self.recorder = Recorder::open(&self.home.path().join("history"), self.cap_bytes, self.now).unwrap();
+        self.recorder = open(&self.home, self.cap_bytes, self.now);
         let docs = vec![Held { doc: "log".into(), level: self.base.1, tips: Vec::new(), is_trashed: false }];
         self.recorder.take(self.now, Note::Opened { docs, may_be_old: false });
     }
@@ -245,7 +254,17 @@ fn an_erasure_leaves_nothing_in_any_file_and_happens_once() {
     desk.erasure = Erasure { due: vec![7], level: desk.base.1, ..Erasure::default() };
     assert_eq!((desk.check().len(), desk.past().compare(Point::At(old), Point::Now).is_err()), (1, true));
     desk.recorder.write(true);
-    assert!(desk.files().iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 200);
+    let mut frames = 0;
+    for file in desk.files() {
+        let mut unframed = file.metadata().unwrap().len();
+        let file = fs::File::open(file).unwrap();
+        scan(&file, unframed, |_, place, _| (frames, unframed) = (frames + 1, unframed - u64::from(place.len)))
+            .unwrap();
+        assert_eq!(unframed, 0);
+    }
+    assert_eq!(frames, 3, "the intake's head, the document's progress, and one on its shelf");
+    let shelved = Vec::from_iter(desk.past().shelf.unwrap().records());
+    assert!(matches!(&shelved[..], [Record::Chapter(it, _)] if it.moments.is_empty() && it.text.is_none()));
     desk.work(3);
     desk.restart();
     assert!(desk.check().len() > 3);

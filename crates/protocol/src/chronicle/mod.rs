@@ -9,7 +9,6 @@ mod replay;
 pub use replay::{Player, Recording, Step};
 
 use crate::change::{Change, DocId, Index};
-use crate::identity::PeerId;
 use crate::naming::{Identity, is_hidden};
 use driftline_text::Id;
 use serde::{Deserialize, Serialize};
@@ -34,13 +33,8 @@ pub enum Note {
     Shown(Box<Shown>),
     /// Until now this document could not be read.
     Unreadable(Arc<str>),
-    /// A document has gone into the trash on this peer, or come out.
-    Filed {
-        /// Which one.
-        doc: Arc<str>,
-        /// Where it is now.
-        is_trashed: bool,
-    },
+    /// These documents have gone into the trash on this peer, or come out if false, all at one time.
+    Filed(Vec<(Arc<str>, bool)>),
     /// The store has begun a flush. A crash no longer undoes the compactions so far, so their history should be durable too.
     Flushed,
     /// The document has left the disk with its folder, and its history goes too. Each start tells it again.
@@ -66,8 +60,8 @@ pub struct Arrival {
     pub change: Id,
     /// How many characters it deletes.
     pub deleted: u64,
-    /// Somebody else wrote some of those.
-    pub deletes_anothers: bool,
+    /// The lowest of their ids, if all are of one stream.
+    pub oldest_target: Option<Id>,
     /// It types or deletes one character, and follows the change before it in the same list.
     pub is_key: bool,
     /// It brings back an earlier text.
@@ -78,11 +72,11 @@ impl Arrival {
     /// As far as the change itself says.
     pub fn of(change: &Change) -> Arrival {
         let (ids, deleted) = (change.span(), change.targets().fold(0, |sum, ids| ids.len.saturating_add(sum)));
-        let author = PeerId::author_of(ids.start.stream);
+        let oldest = change.targets().map(|ids| ids.start).min_by_key(|id| id.counter);
         Arrival {
             change: ids.start,
             deleted,
-            deletes_anothers: change.targets().any(|ids| PeerId::author_of(ids.start.stream) != author),
+            oldest_target: oldest.filter(|id| change.targets().all(|ids| ids.start.stream == id.stream)),
             is_key: ids.len == 1 && (deleted == 1 || change.inserts()),
             is_restore: false,
         }

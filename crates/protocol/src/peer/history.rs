@@ -112,9 +112,10 @@ pub(super) fn advance(peer: &mut Peer) {
     }
     if env.chronicler.is_attached() {
         names.refresh(env, documents);
-        for doc in trash_as_told.update(documents, names) {
-            env.chronicler
-                .tell(Note::Filed { doc: documents.identity(doc).text(), is_trashed: trash_as_told.has(doc) });
+        let filed = trash_as_told.update(documents, names);
+        if !filed.is_empty() {
+            let filed = filed.into_iter().map(|doc| (documents.identity(doc).text(), trash_as_told.has(doc)));
+            env.chronicler.tell(Note::Filed(filed.collect()));
         }
     }
 }

@@ -1,0 +1,151 @@
+//! "Undo a wipe" in the operator's guide, after each kind of wipe and of fault.
+
+use crate::history::{edit, is_cleaned_up, story, this_moment, versions};
+use crate::station::{Station, code, fleet, found, until};
+use driftline_node::Settings;
+use driftline_node::problem::Code;
+use serde_json::{Value, json};
+use std::fs;
+
+async fn alone(documents: Vec<(String, String)>) -> Station {
+    let [mut ada] = found(["ada"], documents);
+    ada.start().await;
+    ada.reaches("it has caught up", |status| status.confirmed).await;
+    ada
+}
+
+async fn start_again(station: &mut Station) {
+    station.start().await;
+    until("it answers", async || station.read("log").await.ok()).await;
+}
+
+/// As a person copies it from the first row of a table.
+fn first_time_in(table: &str) -> &str {
+    table.split_whitespace().find(|word| word.parse::<jiff::Timestamp>().is_ok()).expect(table)
+}
+
+#[tokio::test]
+async fn the_time_that_history_prints_undoes_all_of_a_scripts_work() {
+    let ada = alone(vec![("log".into(), "Wind 40 kn.\n".into())]).await;
+    this_moment().await;
+    edit(&ada, "log", 0, 12, "").await;
+    for number in 0..5 {
+        this_moment().await;
+        ada.append(&number.to_string(), "rubbish\n").await.unwrap();
+    }
+    ada.says(&format!("restore --all --before {} --yes", first_time_in(&ada.says("history log"))));
+    assert_eq!(ada.says("cat log"), "Wind 40 kn.\n");
+}
+
+#[tokio::test]
+async fn the_time_that_trash_prints_undoes_a_ships_deletion_and_keeps_the_work_done_ashore_meanwhile() {
+    let [ada, mut ship] = fleet(["ada", "ship"], "Day 1.\n").await;
+    ship.stop();
+    ship.start_at_sea(["ada"]).await;
+    until("it deletes", async || ship.output("rm log", "").status.success().then_some(())).await;
+    assert!(ada.output("append plan", "Good work.").status.success());
+    edit(&ada, "plan", 0, 4, "Better").await;
+    ship.stop();
+    ship.start().await;
+    let trash = until("that arrives", async || Some(ada.says("trash")).filter(|it| it.contains("ship"))).await;
+    ada.says(&format!("restore --all --before {} --yes", first_time_in(&trash)));
+    assert_eq!([ada.says("cat log"), ada.says("cat plan")], ["Day 1.\n", "Better work."]);
+}
+
+#[tokio::test]
+async fn two_runs_at_once_leave_one_copy() {
+    let names = Vec::from_iter((0..100).map(|number| format!("manual-{number}")));
+    let ada = alone(names.iter().map(|name| (name.clone(), "Check the oil.\n".into())).collect()).await;
+    let request = json!({ "before": this_moment().await, "apply": true });
+    for name in &names {
+        edit(&ada, name, 0, 15, "").await;
+    }
+    let run = async || ada.client().post::<Value>("/v1/restore", &request).await.unwrap();
+    tokio::join!(run(), run());
+    for name in &names {
+        assert_eq!(ada.read(name).await.unwrap().text, "Check the oil.\n");
+    }
+}
+
+#[tokio::test]
+async fn a_flood_is_taken_out_whole_and_a_refused_restore_changes_nothing() {
+    let ada = alone(vec![("log".into(), "Day 1.\n".into())]).await;
+    let before = this_moment().await;
+    for number in 0..6 {
+        ada.append(&number.to_string(), &"rubbish\n".repeat(1 << 19)).await.unwrap();
+    }
+    let flooded = versions(&ada).await.remove(0).id;
+    ada.says(&format!("restore log --before {before}"));
+    let refused = ada.client().post::<Value>("/v1/docs/log/restore", &json!({ "id": "", "version": flooded })).await;
+    assert_eq!((code(refused), ada.says("cat log")), (Code::BadId, "Day 1.\n".into()));
+}
+
+#[tokio::test]
+async fn a_peer_that_was_without_its_data_at_that_time_says_so_and_changes_nothing() {
+    let [ada, mut bo, _cy] = fleet(["ada", "bo", "cy"], "Day 1.\n").await;
+    bo.stop();
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    ada.append("good", "Day 2.\n").await.unwrap();
+    let before = this_moment().await;
+    ada.append("bad", "rubbish\n").await.unwrap();
+    bo.start().await;
+    bo.shows("Day 1.\nDay 2.\nrubbish\n").await;
+    bo.refuses(&format!("restore --all --before {before} --yes"), "cannot tell what 1 document said");
+    assert_eq!(bo.says("cat log"), "Day 1.\nDay 2.\nrubbish\n");
+}
+
+#[tokio::test]
+async fn a_line_that_several_patches_delete_just_before_a_kill_is_in_a_version() {
+    let mut ada = alone(vec![("log".into(), "Day 1.\n".into())]).await;
+    ada.append("line", "Day 2.\n").await.unwrap();
+    let patches = json!({ "id": "delete", "patches": vec![json!([7, 1, ""]); 7] });
+    ada.client().post::<Value>("/v1/docs/log/edits", &patches).await.unwrap();
+    ada.kill();
+    start_again(&mut ada).await;
+    assert!(story(&ada).await.contains(&"ada: Day 1.\nDay 2.\n".into()));
+}
+
+#[tokio::test]
+async fn a_kill_does_not_repeat_an_erasure_and_a_wipe_just_after_one_can_be_undone() {
+    let [mut ada, _bo, mut away] = fleet(["ada", "bo", "away"], "hunter2 Day 1.\n").await;
+    away.stop();
+    edit(&ada, "log", 0, 8, "").await;
+    ada.says("history erase log --yes");
+    let before = this_moment().await;
+    edit(&ada, "log", 0, 7, "").await;
+    assert_eq!(story(&ada).await, [": Day 1.\n", "ada: "]);
+    ada.kill();
+    start_again(&mut ada).await;
+    assert_eq!(story(&ada).await, [": Day 1.\n", "ada: "]);
+    ada.says(&format!("restore --all --before {before} --yes"));
+    assert_eq!(ada.says("cat log"), "Day 1.\n");
+}
+
+#[tokio::test]
+async fn a_removed_ship_keeps_its_voyage_through_a_restore_and_its_erased_secret_reaches_no_history() {
+    let ([ada, bo], mut ship) = (fleet(["ada", "bo"], "Day 1.\nOld.\n").await, Station::new("ship"));
+    let (ticket, own) = (ada.says("invite --operator"), &ship.settings);
+    ship.says(&format!("join {} --name ship --site sea --listen {} --http {}", ticket.trim(), own.listen, own.http));
+    let addresses = [&ada, &bo].map(|it| (it.settings.name.clone(), it.settings.listen.to_string())).into();
+    ship.settings = Settings { addresses, mdns: false, ..ship.folder.settings().unwrap() };
+    ship.folder.save_settings(&ship.settings).unwrap();
+    ship.start().await;
+    ship.shows("Day 1.\nOld.\n").await;
+    ship.reaches("it has caught up", |status| status.confirmed).await;
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
+    until("it saves", async || ship.append("voyage", "hunter2 At sea.\n").await.ok()).await;
+    edit(&ship, "log", 12, 8, "").await;
+    ship.says("history erase log --yes");
+    edit(&ada, "log", 7, 5, "").await;
+    ada.says("remove ship");
+    is_cleaned_up(&ada).await;
+    ship.stop();
+    ship.start().await;
+    for station in [&ada, &bo, &ship] {
+        station.shows("Day 1.\nAt sea.\n").await;
+        is_cleaned_up(station).await;
+        assert!(!story(station).await.concat().contains("hunter2"));
+    }
+    assert!(ship.says(&format!("restore --all --before {} --yes", this_moment().await)).contains("Restored 0"));
+}

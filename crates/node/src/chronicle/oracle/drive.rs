@@ -1,0 +1,144 @@
+//! A folder in memory, whose calls fail on request, and which a power cut takes back to what was synced.
+
+use crate::chronicle::files::{File, Folder};
+use rand::{Rng, rngs::SmallRng};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+#[derive(Clone, Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    synced: Vec<u8>,
+    /// No read that covers this byte succeeds, until it is written again.
+    bad: Option<usize>,
+}
+
+#[derive(Clone, Default)]
+pub struct State {
+    files: Vec<Contents>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    /// After so many more calls, all but reads fail.
+    pub calls_left: Option<u32>,
+    pub free_bytes: Option<u64>,
+}
+
+impl State {
+    /// Of the files whose names begin so.
+    pub fn bytes(&self, prefix: &str) -> Vec<u8> {
+        let files = self.names.iter().filter(|(name, _)| name.starts_with(prefix));
+        files.flat_map(|(_, &file)| self.files[file].bytes.iter().copied()).collect()
+    }
+
+    /// Some of what was appended since the last sync may have reached the disk.
+    pub fn cut_the_power(&mut self, rng: &mut SmallRng) {
+        if rng.random() {
+            self.names.clone_from(&self.synced_names);
+        }
+        self.synced_names.clone_from(&self.names);
+        for Contents { bytes, synced, .. } in &mut self.files {
+            match bytes.starts_with(synced) {
+                true => bytes.truncate(rng.random_range(synced.len()..=bytes.len())),
+                false => bytes.clone_from(synced),
+            }
+            synced.clone_from(bytes);
+        }
+    }
+
+    pub fn damage(&mut self, rng: &mut SmallRng) {
+        for &file in self.names.values() {
+            let file = &mut self.files[file];
+            let at = rng.random_range(0..=file.bytes.len());
+            match rng.random_range(0..4) {
+                0 => file.bytes.truncate(at),
+                1 => file.bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 0x80),
+                2 if at < file.bytes.len() => file.bad = Some(at),
+                _ => continue,
+            }
+            file.synced.clone_from(&file.bytes);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Drive(Arc<Mutex<State>>);
+
+impl Drive {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    fn call(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        if let Some(left) = &mut state.calls_left {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Other)?;
+        }
+        Ok(state)
+    }
+}
+
+impl Folder for Drive {
+    fn open(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+        Ok(self.call()?.names.get(name).map(|&file| Box::new(Opened(self.clone(), file)) as _))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let state = &mut *self.call()?;
+        state.names.insert(name.into(), state.files.len());
+        state.files.push(Contents::default());
+        Ok(Box::new(Opened(self.clone(), state.files.len() - 1)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let names = &mut self.call()?.names;
+        let file = names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        names.insert(to.into(), file);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.call()?.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.call().map(|mut state| state.synced_names = state.names.clone())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.state().free_bytes
+    }
+}
+
+struct Opened(Drive, usize);
+
+impl File for Opened {
+    fn bytes(&self) -> io::Result<u64> {
+        Ok(self.0.state().files[self.1].bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let (file, range) = (&self.0.state().files[self.1], offset as usize..offset as usize + out.len());
+        let bytes = file.bytes.get(range.clone()).filter(|_| file.bad.is_none_or(|bad| !range.contains(&bad)));
+        bytes.map(|bytes| out.copy_from_slice(bytes)).ok_or(io::ErrorKind::Other.into())
+    }
+
+    /// One that fails is torn.
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let done = self.0.call().map(drop);
+        let (file, len) = (&mut self.0.state().files[self.1], bytes.len() >> usize::from(done.is_err()));
+        let range = offset as usize..offset as usize + len;
+        file.bytes.resize(file.bytes.len().max(range.end), 0);
+        file.bad.take_if(|bad| range.contains(bad));
+        file.bytes[range].copy_from_slice(&bytes[..len]);
+        done
+    }
+
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.0.call().map(|mut state| state.files[self.1].bytes.resize(bytes as usize, 0))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.call().map(|mut state| state.files[self.1].synced = state.files[self.1].bytes.clone())
+    }
+}

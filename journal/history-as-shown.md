@@ -1,0 +1,38 @@
+# History records what was shown
+
+**The problem.** `restore --all` edits the whole fleet on history's word. [The first design](history.md) made a chapter of what entered a document's base, dated its steps afterwards, and filtered them by time.
+That gave [texts that nobody had seen](bugs/history-followed-the-base.md), at [times that were guessed](bugs/restore-acted-on-a-guessed-time.md).
+
+| Option | Verdict |
+|---|---|
+| Keep each change's time in the store's commit | Not built. Times would be exact after any crash, but every keystroke would cost the store more, and old copies would still be missing. |
+| Date a gap at its end, or let a piece have several deleters | Not built. Each mends one case, and is still a guess. |
+| Record the visible copy before it is compacted or replaced, and give each moment a range | Chosen. History is one chain that only grows. |
+
+## The oracle
+
+`crates/node/src/chronicle/oracle` drives the real recorder and readers through random lives of one document, over a disk in memory. It draws bursts of keys, pastes, compactions that a crash undoes, new bases,
+the trash, erasures, kills, power cuts, failing calls, a full disk, damage, the cap, and a clock that is set. It demands that:
+
+- an id reads the same for ever, and versions are texts that were shown, in that order;
+- every character is in a version, but for corrections within a burst;
+- a time gives the text shown then, and must give one unless a fault has touched it;
+- an erased secret is in no version and no file.
+
+At first 278 of 1,000 seeds failed, some by the oracle's own mistakes. These were the recorder's:
+
+- A single backspace never began a version, however old the character.
+- After a read, a compaction that a crash undid made its changes pass for new ones.
+- Ids were listed before they were synced.
+- A journal with no history was played on a newer base, which invented texts, and could bring back erased ones.
+- After a gap, each restart dropped the versions since.
+- After damage, a serial could be given to another text.
+
+Its peer is a model with a base and a journal. Previews, old copies and orders that wait are tried only on real peers. The bill and the folder's small files do not use its disk.
+
+## What the oracle excuses
+
+- A stay in the trash leaves no trace if the notes of both its ends are lost. Doubting every crash would refuse most restores out of the trash.
+- An id that was listed while the files could not be written is kept from reuse only by the clock. So it is not checked once the clock has been set.
+- If a clock has shown a time twice, the text of either showing counts.
+- The text before a gap needs an earlier full text. If damage or the cap has taken that, or the history had no step yet, those versions are not owed.

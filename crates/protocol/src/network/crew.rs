@@ -2,11 +2,11 @@
 //!
 //! A removed peer is no part of the tree, and its place beneath a parent is for asking a member to admit it. So it keeps
 //! one more link, and those form a tree of their own. Each tells its *path* in that, and moves to any whose path has a
-//! lower number than its own. So all who are joined by any chain end up beneath the lowest, and a cycle shows in a path.
+//! lower [`CrewRank`] than its own. So all who are joined by any chain end up beneath the lowest, and a cycle shows in a path.
 
 use super::event::LinkId;
 use super::neighbours::Neighbours;
-use super::offer::{MAX_DEPTH, Offer};
+use super::offer::{CrewRank, MAX_DEPTH, Offer};
 use super::overlay::News;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Member, Roster, Standing};
@@ -17,6 +17,7 @@ const LOCAL_AT_ONCE: usize = 8;
 const SHORTEST_GAP: Duration = Duration::from_secs(2);
 /// Solicitations at other sites cost money, and slow down to this while nothing comes of them.
 const LONGEST_GAP: Duration = Duration::from_secs(300);
+const LAST_RESORT_AFTER: Duration = Duration::from_secs(45);
 
 /// Empty unless this peer is removed.
 #[derive(Default)]
@@ -27,7 +28,7 @@ pub struct Crew {
     /// The one that this peer opened last.
     pub link: Option<LinkId>,
     /// The path of the peer at its other end.
-    above: Vec<PeerId>,
+    above: Vec<CrewRank>,
     search: Option<Search>,
 }
 
@@ -40,8 +41,8 @@ struct Mate {
 }
 
 struct Search {
-    /// The number that it is to better.
-    lowest: PeerId,
+    /// The rank that it is to better.
+    lowest: CrewRank,
     since: Time,
     turn: usize,
     local_at: Time,
@@ -81,13 +82,14 @@ impl Crew {
     }
 
     /// From the root of the crew's tree down to this peer.
-    pub fn path(&self, neighbours: &Neighbours) -> Vec<PeerId> {
+    pub fn path(&self, neighbours: &Neighbours) -> Vec<CrewRank> {
         let above = self.link_is_local(neighbours).map_or(&[][..], |_| &self.above);
-        above.iter().copied().chain(self.me).collect()
+        let stands_aside = neighbours.topology.stands_aside;
+        above.iter().copied().chain(self.me.map(|id| CrewRank { stands_aside, id })).collect()
     }
 
     /// Takes the path of the peer that the link leads to, and ends the link if it closes a cycle.
-    pub fn follow(&mut self, neighbours: &mut Neighbours, above: Vec<PeerId>) {
+    pub fn follow(&mut self, neighbours: &mut Neighbours, above: Vec<CrewRank>) {
         if self.is_cycle(&above) {
             neighbours.counts.bump("crew's cycle broken");
             self.link.take().into_iter().for_each(|link| neighbours.end_link(link));
@@ -95,8 +97,8 @@ impl Crew {
         self.above = above;
     }
 
-    fn is_cycle(&self, path: &[PeerId]) -> bool {
-        path.len() >= MAX_DEPTH || self.me.is_some_and(|me| path.contains(&me))
+    fn is_cycle(&self, path: &[CrewRank]) -> bool {
+        path.len() >= MAX_DEPTH || path.iter().any(|it| Some(it.id) == self.me)
     }
 
     /// Tells its path to those that have linked to this peer, if it has changed. A silent one is told when it is back.
@@ -118,7 +120,7 @@ impl Crew {
         let Some(lowest) = self.path(neighbours).into_iter().min() else { return Time::NEVER };
         let local = Vec::from_iter(self.others.iter().filter(|mate| mate.is_local));
         let sought = Vec::from_iter(self.others.iter().filter(|mate| mate.is_sought));
-        let is_lower = |mate: &Mate| mate.id < lowest;
+        let is_lower = |mate: &Mate| CrewRank { stands_aside: false, id: mate.id } < lowest;
         let tries_local = !local.is_empty() && (self.may_be_cheaper(neighbours) || self.others.iter().any(is_lower));
         let tries_remote = sought.iter().copied().any(is_lower);
         self.search.take_if(|search| search.lowest != lowest || !tries_local && !tries_remote);
@@ -142,14 +144,18 @@ impl Crew {
 
     /// Whether to take up a removed peer's offer. One with a newer roster may be back in the fleet, and is of more use as
     /// a parent.
-    pub fn wants(&self, neighbours: &Neighbours, key: &Key, offer: &Offer) -> bool {
+    pub fn wants(&self, now: Time, neighbours: &Neighbours, key: &Key, offer: &Offer) -> bool {
         let Some(mate) = self.others.iter().find(|mate| mate.key == *key) else { return false };
-        let theirs = offer.crew_path.iter().copied().chain([mate.id]).min();
+        let theirs =
+            offer.crew_path.iter().copied().chain([CrewRank { stands_aside: offer.stands_aside, id: mate.id }]).min();
         let ours = self.path(neighbours).into_iter().min();
-        let is_cheaper = mate.is_local && Some(mate.id) < self.me && self.may_be_cheaper(neighbours);
+        let is_cheaper =
+            mate.is_local && Some(mate.id) < self.me && !offer.stands_aside && self.may_be_cheaper(neighbours);
         let is_needed = (theirs < ours || theirs == ours && is_cheaper) && !self.is_cycle(&offer.crew_path);
         let is_linked = neighbours.links.by_key(key).is_some_and(|link| !link.session.is_stalled());
         let may_be_parent = offer.epoch > neighbours.topology.epoch() && neighbours.place().is_orphaned();
-        is_needed && !is_linked && !may_be_parent
+        // One that stands aside is taken only when the search has found no other way to its tree.
+        let has_searched = self.search.as_ref().is_some_and(|search| now - search.since >= LAST_RESORT_AFTER);
+        is_needed && !is_linked && !may_be_parent && (has_searched || !offer.stands_aside)
     }
 }

@@ -33,6 +33,7 @@ mod twins;
 mod unanswered;
 mod upkeep;
 mod watch;
+mod way_in;
 mod wire;
 
 pub use event::{Event, LinkId, LinkStatus};
@@ -149,6 +150,16 @@ impl Network {
         if std::mem::replace(&mut self.neighbours.topology.is_partial, is_partial) != is_partial {
             self.neighbours.note_reshaped();
         }
+    }
+
+    /// Stands aside for the shipmates at the end of these links, whose folders this peer cannot join. With none, it ceases to.
+    pub fn set_unserved(&mut self, unserved: &[LinkId]) {
+        self.aside.set_unserved(unserved, &mut self.neighbours);
+    }
+
+    /// The link towards the root of a removed crew's tree.
+    pub fn crew_parent(&self) -> Option<LinkId> {
+        self.upkeep.crew.link
     }
 
     /// Takes a packet that the transport has proved to be from that key.

@@ -19,6 +19,13 @@ pub fn site_hash(name: &str) -> SiteHash {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u64);
 
+/// Lower is better: a removed crew gathers beneath the lowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CrewRank {
+    pub stands_aside: bool,
+    pub id: PeerId,
+}
+
 /// What trees are compared by. Lower is better. Its root works it out, so peers whose rosters differ still agree.
 ///
 /// The majority comes first so that a hub that returns from a crash, far behind, joins the fleet as a leaf.
@@ -73,7 +80,7 @@ pub struct Offer {
     /// If it is a gateway, how many of its site's peers it serves.
     pub mates_served: Option<u16>,
     /// If both are removed: from the root of its crew's tree down to itself.
-    pub crew_path: Vec<PeerId>,
+    pub crew_path: Vec<CrewRank>,
 }
 
 impl Offer {

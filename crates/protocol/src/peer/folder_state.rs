@@ -28,6 +28,10 @@ pub(super) struct FolderState {
     pub detour_at: Option<Time>,
     /// Since this checkpoint, nothing that is to be dropped has been this peer's to hand in. With what it had then.
     pub spare_since: Option<(Index, Version)>,
+    /// Since when it has had no way to join a shipmate's folders.
+    pub unserved_since: Option<Time>,
+    /// The checkpoint that it held when it stood aside for that.
+    pub stood_aside_at: Option<Index>,
     pub inquiry: Inquiry,
     /// As the parent last gave them.
     pub sizes: Option<Vec<FolderSize>>,

@@ -29,6 +29,8 @@ const SHUN_A_LEAF: Duration = Duration::from_secs(300);
 /// Long enough to find another parent and for a write-off to follow. A peer that finds none is cut off meanwhile, so it tries seldom.
 const DETOUR: Duration = Duration::from_secs(120);
 const DETOUR_EVERY: Duration = Duration::from_secs(600);
+/// A parent that is itself about to join a shipmate's folders gets this long.
+const UNSERVED_FOR: Duration = Duration::from_secs(15);
 /// A gateway keeps a shipmate's folders over a weekend, so that it need not fetch them again each morning.
 const CARRIED_SECONDS: u64 = 3 * 86_400;
 
@@ -60,9 +62,10 @@ pub(super) fn review(peer: &mut Peer) {
     }
     if !peer.config.profile.partial {
         peer.folders.ask_at = None;
-        return;
+        return stop_standing_aside(peer);
     }
     review_wanted(peer);
+    review_unserved(peer);
     review_relaying(peer);
     let (documents, wanted) = (&mut peer.replica.documents, peer.folders.wanted.clone());
     let held = documents.holding.selection().clone();
@@ -95,6 +98,34 @@ fn drain(peer: &mut Peer) {
     if let Some(link) = obstacle.filter(|_| peer.folders.detour_at.is_none()) {
         peer.folders.detour_at = Some(now);
         peer.network.leave_link(now, link, DETOUR);
+    }
+}
+
+/// A folder can be joined only from a list that is as new as the held checkpoint. If no neighbour has one, this peer stands aside.
+/// The site then gathers beneath the laptop with the oldest checkpoint, which can join everyone's folders.
+fn review_unserved(peer: &mut Peer) {
+    let Peer { links, network, replica: Replica { documents, .. }, .. } = &*peer;
+    let (now, held) = (peer.env.now, documents.progress.held().index);
+    let is_listed = |folders: &Selection| links.iter().any(|link| on_link::can_list(link, folders, held, network));
+    let is_unserved = |link: &&Link| {
+        on_link::needs_of_a_mate(link, network).is_some()
+            && link.overlap().is_some_and(|it| it.lacks_theirs && !is_listed(&it.theirs))
+    };
+    let unserved = Vec::from_iter(links.iter().filter(is_unserved).map(Link::id));
+    if peer.folders.stood_aside_at.is_some_and(|at| at != held || is_listed(&Selection::ALL)) {
+        stop_standing_aside(peer);
+    }
+    let since = &mut peer.folders.unserved_since;
+    *since = (!unserved.is_empty()).then(|| since.unwrap_or(now));
+    if since.take_if(|since| now >= *since + UNSERVED_FOR).is_some() {
+        peer.folders.stood_aside_at = Some(held);
+        peer.network.set_unserved(&unserved);
+    }
+}
+
+fn stop_standing_aside(peer: &mut Peer) {
+    if peer.folders.stood_aside_at.take().is_some() {
+        peer.network.set_unserved(&[]);
     }
 }
 
@@ -141,8 +172,8 @@ fn review_wanted(peer: &mut Peer) {
 fn review_carried(peer: &mut Peer) -> bool {
     let (carried, now, mut has_changed) = (&mut peer.folders.carried, peer.env.wall, false);
     let age = |at: &Wall| now.unix_seconds.abs_diff(at.unix_seconds);
-    let linked = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
-    let needs = Vec::from_iter(linked.filter_map(|link| link.neighbour.zip(on_link::needs_of_a_mate(link))));
+    let needs = peer.links.iter().filter_map(|link| link.neighbour.zip(on_link::needs_of_a_mate(link, &peer.network)));
+    let needs = Vec::from_iter(needs);
     for &(mate, needs) in &needs {
         if carried.get(&mate).is_none_or(|(known, at)| known != needs || age(at) > CARRIED_SECONDS / 10) {
             carried.insert(mate, (needs.clone(), now));

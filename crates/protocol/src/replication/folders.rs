@@ -12,10 +12,17 @@ use crate::network::{Channel, Network};
 use crate::selection::Selection;
 use driftline_rules::Rule;
 
-/// What a laptop of this site holds and seeks, if it reaches the fleet through this peer.
-pub fn needs_of_a_mate(link: &Link) -> Option<&Selection> {
-    let overlap = link.overlap().filter(|_| link.local && !link.upward && link.trust == Trust::Member)?;
+/// What a laptop of this site holds and seeks, if it reaches the fleet, or its crew, through this peer.
+pub fn needs_of_a_mate<'a>(link: &'a Link, network: &Network) -> Option<&'a Selection> {
+    let is_child = !link.upward && network.crew_parent() != Some(link.id()) && network.is_alive(link.id());
+    let overlap = link.overlap().filter(|_| link.local && is_child && link.trust.takes_documents())?;
     Some(link.folders.sought.as_ref().unwrap_or(&overlap.theirs))
+}
+
+/// Whether the neighbour holds these folders as of that checkpoint or a later one, so that they can be joined from its list.
+pub fn can_list(link: &Link, folders: &Selection, held: Index, network: &Network) -> bool {
+    let feed = link.feed.as_ref().filter(|_| network.is_alive(link.id()));
+    feed.is_some_and(|feed| feed.theirs.held.index >= held && feed.overlap.theirs.includes(folders))
 }
 
 /// Whether it leads to a parent at another site that lacks some folders, and has no more of the ledger to bring.

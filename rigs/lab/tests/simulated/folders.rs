@@ -13,7 +13,7 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 pub const BASE: usize = 0;
-const ICE: &str = "ice/core";
+pub const ICE: &str = "ice/core";
 pub const CREW: &str = "crew/rota";
 
 /// The base is the whole council. Each of the `camps` has come to hold only `ice`.

@@ -2,6 +2,7 @@
 
 mod administration;
 mod age;
+mod camps;
 mod catching_up;
 mod chains;
 mod checker;

@@ -6,7 +6,7 @@
 
 use super::{Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
-use crate::network::offer::{Lineage, Tree};
+use crate::network::offer::{CrewRank, Lineage, Tree};
 use crate::network::session::Session;
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,9 @@ pub enum News {
     /// Whether the sender's side of this local link has one that leaves the site. The roster cannot say, once a laptop has moved.
     WayOut(bool),
     /// From the root of a crew's tree down to the sender.
-    CrewPath(Vec<PeerId>),
+    CrewPath(Vec<CrewRank>),
+    /// Another tree can reach this one only at a peer that lacks folders, at or beneath the sender.
+    GiveWay,
 }
 
 /// What a parent tells a child, for it to judge whether to stay.
@@ -98,7 +100,7 @@ pub struct NewsSent {
     spent_until: Time,
     contact: PeerSet,
     pub way_out: Option<bool>,
-    pub crew_path: Vec<PeerId>,
+    pub crew_path: Vec<CrewRank>,
 }
 
 impl NewsSent {
@@ -220,7 +222,8 @@ impl Branch {
         let count = beneath.len();
         self.spans_sites = has_remote_child || count > topology.mates().len() + 1;
         // No other site can join a peer that lacks folders, so it must be the one to move, however many it has beneath it.
-        let lacks_majority = 2 * count <= topology.members().len() || topology.is_partial;
+        let lacks_majority =
+            2 * count <= topology.members().len() || topology.is_partial || topology.gives_way_until.is_some();
         let tree = Tree { lacks_majority, root: topology.root_rank() };
         self.as_root =
             Lineage { tree, has_quorum: topology.is_quorum(&beneath), path: topology.me().into_iter().collect() };

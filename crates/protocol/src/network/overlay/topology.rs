@@ -9,6 +9,7 @@ use crate::config::Config;
 use crate::identity::{Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing, TicketProof};
 use crate::network::offer::{Rank, SiteHash, site_hash};
+use crate::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
@@ -39,6 +40,8 @@ pub struct RankedMember {
 pub struct Topology {
     /// This peer is to relay only for those that have no other way.
     pub stands_aside: bool,
+    /// Until then its tree is to lose to any that other sites can join.
+    pub gives_way_until: Option<Time>,
     /// It lacks some folders, whatever the roster says so far.
     pub is_partial: bool,
     /// Of the site that its settings name.
@@ -90,6 +93,7 @@ impl Topology {
     pub fn new(config: &Config) -> Topology {
         Topology {
             stands_aside: false,
+            gives_way_until: None,
             is_partial: false,
             site_hash: site_hash(&config.profile.site),
             profile: config.profile.clone(),
@@ -280,7 +284,9 @@ impl Topology {
     pub fn root_rank(&self) -> Rank {
         let Rank(rank) = self.rank();
         Rank(match (self.is_partial, self.stands_aside && self.me.is_some()) {
-            (true, _) => rank | 1 << 63,
+            (true, true) => rank | u64::MAX << 17,
+            (true, false) => rank | 1 << 63,
+            (false, _) if self.gives_way_until.is_some() => rank | 1 << 63,
             (false, true) => rank & !partial_rank(true),
             (false, false) => rank,
         })

@@ -1,6 +1,6 @@
 # A ship stays cut off if only its partial laptop can reach the shore
 
-- Class: crash-or-hang
+- Class: hang
 - State: mended
 - Found by: an independent test of folders and metered links, on real peers
 - Cases: none
@@ -16,3 +16,5 @@ For two minutes their tree then loses to any with a full root. The partial peer 
 **Cost.** One more kind of news. The partial laptop holds its shipmates' folders for as long as it is their gateway.
 
 **Not chosen.** If the partial peer moved by itself, a larger ship would keep its majority, and draw it back.
+
+**Tried.** At first the partial peer gave way too. It then lost to its old root each time that it had joined their folders, and went back and forth.

@@ -803,6 +803,8 @@ pub struct Health {
     pub behind: usize,
     /// See `behind`.
     pub behind_at_first: usize,
+    /// Documents whose text has come ahead of its markers.
+    pub previews: usize,
     /// Documents that are damaged on this disk, and not yet repaired.
     pub damaged: Vec<Arc<str>>,
     /// How often each rare path has run since the start.

@@ -24,7 +24,7 @@ enum Action {
     /// Fetch these folders, and keep them in step from now on
     Add {
         /// `/` stands for the documents that are in no folder
-        #[arg(value_name = "FOLDER", value_delimiter = ',', value_parser = parse, required_unless_present = "all")]
+        #[arg(value_name = "FOLDER", value_parser = check, required_unless_present = "all")]
         folders: Vec<String>,
         /// Every folder, also those that are made later
         #[arg(long, conflicts_with = "folders")]
@@ -32,16 +32,31 @@ enum Action {
     },
     /// Take these folders off this peer, once the fleet has all that was written in them here
     Drop {
-        #[arg(value_name = "FOLDER", value_delimiter = ',', value_parser = parse, required = true)]
+        #[arg(value_name = "FOLDER", value_parser = check, required = true)]
         folders: Vec<String>,
     },
 }
 
 /// As people write a folder: perhaps with a slash at its end, or a space after the comma.
-pub fn parse(text: &str) -> Result<String> {
+fn parse(text: &str) -> Result<String> {
     let text = text.trim();
     let folder = if text == TOP { text } else { text.trim_matches('/') };
     driftline_node::Settings::check_folder(folder).map(|()| composed(folder).into())
+}
+
+/// Refuses a word that can be neither one folder nor a list of them.
+pub fn check(word: &str) -> Result<String> {
+    parse(word).map(drop).or_else(|_| parse_list(&[word.into()], |_| false).map(drop)).map(|()| word.into())
+}
+
+/// The folders that these words name. A comma parts two, unless it is written `\,` or the whole word `is_known` as a folder.
+pub fn parse_list(words: &[String], is_known: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+    let parts = words.iter().flat_map(|word| match parse(word) {
+        Ok(whole) if is_known(&whole) => vec![whole],
+        // No argument of a command can have a NUL in it.
+        _ => word.replace("\\,", "\0").split(',').map(|part| part.replace('\0', ",")).collect(),
+    });
+    parts.map(|part| parse(&part)).collect()
 }
 
 impl Folders {
@@ -49,9 +64,11 @@ impl Folders {
         let before: TopFolders = peer.get("/v1/folders").await?;
         let Some(action) = self.action else { return self.format.print(&before, in_words) };
         let exists = |name: &String| before.folders.iter().any(|it| it.name == *name && it.documents != Some(0));
+        let named = |words: &[String]| parse_list(words, |name| before.folders.iter().any(|it| it.name == name));
         let (chosen, note) = match action {
             Action::Add { all: true, .. } => (None, String::new()),
             Action::Add { folders, .. } => {
+                let folders = named(&folders)?;
                 let new = Vec::from_iter(folders.iter().filter(|it| before.current && !exists(it)).cloned());
                 let note = if new.is_empty() {
                     String::new()
@@ -67,7 +84,7 @@ impl Folders {
                 );
                 let all = || before.folders.iter().map(|it| it.name.clone()).collect();
                 let mut chosen = BTreeSet::from_iter(before.chosen.clone().unwrap_or_else(all));
-                for folder in BTreeSet::from_iter(&folders) {
+                for folder in BTreeSet::from_iter(&named(&folders)?) {
                     ensure!(chosen.remove(folder), "this peer holds no folder called {folder}; nothing was changed");
                 }
                 let note = if before.chosen.is_none() {

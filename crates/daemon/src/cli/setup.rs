@@ -56,7 +56,7 @@ pub struct Join {
     // status says so. There is no gain to measure. See journal/audits.md.
     find_again: bool,
     /// Hold only these top-level folders; `/` stands for the documents that are in none [default: all]
-    #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = super::folders::parse)]
+    #[arg(long, value_name = "A,B", value_parser = super::folders::check)]
     folders: Option<Vec<String>>,
     #[command(flatten)]
     place: Place,
@@ -106,6 +106,7 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
 
 pub fn join(folder: &Folder, Join { ticket, find_again, folders, place }: Join, run_line: &str) -> Result<()> {
     let ticket: Ticket = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+    let folders = folders.map(|words| super::folders::parse_list(&words, |_| false)).transpose()?;
     let through = ticket.contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
     if folder.holds_a_peer() {

@@ -1,5 +1,6 @@
 //! A site's usage against a count at its link, and the rules that silence it.
 
+use crate::files::write;
 use crate::station::{Station, fleet, until};
 use driftline::http::usage::Usage;
 use driftline_node::Settings;
@@ -36,8 +37,13 @@ impl Link {
         [0, 1].map(|way| self.0[way].load(Ordering::Relaxed))
     }
 
-    /// Waits for a second without a packet, which is 20 s of the peers' time, and then watches three keepalives fail to come.
-    async fn assert_falls_silent(&self) {
+    /// Waits until each end says that it has let go of the other, and their last packets have passed. Then it watches three
+    /// keepalives fail to come. A second is 20 s of the peers' time.
+    async fn assert_falls_silent(&self, hub: &Station, hut: [&Station; 2]) {
+        for laptop in hut {
+            laptop.reaches("it is silent", |status| status.silence.is_some()).await;
+        }
+        hub.reaches("the hut has gone", |status| status.in_contact == 1).await;
         let quiet = async || {
             let before = self.bytes();
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -54,18 +60,31 @@ async fn hub_and_hut(options: &str) -> (Station, [Station; 2], Link) {
     let ([hub], link) = (fleet(["hub"], "Day 1.").await, Link::default());
     hub.says("voters hub");
     let mut hut = ["ada", "bo"].map(Station::new);
-    let mates = hut.each_ref().map(|it| (it.settings.name.clone(), it.settings.listen.to_string()));
+    let mates = hut.each_ref().map(address_of);
     for laptop in &mut hut {
-        let (ticket, Settings { name, listen, http, .. }) = (hub.says("invite"), &laptop.settings);
-        let place = format!("--name {name} --site hut --listen {listen} --http {http} --advertise none {options}");
-        laptop.says(&format!("join {ticket} {place}"));
-        let front = ("hub".into(), link.open(hub.settings.listen).to_string());
-        let addresses = mates.iter().cloned().chain([front]).collect();
-        laptop.folder.save_settings(&Settings { addresses, ..laptop.folder.settings().unwrap() }).unwrap();
-        laptop.start().await;
-        laptop.shows("Day 1.").await;
+        join_the_hut(
+            laptop,
+            &format!("{} {options}", hub.says("invite --operator")),
+            link.open(hub.settings.listen),
+            &mates,
+        )
+        .await;
     }
     (hub, hut, link)
+}
+
+async fn join_the_hut(laptop: &mut Station, ticket: &str, front: SocketAddr, mates: &[(String, String)]) {
+    let Settings { name, listen, http, .. } = &laptop.settings;
+    let place = format!("--name {name} --site hut --listen {listen} --http {http} --advertise none");
+    laptop.says(&format!("join {ticket} {place}"));
+    let addresses = mates.iter().cloned().chain([("hub".into(), front.to_string())]).collect();
+    laptop.folder.save_settings(&Settings { addresses, ..laptop.folder.settings().unwrap() }).unwrap();
+    laptop.start().await;
+    laptop.shows("Day 1.").await;
+}
+
+fn address_of(laptop: &Station) -> (String, String) {
+    (laptop.settings.name.clone(), laptop.settings.listen.to_string())
 }
 
 async fn usage(laptop: &Station) -> Usage {
@@ -92,7 +111,7 @@ async fn a_paused_site_sends_nothing_and_its_usage_is_the_links_even_after_a_kil
     is_silent(&ada, Some(Silence::Paused)).await;
     bo.append("paused", " Paused.").await.unwrap();
     ada.shows(&format!("{text} Paused.")).await;
-    link.assert_falls_silent().await;
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
     assert!(bo.says("status").contains("this site's link is paused. Edits made here have yet to leave."));
 
     let before = link.bytes();
@@ -100,7 +119,7 @@ async fn a_paused_site_sends_nothing_and_its_usage_is_the_links_even_after_a_kil
         laptop.kill();
         laptop.start().await;
     }
-    link.assert_falls_silent().await;
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
     assert_eq!(link.bytes(), before);
     for laptop in [&ada, &bo] {
         let counted = usage(laptop).await.days.iter().map(|day| day.bytes).sum::<u64>();
@@ -121,12 +140,17 @@ async fn a_budget_warns_then_rations_and_then_silences_until_it_is_raised() {
     let text = format!("Day 1.{}", noise(500_000));
     hub.append("paste", &text[6..]).await.unwrap();
     bo.shows(&text).await;
-    let used = until("it is counted", async || Some(usage(&ada).await.month).filter(|&used| used > 400_000)).await;
+    ada.shows(&text).await;
+    let counted = async || {
+        let (at_bo, at_ada) = (usage(&bo).await.month, usage(&ada).await.month);
+        (at_ada >= at_bo && at_ada > 400_000).then_some(at_ada)
+    };
+    let used = until("it is counted", counted).await;
 
     assert!(ada.says(&format!("budget {}B", used * 5 / 4)).contains("This site has used"));
     ada.says(&format!("budget {}B", usage(&ada).await.month * 100 / 91));
     is_silent(&bo, Some(Silence::NearBudget)).await;
-    link.assert_falls_silent().await;
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
 
     assert!(bo.says("budget 100kB").contains("out of budget"));
     hub.append("more", " More.").await.unwrap();
@@ -145,7 +169,7 @@ async fn a_site_is_silent_outside_its_schedule() {
     is_silent(&bo, Some(Silence::OffSchedule)).await;
     assert_eq!(usage(&bo).await.silent_until, Some((hour + 3) * 3600));
     hub.append("more", " More.").await.unwrap();
-    link.assert_falls_silent().await;
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
     bo.says(&window(0, 2));
     ada.shows("Day 1. More.").await;
 }
@@ -173,4 +197,61 @@ async fn a_rule_that_cannot_be_written_holds_with_a_warning_until_it_can() {
     std::fs::remove_dir(in_the_way).unwrap();
     until("it is written", async || (!usage(&ada).await.summary.contains("could not be written")).then_some(())).await;
     assert!(ada.folder.path().join("link-rules.json").exists());
+}
+
+#[tokio::test]
+async fn a_guest_reads_at_a_paused_site_and_costs_it_nothing() {
+    let (hub, [mut ada, bo], link) = hub_and_hut("--metered").await;
+    // A ticket names only members that have an address.
+    ada.stop();
+    ada.folder
+        .save_settings(&Settings { advertise: ada.settings.advertise.clone(), ..ada.folder.settings().unwrap() })
+        .unwrap();
+    ada.start().await;
+    write(&hub, "manual", &noise(500_000)).await;
+    until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
+    ada.says("pause");
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
+    let (mut guest, before, dead_end) =
+        (Station::new("cy"), usage(&ada).await.month, UdpSocket::bind("127.0.0.1:0").unwrap());
+    join_the_hut(&mut guest, &ada.says("invite"), dead_end.local_addr().unwrap(), &[&ada, &bo].map(address_of)).await;
+    until("the guest reads", async || guest.read("manual").await.ok()).await;
+    assert!(usage(&ada).await.month < before + 20_000);
+}
+
+#[tokio::test]
+async fn a_newcomer_with_a_ticket_from_ashore_hears_of_its_sites_pause() {
+    let (hub, [ada, bo], link) = hub_and_hut("--metered").await;
+    ada.says("pause");
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
+    let mut newcomer = Station::new("cy");
+    join_the_hut(&mut newcomer, &hub.says("invite"), link.open(hub.settings.listen), &[&ada, &bo].map(address_of))
+        .await;
+    is_silent(&newcomer, Some(Silence::Paused)).await;
+    bo.append("aboard", " Aboard.").await.unwrap();
+    newcomer.shows("Day 1. Aboard.").await;
+}
+
+#[tokio::test]
+async fn a_paused_site_stops_calling_a_laptop_that_has_gone_ashore() {
+    let (hub, [mut ada, mut bo], link) = hub_and_hut("--metered").await;
+    ada.says("pause");
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
+    [&mut ada, &mut bo].into_iter().for_each(Station::stop);
+    let (vpn, mut settings) = (Link::default(), ada.folder.settings().unwrap());
+    settings.addresses.insert("bo".into(), vpn.open(bo.settings.listen).to_string());
+    ada.folder.save_settings(&settings).unwrap();
+    let mut settings = Settings { site: "town".into(), ..bo.folder.settings().unwrap() };
+    settings.addresses.insert("ada".into(), vpn.open(ada.settings.listen).to_string());
+    bo.folder.save_settings(&settings).unwrap();
+    bo.start().await;
+    ada.start().await;
+    until("they have met", async || (vpn.bytes()[1] > 1200).then_some(())).await;
+    bo.stop();
+    until("the calls end", async || {
+        let before = vpn.bytes();
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        (vpn.bytes() == before).then_some(())
+    })
+    .await;
 }

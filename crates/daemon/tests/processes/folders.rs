@@ -104,3 +104,15 @@ async fn commands_say_when_a_peer_lacks_folders_for_what_they_do() {
     until("the export is whole", async || camp.output(&export, "").status.success().then_some(())).await;
     assert_eq!(fs::read_to_string(camp.path("out").join("crew/rota")).unwrap(), "Bo");
 }
+
+#[tokio::test]
+async fn a_folder_with_a_comma_in_its_name_can_be_chosen_and_dropped() {
+    let [base] = fleet(["base"], "one").await;
+    write(&base, "Smith,J/log", "Day 1.").await;
+    let camp = join("camp", &base.says("invite"), r"--folders ice,Smith\,J").await;
+    reads(&camp, "Smith,J/log", "Day 1.").await;
+    camp.says("folders drop Smith,J");
+    comes_to(&camp, "Smith,J", Hold::NotHeld).await;
+    camp.says("folders add Smith,J");
+    reads(&camp, "Smith,J/log", "Day 1.").await;
+}

@@ -125,7 +125,7 @@ async fn malformed_requests_get_a_clear_error_and_change_nothing() {
 fn babble(victim: &Station, secret: &Secret, rng: &mut SmallRng) -> Vec<Vec<u8>> {
     let (key, socket) = (victim.folder.secret().unwrap().key(), UdpSocket::bind("127.0.0.1:0").unwrap());
     socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
-    let mut transport = Transport::new(secret, WIRE_FORMAT, 1.0).unwrap();
+    let mut transport = Transport::new(secret, "elsewhere", WIRE_FORMAT, 1.0).unwrap();
     transport
         .set_addresses([(key, Listing { addresses: vec![victim.settings.listen.to_string()], ..Listing::default() })]);
     let (mut heard, mut buffer, mut sent, started) = (Vec::<Vec<u8>>::new(), [0; 2048], 0, Instant::now());

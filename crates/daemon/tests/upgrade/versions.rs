@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 fn stand_in_for(station: &Station, wire_format: u8) -> impl FnOnce() + use<> {
     let socket = UdpSocket::bind(station.settings.listen).unwrap();
     socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
-    let mut transport = Transport::new(&station.folder.secret().unwrap(), wire_format, 1.0).unwrap();
+    let mut transport =
+        Transport::new(&station.folder.secret().unwrap(), &station.settings.site, wire_format, 1.0).unwrap();
     let ((stop, stopped), mut buffer) = (mpsc::channel::<()>(), [0; 2048]);
     let thread = thread::spawn(move || {
         while stopped.try_recv() == Err(TryRecvError::Empty) {

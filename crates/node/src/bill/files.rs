@@ -30,6 +30,31 @@ struct OfSite<T> {
     value: T,
 }
 
+/// Counts merge by the greater, so one that a bad disk had raised would spread over the site, and stay.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    extract: Extract,
+    /// Earlier builds wrote none.
+    checksum: Option<String>,
+}
+
+impl Checked {
+    fn new(extract: Extract) -> Checked {
+        let hash = blake3::hash(&serde_json::to_vec(&extract).expect("numbers are JSON"));
+        Checked { extract, checksum: Some(hash.to_hex()[..16].into()) }
+    }
+
+    fn verify(self, file: &str) -> Option<Extract> {
+        let found = Checked::new(self.extract);
+        if self.checksum.is_some() && self.checksum != found.checksum {
+            tracing::warn!(file, "it fails its checksum; going on without it");
+            return None;
+        }
+        Some(found.extract)
+    }
+}
+
 pub(crate) struct Files {
     folder: Folder,
     site: String,
@@ -47,7 +72,9 @@ impl Files {
     /// Gives the bill all that can be read.
     pub fn open(folder: &Folder, site: &str, bill: &mut Bill) -> Files {
         (bill.rules, bill.declares_metered) = read(folder, LINK_RULES, site).unwrap_or_default();
-        for extract in [USAGE, RECENT_USAGE].into_iter().filter_map(|file| read(folder, file, site)) {
+        for extract in
+            [USAGE, RECENT_USAGE].into_iter().filter_map(|file| read::<Checked>(folder, file, site)?.verify(file))
+        {
             // The file of all may lack what the other has, which is about to be written over.
             bill.revision += u64::from(bill.usage.merge(&extract).is_some());
         }
@@ -103,7 +130,7 @@ impl Files {
         if is_due(self.all, ALL_EVERY) {
             self.save_all(now, bill)?;
         } else if is_due(self.recent, RECENT_EVERY) {
-            let recent: Extract = bill.usage.since(Day::of(wall).plus(-1));
+            let recent = Checked::new(bill.usage.since(Day::of(wall).plus(-1)));
             self.folder.write_unsynced(RECENT_USAGE, &self.json(&recent))?;
             self.recent = (bill.revision, now);
         }
@@ -111,7 +138,7 @@ impl Files {
     }
 
     fn save_all(&mut self, now: Instant, bill: &Bill) -> Result<()> {
-        self.folder.write(USAGE, &self.json(&bill.usage.since(Day(0))))?;
+        self.folder.write(USAGE, &self.json(&Checked::new(bill.usage.since(Day(0)))))?;
         (self.all, self.recent) = ((bill.revision, now), (bill.revision, now));
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod calendar;
 mod daily_contact;
+mod dates;
 mod files;
 mod gossip;
 mod rules;
@@ -21,6 +22,7 @@ pub use rules::Order;
 pub use schedule::{Schedule, Window};
 
 use daily_contact::DailyContact;
+use dates::Dates;
 use driftline_protocol::identity::Key;
 use driftline_protocol::time::{Time, Wall};
 use rules::Rules;
@@ -55,6 +57,7 @@ pub struct Bill {
     counter: Counter,
     rules: Rules,
     usage: Usage,
+    dates: Dates,
     /// This peer tells the fleet that its site is metered, on account of the rules.
     declares_metered: bool,
     daily_contact: DailyContact,
@@ -68,6 +71,7 @@ impl Bill {
             counter: Counter::from_le_bytes(*key.0.first_chunk().expect("a key is longer")),
             rules: Rules::default(),
             usage: Usage::default(),
+            dates: Dates::default(),
             declares_metered: false,
             daily_contact: DailyContact::trying(now),
             revision: 0,
@@ -154,9 +158,12 @@ impl Bill {
         Day::of(wall).month(self.renews_on())
     }
 
-    /// The site's bytes in that month so far.
+    /// The site's bytes in that month so far. If its clocks disagree on the month, each peer counts with its dearest.
     pub fn month_bytes(&self, wall: Wall) -> u64 {
-        self.usage.total(self.month(wall))
+        let mut months = Vec::from_iter(self.dates.days_of_others(self.counter).map(|day| day.month(self.renews_on())));
+        months.push(self.month(wall));
+        months.dedup();
+        self.usage.total_of_dearest(&months)
     }
 
     /// The site's bytes on each day that had any, oldest first.

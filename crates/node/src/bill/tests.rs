@@ -17,12 +17,12 @@ fn with_budget(bytes: u64) -> Bill {
     bill
 }
 
-fn tell(from: &Bill, to: &mut Bill) {
+fn tell(from: &mut Bill, to: &mut Bill) {
     let mut gossip = Gossip::new(Instant::now());
     gossip.set_neighbours(Instant::now(), vec![Key([2; 32])]);
     gossip.speak(Instant::now(), wall(0, 0), from, |_, packet| {
         assert!(is_gossip(&packet) && packet.len() <= driftline_protocol::network::MAX_PACKET_BYTES);
-        Gossip::hear(to, &packet);
+        Gossip::hear(Instant::now(), to, &packet, true);
     });
 }
 
@@ -63,10 +63,10 @@ fn mates_add_up_their_bytes_and_the_later_order_counts_whatever_the_clocks_say()
     ada.obey(time(0), wall(9, 0), Order::Pause);
     (0..400).for_each(|day| ada.count(wall(day, 0), 1 << 50));
     bo.count(wall(0, 0), 7);
-    (0..2).for_each(|_| tell(&ada, &mut bo));
+    (0..2).for_each(|_| tell(&mut ada, &mut bo));
     assert_eq!((bo.month_bytes(wall(0, 0)), bo.silence(time(0), wall(0, 0))), ((31 << 50) + 7, Some(Silence::Paused)));
     bo.obey(time(0), wall(1, 0), Order::Resume);
-    tell(&bo, &mut ada);
+    tell(&mut bo, &mut ada);
     assert!(ada.rules == bo.rules && !ada.rules.paused.1 && ada.days().eq(bo.days()));
 }
 
@@ -103,4 +103,58 @@ fn a_rule_that_could_not_be_written_is_written_at_a_clean_stop() {
     files.close(&bill);
     Files::open(&folder, "hut", &mut next);
     assert_eq!(next.budget(), Some(1000));
+}
+
+#[test]
+fn a_clock_that_is_a_month_out_spends_nothing_that_its_shipmates_would_not() {
+    for wrong_day in [0, 80] {
+        let (mut ada, mut bo, now) = (with_budget(1000), Bill::new(&Key([2; 32]), time(0)), Instant::now());
+        let tell_on = |day, from: &mut Bill, to: &mut Bill| {
+            let mut gossip = Gossip::new(now);
+            gossip.set_neighbours(now, vec![Key([2; 32])]);
+            gossip.speak(now, wall(day, 0), from, |_, packet| _ = Gossip::hear(now, to, &packet, true));
+        };
+        ada.count(wall(40, 0), 600);
+        bo.count(wall(wrong_day, 0), 400);
+        tell_on(40, &mut ada, &mut bo);
+        tell_on(wrong_day, &mut bo, &mut ada);
+        let verdicts = [ada.silence(time(0), wall(40, 0)), bo.silence(time(0), wall(wrong_day, 0))];
+        assert_eq!(verdicts, [Some(Silence::OutOfBudget); 2]);
+        tell_on(120, &mut bo, &mut ada);
+        assert_eq!(ada.month_bytes(wall(120, 0)), 0);
+    }
+}
+
+#[test]
+fn a_count_that_the_disk_has_changed_is_not_believed() {
+    let home = tempfile::tempdir().unwrap();
+    let folder = Folder::new(&home.path().join("peer"));
+    folder.create(&Settings::new("ada", "hut")).unwrap();
+    let mut bill = with_budget(1000);
+    let mut files = Files::open(&folder, "hut", &mut bill);
+    bill.count(wall(0, 0), 1_100_000);
+    files.close(&bill);
+    let (file, written) = (folder.path().join("usage.json"), folder.read("usage.json").unwrap());
+    let of_an_earlier_build = written.replace("checksum", "unknown");
+    for (text, bytes) in
+        [(written.replace(",1100000]", ",9100000]"), 0), (of_an_earlier_build, 1_100_000), (written, 1_100_000)]
+    {
+        std::fs::write(&file, text).unwrap();
+        let mut next = Bill::new(&Key([1; 32]), time(0));
+        Files::open(&folder, "hut", &mut next);
+        assert_eq!(next.month_bytes(wall(0, 0)), bytes);
+    }
+}
+
+#[test]
+fn a_stranger_aboard_is_told_the_rules_and_cannot_change_them() {
+    let (mut ada, mut stranger, now) = (with_budget(1000), Bill::new(&Key([2; 32]), time(0)), Instant::now());
+    stranger.obey(time(0), wall(1, 0), Order::Pause);
+    let (mut gossip, mut answers) = (Gossip::new(now), Vec::new());
+    gossip.set_mates(now, vec![Key([1; 32])]);
+    gossip
+        .speak(now, wall(1, 0), &mut stranger, |_, packet| answers.extend(Gossip::hear(now, &mut ada, &packet, false)));
+    let reply = Gossip::hear(now, &mut stranger, &answers[0], true).unwrap();
+    assert_eq!(Gossip::hear(now, &mut ada, &reply, false), None);
+    assert_eq!((stranger.budget(), ada.silence(time(0), wall(1, 0))), (Some(1000), None));
 }

@@ -2,7 +2,7 @@
 
 use super::calendar::Day;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Over a year.
@@ -61,6 +61,17 @@ impl Usage {
     /// The site's bytes on each of those days that had any.
     pub fn by_day(&self, days: Range<Day>) -> impl Iterator<Item = (Day, u64)> + '_ {
         self.days.range(days).map(|(&day, counts)| (day, counts.values().copied().fold(0, u64::saturating_add)))
+    }
+
+    /// The sum, over the peers, of the most that each has moved in any one of these periods.
+    pub fn total_of_dearest(&self, periods: &[Range<Day>]) -> u64 {
+        if let [only] = periods {
+            return self.total(only.clone());
+        }
+        let counts = |days: &Range<Day>| self.days.range(days.clone()).map(|(_, counts)| counts);
+        let moved = |by, days| counts(days).filter_map(|it| it.get(by).copied()).fold(0, u64::saturating_add);
+        let peers = BTreeSet::from_iter(periods.iter().flat_map(counts).flat_map(BTreeMap::keys));
+        peers.into_iter().filter_map(|by| periods.iter().map(|days| moved(by, days)).max()).fold(0, u64::saturating_add)
     }
 
     pub fn total(&self, days: Range<Day>) -> u64 {

@@ -5,10 +5,11 @@ use super::supervisor::Supervisor;
 use crate::bill::{Bill, Contact, Files, Gossip, Order, Silence};
 use crate::folder::{Folder, Settings};
 use crate::transport::Transport;
-use driftline_protocol::Inspector;
+use driftline_protocol::api::State;
 use driftline_protocol::identity::Key;
 use driftline_protocol::network::MAX_PACKET_BYTES;
 use driftline_protocol::time::Time;
+use driftline_protocol::{Folders, Inspector};
 use std::time::{Duration, Instant};
 
 /// How long a silence waits for the roster to say that the site is metered. Otherwise the fleet would go on calling it.
@@ -70,10 +71,16 @@ impl Billing {
         self.looks_at = Instant::now();
     }
 
+    /// The others at this site, by the roster.
+    pub fn set_mates(&mut self, mates: Vec<Key>) {
+        self.gossip.set_mates(Instant::now(), mates);
+    }
+
     /// Takes one of the bill's own packets.
     pub fn hear(&mut self, now: Instant, from: Key, packet: &[u8], transport: &mut Transport) {
         if transport.is_mate(&from) {
-            Gossip::hear(&mut self.bill, packet).into_iter().for_each(|answer| transport.send(now, from, answer));
+            let answer = Gossip::hear(now, &mut self.bill, packet, transport.is_trusted(&from));
+            answer.into_iter().for_each(|answer| transport.send(now, from, answer));
             self.looks_at = now;
         }
     }
@@ -111,7 +118,7 @@ impl Billing {
         let (now, wall) = (Instant::now(), clock.wall());
         transport.set_silent(now, self.silence.is_some());
         self.count(clock, transport);
-        self.gossip.speak(now, wall, &self.bill, |to, packet| transport.send(now, to, packet));
+        self.gossip.speak(now, wall, &mut self.bill, |to, packet| transport.send(now, to, packet));
         self.files.save(now, wall, &self.bill, self.is_listed_metered);
     }
 
@@ -135,7 +142,7 @@ impl Billing {
         let contact = match others.is_empty() {
             true if network.has_way_out() => Contact::ThroughAMate,
             true => Contact::None,
-            false if self.bill.is_near_budget(clock.wall()) && has_sent_all() && peer.health().behind == 0 => {
+            false if self.bill.is_near_budget(clock.wall()) && has_sent_all() && has_caught_up(peer) => {
                 Contact::CaughtUp
             }
             false => Contact::Busy,
@@ -144,4 +151,11 @@ impl Billing {
         self.is_listed_metered = network.is_metered();
         self.can_declare = contact != Contact::None && network.has_quorum();
     }
+}
+
+/// A removed peer is behind nobody until it may sync, and one whose markers are yet to come holds up everyone's cleanup.
+fn has_caught_up(peer: &Inspector) -> bool {
+    let health = peer.health();
+    let is_returning = matches!(health.state, State::Joining | State::Removed | State::Rejoining);
+    health.behind == 0 && health.previews == 0 && !is_returning && !Folders(peer).awaits_chosen()
 }

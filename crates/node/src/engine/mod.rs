@@ -352,6 +352,9 @@ impl Engine {
                     self.billing.hear(now, from, &bytes, &mut self.wire.transport)
                 }
                 (Event::Packet { from, bytes }, Ok(peer)) => {
+                    if self.wire.transport.is_silent() && self.wire.transport.is_mate(&from) {
+                        driftline_protocol::note_aboard(peer, from);
+                    }
                     peer.handle_packet(time, from, &bytes);
                     peer.take_newcomer().into_iter().for_each(|key| self.wire.transport.note_invited(key));
                 }
@@ -436,6 +439,8 @@ impl Engine {
             self.wire.transport.set_addresses(self.directory.addresses());
             self.supervisor.config.contacts = self.directory.keys();
             self.supervisor.config.mates.clone_from(&self.directory.mates);
+            self.billing
+                .set_mates(self.directory.mates.iter().copied().filter(|&key| key != self.profile.key).collect());
         }
         Ok(())
     }

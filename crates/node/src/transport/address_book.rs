@@ -30,6 +30,10 @@ pub struct Listing {
 
 pub struct AddressBook {
     listings: HashMap<Key, Listing>,
+    /// Those that the listings have at this site. A stray datagram is held against these alone, so that a flood costs little.
+    listed_mates: Vec<Key>,
+    /// Whether each key was at this site at its last handshake. That outweighs its listing, until the listing changes.
+    said_here: HashMap<Key, bool>,
     lookups: HashMap<String, Lookup>,
     /// What the local network says, the newest first. Anyone there can say anything, so these only ever add to a listing.
     sightings: HashMap<KeyPrefix, Vec<SocketAddr>>,
@@ -58,11 +62,21 @@ pub fn key_prefix(key: &Key) -> KeyPrefix {
 
 impl AddressBook {
     pub fn new() -> AddressBook {
-        AddressBook { listings: HashMap::new(), lookups: HashMap::new(), sightings: HashMap::new() }
+        AddressBook {
+            listings: HashMap::new(),
+            listed_mates: Vec::new(),
+            said_here: HashMap::new(),
+            lookups: HashMap::new(),
+            sightings: HashMap::new(),
+        }
     }
 
     pub fn replace(&mut self, listings: impl IntoIterator<Item = (Key, Listing)>) {
-        self.listings = listings.into_iter().collect();
+        let before = std::mem::replace(&mut self.listings, listings.into_iter().collect());
+        self.listed_mates = self.listings.iter().filter(|(_, it)| it.is_mate).map(|(&key, _)| key).collect();
+        let has_moved =
+            |key: &Key| before.get(key).zip(self.listings.get(key)).is_some_and(|(was, is)| was.is_mate != is.is_mate);
+        self.said_here.retain(|key, _| !has_moved(key));
         self.lookups.retain(|name, _| self.listings.values().any(|listing| listing.addresses.contains(name)));
     }
 
@@ -70,13 +84,37 @@ impl AddressBook {
         self.listings.get(key)
     }
 
+    /// Whether that key is at this site, so that reaching it costs nothing.
+    pub fn is_mate(&self, key: &Key) -> bool {
+        self.said_here.get(key).copied().unwrap_or_else(|| self.get(key).is_some_and(|listing| listing.is_mate))
+    }
+
+    pub fn mate_at(&self, address: SocketAddr) -> Option<Key> {
+        self.listed_mates.iter().copied().find(|key| self.is_mate(key) && self.may_be_at(key, address))
+    }
+
+    pub fn note_site(&mut self, key: Key, is_here: bool) {
+        self.said_here.insert(key, is_here);
+    }
+
+    /// Its last connection has ended. It may leave the site unseen, but cannot be taken to have come back unless it calls.
+    pub fn note_disconnected(&mut self, key: &Key) {
+        if self.is_mate(key) || !self.get(key).is_some_and(|listing| listing.is_mate) {
+            self.said_here.remove(key);
+        }
+    }
+
     /// Those that may be there, as far as is known without a lookup.
     pub fn keys_at(&self, address: SocketAddr) -> impl Iterator<Item = Key> {
-        let is_it = move |text: &String| {
+        self.listings.keys().copied().filter(move |key| self.may_be_at(key, address))
+    }
+
+    fn may_be_at(&self, key: &Key, address: SocketAddr) -> bool {
+        let is_it = |text: &String| {
             text.parse() == Ok(address) || self.lookups.get(text).is_some_and(|it| it.found.contains(&address))
         };
-        let is_sighted = move |key| self.sightings.get(&key_prefix(key)).is_some_and(|it| it.contains(&address));
-        self.listings.iter().filter(move |(key, it)| it.addresses.iter().any(is_it) || is_sighted(key)).map(|it| *it.0)
+        self.listings[key].addresses.iter().any(is_it)
+            || self.sightings.get(&key_prefix(key)).is_some_and(|it| it.contains(&address))
     }
 
     /// It is kept even if the key is unknown, since the roster that has it may come later.

@@ -57,7 +57,7 @@ pub struct Meter {
 
 impl Meter {
     pub fn count(&mut self, book: &AddressBook, key: Option<Key>, traffic: Traffic) {
-        if !key.and_then(|key| book.get(&key)).is_some_and(|listing| listing.is_mate) {
+        if !key.is_some_and(|key| book.is_mate(&key)) {
             self.beyond_the_site += traffic;
         }
         if let Some(key) = key {

@@ -12,6 +12,7 @@ mod dialler;
 mod echo;
 mod meter;
 mod silence;
+mod site;
 mod tls;
 mod tuning;
 mod tunnel;
@@ -84,6 +85,7 @@ pub struct Transport {
     config: Arc<TransportConfig>,
     patience: Patience,
     key: Key,
+    site: String,
     dialler: Dialler,
     /// Boxed, because each is kilobytes, and the table never shrinks.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
@@ -121,10 +123,10 @@ impl From<SocketAddr> for Ends {
 }
 
 impl Transport {
-    pub fn new(secret: &Secret, wire_format: u8, clock_scale: f64) -> Result<Transport> {
+    pub fn new(secret: &Secret, site: &str, wire_format: u8, clock_scale: f64) -> Result<Transport> {
         let (tls, patience) = (Tls::new(secret, wire_format)?, Patience::new(clock_scale));
         let config = tuning::connection(patience);
-        let mut server = ServerConfig::with_crypto(tls.server()?);
+        let mut server = ServerConfig::with_crypto(tls.server(&secret.key(), site)?);
         server.transport_config(config.clone());
         Ok(Transport {
             endpoint: Endpoint::new(Arc::new(tuning::endpoint(secret)), Some(Arc::new(server)), false, None),
@@ -132,6 +134,7 @@ impl Transport {
             config,
             patience,
             key: secret.key(),
+            site: site.into(),
             dialler: Dialler::new(patience, Rates::new(clock_scale)),
             connections: HashMap::new(),
             routes: HashMap::new(),
@@ -386,7 +389,7 @@ impl Transport {
 
     fn connect(&mut self, now: Instant, key: Key, address: SocketAddr) {
         self.keep_at_most(MAX_DIALS_PER_KEY - 1, |other| other.key == Some(key) && !other.established);
-        let connected = self.tls.client(key).and_then(|tls| {
+        let connected = self.tls.client(key, &self.site).and_then(|tls| {
             let mut config = ClientConfig::new(tls);
             config.transport_config(self.config.clone());
             Ok(self.endpoint.connect(now, config, address, "peer")?)
@@ -483,6 +486,9 @@ impl Transport {
         }
         tracing::debug!(?key, address = %connection.quic.remote_address(), "connected");
         (connection.key, connection.established) = (Some(key), true);
+        // Anybody can name a site, so a stranger must also be on a private network.
+        let is_credible = self.is_known(&key) || silence::is_private(connection.quic.remote_address());
+        self.dialler.book.note_site(key, is_credible && site::is_shared(&connection.quic));
         match connection.tunnel().map(|id| self.tunnels.dialled(id)) {
             None if connection.quic.side().is_client() => {
                 _ = self.reached.insert(key, connection.quic.remote_address())
@@ -579,7 +585,8 @@ impl Transport {
     /// Silently. If the other end still uses the connection, it gets a reset.
     fn forget(&mut self, handle: ConnectionHandle) {
         let connection = self.connections.remove(&handle);
-        connection.iter().for_each(|connection| self.meter.beyond_the_site += connection.uncounted);
+        connection.iter().for_each(|connection| self.count_at(connection.quic.remote_address(), connection.uncounted));
+        let was_established = connection.as_ref().is_some_and(|connection| connection.established);
         let key = connection.and_then(|connection| connection.key);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
         if let Some(key) = key.filter(|key| self.routes.get(key) == Some(&handle)) {
@@ -591,6 +598,9 @@ impl Transport {
         }
         if let Some(stranger) = key.filter(|key| !self.is_known(key) && !self.routes.contains_key(key)) {
             self.meter.by_key.remove(&stranger);
+        }
+        if let Some(key) = key.filter(|key| was_established && !self.routes.contains_key(key)) {
+            self.dialler.book.note_disconnected(&key);
         }
     }
 
@@ -608,6 +618,7 @@ impl Transport {
     fn count_at(&mut self, address: SocketAddr, traffic: Traffic) {
         let mut there = self.connections.values().filter(|connection| connection.quic.remote_address() == address);
         let key = self.dialler.key_at(address).or_else(|| there.find_map(|connection| connection.key));
+        let key = key.or_else(|| self.dialler.book.mate_at(address));
         self.meter.count(&self.dialler.book, key, traffic);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Its connections stay, since a new handshake costs as much as ten minutes of keepalives. Its tunnels are closed.
 
-use super::{Outcome, Transport};
+use super::{Outcome, Transport, TunnelId};
 use crate::folder::is_local;
 use driftline_protocol::identity::Key;
 use std::net::SocketAddr;
@@ -26,9 +26,14 @@ impl Transport {
         self.is_silent
     }
 
-    /// Whether the roster has that key at this site.
+    /// Whether that key is at this site: by its own word in a handshake, or else by the roster.
     pub fn is_mate(&self, key: &Key) -> bool {
-        self.dialler.book.get(key).is_some_and(|listing| listing.is_mate)
+        self.dialler.book.is_mate(key)
+    }
+
+    /// Whether it is known, or has shown a good ticket.
+    pub fn is_trusted(&self, key: &Key) -> bool {
+        self.is_known(key) || self.routes.get(key).is_some_and(|handle| self.connections[handle].is_invited)
     }
 
     /// A caller says who it is only in a handshake, so its address must decide. Of the private ones, only those that are
@@ -40,6 +45,12 @@ impl Transport {
         let connected = self.connections.values().filter(|connection| connection.quic.remote_address() == address);
         let keys = connected.filter_map(|connection| connection.key).chain(self.dialler.book.keys_at(address));
         let has_a_mate = keys.map(|key| self.is_mate(&key)).max();
-        !has_a_mate.unwrap_or(is_local(address.ip()))
+        !has_a_mate.unwrap_or(is_private(address))
     }
+}
+
+/// Whether it may be on this site's own network.
+pub(super) fn is_private(address: SocketAddr) -> bool {
+    let ip = address.ip().to_canonical();
+    TunnelId::at(address).is_none() && (is_local(ip) || ip.is_loopback())
 }

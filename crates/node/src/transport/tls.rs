@@ -1,5 +1,6 @@
 //! Mutual authentication by raw Ed25519 keys (RFC 7250). There are no certificates: the roster says who a key is.
 
+use super::site;
 use super::versions::{self, Greeter};
 use anyhow::{Context, Result};
 use driftline_protocol::identity::{Key, Secret};
@@ -37,16 +38,18 @@ impl Tls {
     }
 
     /// Lets in the holder of any key.
-    pub fn server(&self) -> Result<Arc<QuicServerConfig>> {
+    pub fn server(&self, own: &Key, site: &str) -> Result<Arc<QuicServerConfig>> {
         let mut config = self.tunnel_server()?;
         config.alpn_protocols = versions::accepted(self.wire_format);
+        config.alpn_protocols.insert(0, site::protocol(site, own, self.wire_format));
         Ok(Arc::new(config.try_into()?))
     }
 
     /// Talks only to the holder of `key`.
-    pub fn client(&self, key: Key) -> Result<Arc<QuicClientConfig>> {
+    pub fn client(&self, key: Key, site: &str) -> Result<Arc<QuicClientConfig>> {
         let mut config = self.tunnel_client(key)?;
         config.alpn_protocols = versions::offered(self.wire_format);
+        config.alpn_protocols.insert(0, site::protocol(site, &key, self.wire_format));
         config.enable_sni = false;
         Ok(Arc::new(config.try_into()?))
     }

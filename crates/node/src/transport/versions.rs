@@ -23,6 +23,12 @@ pub fn offered(wire_format: u8) -> Vec<Vec<u8>> {
     vec![talking(wire_format), apart(wire_format)]
 }
 
+/// The protocol that the handshake has settled on.
+pub fn agreed(connection: &quinn_proto::Connection) -> Option<Vec<u8>> {
+    let data = connection.crypto_session().handshake_data()?;
+    data.downcast::<quinn_proto::crypto::rustls::HandshakeData>().ok()?.protocol
+}
+
 /// In order of preference.
 pub fn accepted(wire_format: u8) -> Vec<Vec<u8>> {
     let others = (0..=u8::MAX).filter(|&other| other.min(wire_format) > FIRST_WIRE_FORMAT);
@@ -31,9 +37,7 @@ pub fn accepted(wire_format: u8) -> Vec<Vec<u8>> {
 
 /// The caller's wire format, if the handshake has found that the two differ.
 pub fn callers_if_apart(connection: &quinn_proto::Connection) -> Option<u8> {
-    let data = connection.crypto_session().handshake_data()?;
-    let protocol = data.downcast::<quinn_proto::crypto::rustls::HandshakeData>().ok()?.protocol?;
-    str::from_utf8(&protocol).ok()?.strip_prefix(APART)?.parse().ok()
+    str::from_utf8(&agreed(connection)?).ok()?.strip_prefix(APART)?.parse().ok()
 }
 
 fn talking(wire_format: u8) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! What clients ask and are told about names and the trash.
 
 use crate::identity::PeerId;
+use crate::selection::Selection;
 use crate::time::Wall;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -88,6 +89,14 @@ pub struct Collision {
     pub wanted: Arc<str>,
     /// What each of them did. The first counts.
     pub deeds: Vec<Deed>,
+}
+
+impl Collision {
+    /// Whether the document is in one of these folders, or someone has meant it to be.
+    pub fn concerns(&self, folders: &Selection) -> bool {
+        let meant = self.deeds.iter().filter_map(|deed| deed.name.as_ref());
+        meant.chain([&self.doc.name]).any(|name| folders.has_name(name))
+    }
 }
 
 /// The kinds of [`Collision`].

@@ -7,7 +7,7 @@ use super::net_change::{Form, NetChange, Priority, Recipient};
 use super::segments::Step;
 use super::thin::{thin_out, thin_out_segments};
 use crate::change::{DocId, Index};
-use crate::documents::{Condition, Documents, needs_segments, preview};
+use crate::documents::{Condition, Documents, Presence, needs_segments, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -157,7 +157,8 @@ pub fn of_segments(env: &mut Env, documents: &mut Documents, doc: DocId, recipie
 pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
     let (meta, at, (since, purged, bytes)) =
         (&documents.catalog[doc], documents.level(doc).clone(), Default::default());
-    let is_missing = meta.is_damaged() && !documents.is_arriving(doc) && at.index >= meta.least_base();
+    let is_missing =
+        meta.is_damaged() && documents.presence(doc) != Presence::Arriving && at.index >= meta.least_base();
     is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
 }
 

@@ -24,13 +24,6 @@ impl Parts {
         self.holding.selection.covers(self.identity(doc))
     }
 
-    /// Whether it has just been joined, and its base or that of its seals is yet to come.
-    pub fn is_arriving(&self, doc: DocId) -> bool {
-        let is_awaited = |doc| self.is_first_base_awaited(doc);
-        self.holding.is_filling()
-            && (is_awaited(doc) || self.catalog.find(&self.identity(doc).of_seals()).is_some_and(is_awaited))
-    }
-
     /// Whether it has just been joined, and its own base is yet to come.
     pub fn is_first_base_awaited(&self, doc: DocId) -> bool {
         self.holding.arriving.contains(&doc) && self.catalog[doc].is_damaged()
@@ -41,11 +34,6 @@ impl Parts {
     pub(super) fn is_unread(&self, doc: DocId) -> bool {
         let lacks_old_copy = || self.stranded.get(doc).is_some_and(|it| it.provenance.fidelity == Fidelity::Missing);
         self.holding.arriving.contains(&doc) && (self.catalog[doc].is_damaged() || lacks_old_copy())
-    }
-
-    /// Whether its folder has been dropped, or has not brought it yet.
-    pub fn is_away(&self, doc: DocId) -> bool {
-        !self.is_selected(doc) || self.is_arriving(doc)
     }
 
     /// The documents that cannot be read, but for those that are arriving.

@@ -68,7 +68,12 @@ pub fn plan(
     let (by, mut lines) = (documents.me().ok_or(Rejection::Joining)?, Vec::new());
     let identities = FxHashSet::from_iter(moves.iter().map(|&(doc, _)| documents.identity(doc).clone()));
     for (doc, name) in moves {
-        let seen = if state == State::Live { Seen::default() } else { names.hash_of(env, documents, doc)? };
+        let seen = if state == State::Live {
+            Seen::default()
+        } else {
+            documents.presence(doc).require_come()?;
+            names.hash_of(env, documents, doc)?
+        };
         let (identity, former) = (documents.identity(doc).text(), names.name_of(documents.identity(doc)).into());
         lines.push(Entry { state, identity, name, former, by, at: env.wall, seen, arrived: None }.to_string());
     }

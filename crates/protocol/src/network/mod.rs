@@ -69,6 +69,11 @@ pub struct Network {
     turn: TurnLength,
 }
 
+/// Lets a key pass the silence, since it is at this site.
+pub(crate) fn note_aboard(network: &mut Network, key: Key) {
+    network.neighbours.note_aboard(key);
+}
+
 impl Network {
     /// The seed must be fresh at each start.
     pub fn new(config: &Config, seed: u64, now: Time) -> Network {
@@ -254,6 +259,7 @@ impl Network {
             self.neighbours.fall_silent();
             self.neighbours.refresh_branch(now);
         } else if std::mem::take(&mut self.neighbours.is_silent) {
+            self.neighbours.visitors.clear();
             self.upkeep.start_afresh(now, &mut self.neighbours);
         }
     }

@@ -26,6 +26,7 @@ const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
 /// The link of an untrusted key ends after this much silence. A trusted one's never does.
 const UNTRUSTED_SILENCE: Duration = Duration::from_secs(300);
 
+const MAX_VISITORS: usize = 256;
 const GOODBYES: usize = 2;
 
 /// What the other end of a link is to this peer.
@@ -49,6 +50,8 @@ pub struct Neighbours {
     pub is_behind: bool,
     /// Nothing is sent to another site, or taken from one.
     pub is_silent: bool,
+    /// Keys that have turned up at this site during the silence, though the roster does not have them here. The newest is first.
+    pub visitors: VecDeque<Key>,
     parent: Option<LinkId>,
     /// The branch is out of date.
     is_reshaped: bool,
@@ -81,6 +84,7 @@ impl Neighbours {
             unanswered: Unanswered::default(),
             is_behind: false,
             is_silent: config.is_silent,
+            visitors: VecDeque::new(),
             parent: None,
             is_reshaped: true,
             upkeep_at: now,
@@ -157,7 +161,17 @@ impl Neighbours {
 
     /// Whether this peer is silent, and that key is not known to be at its site.
     pub fn is_silent_to(&self, key: &Key) -> bool {
-        self.is_silent && !self.topology.is_at_this_site(key) && self.links.by_key(key).is_none()
+        self.is_silent
+            && !self.topology.is_at_this_site(key)
+            && self.links.by_key(key).is_none()
+            && !self.visitors.contains(key)
+    }
+
+    pub fn note_aboard(&mut self, key: Key) {
+        if self.is_silent_to(&key) {
+            self.visitors.truncate(MAX_VISITORS - 1);
+            self.visitors.push_front(key);
+        }
     }
 
     /// Ends the links with other sites. Nothing will repeat the goodbye, so it is said several times.

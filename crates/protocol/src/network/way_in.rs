@@ -30,7 +30,7 @@ impl WayIn {
         self.first_call_at.take_if(|at| *at < branch.lost_contact_at() || now - *at > CALL_IS_FORGOTTEN);
         let is_due = now - *self.first_call_at.get_or_insert(now) >= PATIENCE;
         if is_due {
-            give_way(now, neighbours);
+            tell_parent(neighbours);
         }
         is_due
     }
@@ -41,6 +41,10 @@ pub fn give_way(now: Time, neighbours: &mut Neighbours) {
     neighbours.counts.bump("gave way");
     neighbours.topology.gives_way_until = Some(now + GIVES_WAY_FOR);
     neighbours.note_reshaped();
+    tell_parent(neighbours);
+}
+
+fn tell_parent(neighbours: &mut Neighbours) {
     let parent = neighbours.parent().and_then(|id| neighbours.links.get_mut(id));
     if let Some(parent) = parent.filter(|link| link.session.is_local() && !link.session.is_stalled()) {
         parent.tell(&News::GiveWay, &mut neighbours.traffic);

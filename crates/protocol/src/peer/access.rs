@@ -114,10 +114,8 @@ pub(super) fn put_off_if_on_its_way(peer: &Peer, doc: DocId, rejection: Rejectio
 pub(super) fn require_held(peer: &Peer, doc: &str, identity: &Identity) -> Result<(), Rejection> {
     let Replica { documents, names, .. } = &peer.replica;
     // One that is moved out stays open for those who have it open.
-    if unpinned(doc).is_none() || !peer.config.folders.covers(identity) {
+    if unpinned(doc).is_none() || !peer.folders.own.1.covers(identity) {
         names.require_chosen(names.name_of(identity))?;
     }
-    let is_arriving = documents.catalog.find(identity).is_some_and(|doc| documents.is_arriving(doc));
-    let has_come = documents.holding.selection().covers(identity) && !is_arriving;
-    (has_come || !Rule::EditNeedsBase.holds()).then_some(()).ok_or(Rejection::Joining)
+    if Rule::EditNeedsBase.holds() { documents.presence_of(identity).require_come() } else { Ok(()) }
 }

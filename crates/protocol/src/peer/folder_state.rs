@@ -11,10 +11,12 @@ use driftline_text::Version;
 use std::collections::BTreeMap;
 
 pub(super) const CARRIED: Slot = Kind::Progress.slot(17);
+pub(super) const OWN: Slot = Kind::Progress.slot(24);
 
 #[derive(Default)]
 pub(super) struct FolderState {
-    /// [`Names::chosen_with_moved`](crate::names::Names::chosen_with_moved), as of that edition.
+    /// [`Names::chosen_with_moved`](crate::names::Names::chosen_with_moved), as of that edition, with what has been moved out again since
+    /// its user last dropped a folder. People may still be writing in those, and dropping them would erase their history.
     pub own: (u64, Selection),
     /// What each shipmate needed, and about when it was last linked.
     pub carried: BTreeMap<PeerId, (Selection, Wall)>,
@@ -40,6 +42,11 @@ pub(super) struct FolderState {
 
 impl FolderState {
     pub fn load(store: &mut Store) -> FolderState {
-        FolderState { carried: store.try_load(CARRIED).ok().flatten().unwrap_or_default(), ..FolderState::default() }
+        let own = (0, store.try_load(OWN).ok().flatten().unwrap_or_default());
+        FolderState {
+            own,
+            carried: store.try_load(CARRIED).ok().flatten().unwrap_or_default(),
+            ..FolderState::default()
+        }
     }
 }

@@ -3,19 +3,20 @@
 //! It holds those that its user has chosen, with the documents that were moved into them. A site's gateway also holds
 //! whatever its shipmates do, since their edits pass through it, and a voter holds everything.
 
-use super::folder_state::CARRIED;
+use super::folder_state::{CARRIED, FolderState, OWN};
 use super::replica::Replica;
 use super::{Inspector, Peer, safekeeping};
 use crate::api::{FolderSize, Output};
 use crate::change::{DocId, Index};
 use crate::clients::read;
-use crate::documents::folders;
+use crate::documents::{Documents, Presence, folders};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::naming::Identity;
 use crate::network::LinkId;
 use crate::replication::{FolderMessage, Garbage, Link, LinkContext, folders as on_link};
 use crate::selection::{Selection, folder_of};
+use crate::store::Store;
 use crate::time::Wall;
 use driftline_rules::Rule;
 use std::collections::BTreeMap;
@@ -37,9 +38,19 @@ const CARRIED_SECONDS: u64 = 3 * 86_400;
 /// Takes effect at once for clients. What is no longer chosen leaves the disk later, when that is safe.
 pub(super) fn choose(peer: &mut Peer, folders: Selection) {
     peer.replica.names.choose(&folders);
+    if !folders.includes(&peer.folders.own.1.folders().map_or(Selection::ALL, Selection::of_folders)) {
+        set_own(&mut peer.folders, &mut peer.env.store, folders.clone());
+    }
     peer.config.folders = folders;
     review_relaying(peer);
     review_profile(peer);
+}
+
+fn set_own(state: &mut FolderState, store: &mut Store, own: Selection) {
+    if state.own.1 != own {
+        store.save(OWN, &own);
+        state.own.1 = own;
+    }
 }
 
 pub(super) fn ask_for_sizes(peer: &mut Peer) {
@@ -77,8 +88,13 @@ pub(super) fn review(peer: &mut Peer) {
         note_change(peer);
     } else if wanted.includes(&held) {
         (peer.folders.spare_since, peer.folders.ask_at) = (None, None);
-    } else if may_drop_all_but(peer, &wanted) {
-        drop_all_but(peer, &held.intersection(&wanted));
+    } else if peer.folders.ask_at.is_none_or(|at| peer.env.now >= at) {
+        peer.folders.ask_at = Some(peer.env.now + ASK_EVERY);
+        let kept = kept_for_now(documents, &wanted);
+        if may_drop_all_but(peer, &kept) {
+            peer.folders.spare_since = None;
+            drop_all_but(peer, &held.intersection(&kept));
+        }
     }
     review_profile(peer);
 }
@@ -158,7 +174,8 @@ fn review_wanted(peer: &mut Peer) {
         return;
     }
     if state.own.0 != names.edition() {
-        state.own = (names.edition(), names.chosen_with_moved());
+        state.own.0 = names.edition();
+        set_own(state, &mut env.store, state.own.1.union(&names.chosen_with_moved()));
     }
     let own = if grounds.is_some_and(|(_, votes)| votes) { Selection::ALL } else { state.own.1.clone() };
     let wanted = state.carried.values().fold(own, |all, (needs, _)| all.union(needs));
@@ -191,15 +208,20 @@ fn review_carried(peer: &mut Peer) -> bool {
     has_changed
 }
 
+/// Unwanted documents that are still arriving go first, by themselves. The rest may have to wait for a newer checkpoint, and
+/// none can be held while any base is missing.
+fn kept_for_now(documents: &Documents, wanted: &Selection) -> Selection {
+    let unwanted = documents.catalog.docs_where(|it| it.exists() && !wanted.covers(&it.identity));
+    let (awaited, rest): (Vec<_>, Vec<_>) = unwanted.partition(|&doc| documents.is_first_base_awaited(doc));
+    let kept = wanted.union(&Selection::of_documents(rest.iter().map(|&doc| &**documents.identity(doc))));
+    if awaited.iter().all(|&doc| kept.covers(documents.identity(doc))) { wanted.clone() } else { kept }
+}
+
 fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
     let documents = &peer.replica.documents;
-    let is_due = peer.folders.ask_at.is_none_or(|at| peer.env.now >= at);
-    if is_due {
-        peer.folders.ask_at = Some(peer.env.now + ASK_EVERY);
-    }
     // From then on the council gives it no seat, and nobody takes its row for a copy of everything.
     let is_known_as_partial = peer.me().is_some_and(|me| me.is_member() && !me.holds_all());
-    let Some(ledger) = peer.council.ledger().filter(|_| is_due && is_known_as_partial) else { return false };
+    let Some(ledger) = peer.council.ledger().filter(|_| is_known_as_partial) else { return false };
     let doomed = Vec::from_iter(documents.catalog.docs_where(|it| it.exists() && !wanted.covers(&it.identity)));
     let author = &peer.replica.seals.author;
     let is_spare = |&doc: &DocId| {
@@ -208,6 +230,11 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
                 || !Rule::LeaveWhenCut.holds())
     };
     let is_spare = doomed.iter().all(is_spare);
+    // Nobody here has read these, and this disk could give no neighbour more than the changes that one has sent it.
+    if is_spare && !doomed.is_empty() && doomed.iter().all(|&doc| documents.is_first_base_awaited(doc)) {
+        peer.folders.spare_since = None;
+        return peer.env.now >= peer.folders.wanted_since + LINGER && safekeeping::is_assured(peer, &doomed);
+    }
     if peer.folders.spare_since.is_none() {
         peer.folders.inquiry = Default::default();
     }
@@ -231,14 +258,15 @@ fn may_drop_all_but(peer: &mut Peer, wanted: &Selection) -> bool {
         && is_taken
 }
 
-/// Whether most of the voters that have chosen every folder have acknowledged this checkpoint. Or else one of them has, and
+/// Whether most of the voters that have chosen every folder have acknowledged this checkpoint. Or else one of them has, if there is any, and
 /// most of all voters: the others hold everything too, until they have lost their seats and met this same test.
 fn council_holds(ledger: &Ledger, checkpoint: Index) -> bool {
     let holders = |voters: &[PeerId]| voters.iter().filter(|&&voter| ledger.row(voter) >= checkpoint).count();
     let (voters, has_chosen_all) =
         (ledger.voters(), |&it: &PeerId| ledger.roster().get(it).is_some_and(|it| it.holds_all()));
     let keepers = Vec::from_iter(voters.iter().copied().filter(has_chosen_all));
-    holders(&keepers) > 0 && [&keepers, voters].into_iter().any(|some| 2 * holders(some) > some.len())
+    (keepers.is_empty() || holders(&keepers) > 0)
+        && [&keepers, voters].into_iter().any(|some| 2 * holders(some) > some.len())
 }
 
 /// Whether the document has changes beyond the held checkpoint that no other site can be counted on to hand in.
@@ -347,20 +375,23 @@ impl Folders<'_, '_> {
     /// Whether it holds the document with this identity, if there is one, and that has arrived.
     pub fn has(&self, identity: &str) -> bool {
         let documents = &self.0.0.replica.documents;
-        self.held().covers(identity) && !documents.catalog.find(identity).is_some_and(|doc| documents.is_arriving(doc))
+        documents.presence_of(identity).has_come()
     }
 
     /// The names of the documents that it has joined, and is still fetching.
     pub fn arriving(&self) -> Vec<&str> {
         let Replica { documents, names, .. } = &self.0.0.replica;
         let all = documents.holding.is_filling().then(|| names.live(&documents.catalog)).into_iter().flatten();
-        all.filter(|&doc| documents.is_arriving(doc)).map(|doc| names.name_of(documents.identity(doc))).collect()
+        all.filter(|&doc| documents.presence(doc) == Presence::Arriving)
+            .map(|doc| names.name_of(documents.identity(doc)))
+            .collect()
     }
 
     /// Whether some of what its user has chosen is yet to come.
     pub fn awaits_chosen(&self) -> bool {
         let Replica { documents, names, .. } = &self.0.0.replica;
         documents.holding.awaits_news()
+            || self.0.0.situation().is_a_guest_with_a_part()
             || !self.held().is_all() && !self.held().includes(&names.chosen_with_moved())
             || self.arriving().iter().any(|name| names.require_chosen(name).is_ok())
     }

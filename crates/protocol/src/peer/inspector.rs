@@ -154,6 +154,7 @@ impl Inspector<'_> {
             all_stranded: documents.stranded.count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
+            previews: documents.previews.iter().count(),
             damaged: Vec::from_iter(damaged),
             counts: self.counts().collect(),
         }
@@ -252,7 +253,9 @@ impl Inspector<'_> {
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
         let documents = &self.0.replica.documents;
         // Its version has the ids of edits to folders that it lacks.
-        self.1.find(self.0, doc).is_some_and(|doc| !documents.is_away(doc) && read::shows(documents, doc, First(ids)))
+        self.1
+            .find(self.0, doc)
+            .is_some_and(|doc| documents.presence(doc).has_come() && read::shows(documents, doc, First(ids)))
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
@@ -345,5 +348,7 @@ fn is_site_cut_off(it: &Inspector) -> bool {
 }
 
 fn awaits_first_documents(peer: &Peer) -> bool {
-    !peer.replica.documents.progress.has_caught_up() && !peer.situation().is_out_for_good()
+    !peer.replica.documents.progress.has_caught_up()
+        && !peer.situation().is_out_for_good()
+        && !peer.situation().is_a_guest_with_a_part()
 }

@@ -3,6 +3,7 @@
 use super::{Peer, access};
 use crate::api::Rejection;
 use crate::change::DocId;
+use crate::documents::Presence;
 use crate::naming::Identity;
 use std::sync::Arc;
 
@@ -37,7 +38,7 @@ impl Lookup {
 
     pub(super) fn listed(self, peer: &Peer) -> Vec<DocId> {
         let catalog = &peer.replica.documents.catalog;
-        let has_come = |doc: &DocId| !peer.replica.documents.is_arriving(*doc);
+        let has_come = |doc: &DocId| peer.replica.documents.presence(*doc) != Presence::Arriving;
         match self {
             Lookup::ByName => peer.replica.names.listed(catalog).filter(has_come).collect(),
             Lookup::ByIdentity => catalog.docs().filter(has_come).collect(),

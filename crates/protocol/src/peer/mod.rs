@@ -50,6 +50,7 @@ pub use inspector::Inspector;
 pub use listed::Listed;
 pub use registry::Registry;
 pub use space::Space;
+pub use submit::note_aboard;
 
 use crate::api::{Observation, Output};
 use crate::change::{DocId, Index};

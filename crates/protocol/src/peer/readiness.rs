@@ -174,10 +174,19 @@ impl Situation<'_> {
     /// Whether a neighbour's word is worth waiting for. One that is cut off in the middle of joining has no more to give,
     /// and never says that anything is fresh. It counts as none once some of the fleet's text has come.
     pub fn has_a_source(&self) -> bool {
-        let documents = &self.replica.documents;
-        let has_some = || documents.catalog.docs().any(|doc| documents.shown(doc).index > Index(0));
-        let is_spent = |it: &Freshness| it.is_stuck() && it.stuck_on().is_none() && has_some();
+        let is_spent = |it: &Freshness| it.is_stuck() && it.stuck_on().is_none() && self.has_some_text();
         self.links.freshness(self.network).is_some_and(|it| !is_spent(it))
+    }
+
+    fn has_some_text(&self) -> bool {
+        let documents = &self.replica.documents;
+        documents.catalog.docs().any(|doc| documents.shown(doc).index > Index(0))
+    }
+
+    /// Whether it is a guest that has got what its host can give, and that is not all. So it is at a camp, for weeks on end.
+    pub fn is_a_guest_with_a_part(&self) -> bool {
+        let documents = &self.replica.documents;
+        documents.me().is_none() && !documents.progress.has_caught_up() && self.has_some_text() && !self.has_a_source()
     }
 
     /// It has caught up, but for documents that its neighbour has named and cannot send.

@@ -64,7 +64,8 @@ pub(super) fn is_assured(peer: &mut Peer, doomed: &[DocId]) -> bool {
         return true;
     }
     let Some(ledger) = peer.council.ledger().filter(|_| now >= peer.folders.inquiry.next_at) else { return false };
-    let in_contact = ledger.roster().members().filter(|it| it.holds_all() && peer.network.contact().contains(it.id));
+    let keepers = ledger.roster().members().filter(|it| it.holds_all() || ledger.voters().contains(&it.id));
+    let in_contact = keepers.filter(|it| peer.network.contact().contains(it.id));
     let (mut keepers, inquiry) = (Vec::from_iter(in_contact.map(|it| it.id)), &mut peer.folders.inquiry);
     keepers.sort_by_key(|id| !ledger.voters().contains(id));
     if !keepers.is_empty() {
@@ -88,7 +89,9 @@ pub(super) fn hear(peer: &mut Peer, from: PeerId, bytes: &[u8]) {
     match postcard::from_bytes(bytes) {
         Ok(Message::Question { nonce, held: theirs }) => {
             let damaged = Vec::from_iter(documents.damaged().take(MOST_DAMAGED + 1).map(|doc| hash_of(peer, doc)));
-            let keeps_all = peer.config.folders.is_all() && documents.holding.has_all();
+            // A voter that has chosen few drops nothing until another keeper has given it this same word.
+            let keeps_all =
+                (peer.config.folders.is_all() || peer.council.status().voter) && documents.holding.has_all();
             if keeps_all
                 && held >= theirs
                 && damaged.len() <= MOST_DAMAGED

@@ -9,6 +9,11 @@ use crate::ledger::{Denial, Member, Motion};
 use crate::network::LinkId;
 use crate::time::Time;
 
+/// The transport has found that key to be at this site, whatever the roster says. So the peer is not silent to it.
+pub fn note_aboard(peer: &mut Peer, key: crate::identity::Key) {
+    crate::network::note_aboard(&mut peer.network, key);
+}
+
 impl Peer {
     /// Answered by [`Output::Decided`] once the council has agreed or refused, which takes a quorum. Only an invitation
     /// is answered without one: see [`Inspector::keeps_ticket`](super::Inspector::keeps_ticket).

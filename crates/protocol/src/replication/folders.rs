@@ -71,7 +71,18 @@ pub(super) fn renew_empty_subscription(link: &mut Link, held: Index) {
 
 /// Both ends must have read alike.
 pub(super) fn tell_folders(link: &mut Link, cx: &mut LinkContext) {
-    let Some(feed) = link.feed.as_ref().filter(|feed| feed.announced && link.intake.is_fed()) else { return };
+    // Documents pass only one way between a guest and its host.
+    let is_announced = link.feed.as_ref().is_some_and(|feed| feed.announced);
+    if is_announced && (link.intake.is_fed() || link.trust == Trust::VouchedGuest) {
+        tell_list(link, cx);
+    }
+    if link.intake.is_fed() && (is_announced || link.trust == Trust::VouchingHost) {
+        tell_sought(link, cx);
+    }
+}
+
+fn tell_list(link: &mut Link, cx: &mut LinkContext) {
+    let Some(feed) = &link.feed else { return };
     let (holding, progress) = (&cx.docs.holding, &cx.docs.progress);
     let (held, theirs) = (progress.held().index, &feed.overlap.theirs);
     let is_due = |since: &mut Index| {
@@ -80,13 +91,16 @@ pub(super) fn tell_folders(link: &mut Link, cx: &mut LinkContext) {
     };
     let sought = link.folders.awaits_list.take_if(is_due).and(link.folders.sought.as_ref());
     let part = sought.map(|it| it.intersection(holding.selection())).filter(|part| !theirs.includes(part));
-    let news = holding.sought() != link.folders.told.as_ref().unwrap_or(holding.selection());
-    let sought = news.then(|| link.folders.told.insert(holding.sought().clone()).clone());
     if let Some(part) = part {
         let documents = cx.docs.list_folders(&part, theirs);
         link.send(&Message::Folders(FolderMessage::List { part, at: held, documents }), cx);
     }
-    if let Some(sought) = sought {
+}
+
+fn tell_sought(link: &mut Link, cx: &mut LinkContext) {
+    let (holding, held) = (&cx.docs.holding, cx.docs.progress.held().index);
+    if holding.sought() != link.folders.told.as_ref().unwrap_or(holding.selection()) {
+        let sought = link.folders.told.insert(holding.sought().clone()).clone();
         link.send(&Message::Folders(FolderMessage::Seeks { sought, held }), cx);
     }
 }

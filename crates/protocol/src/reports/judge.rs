@@ -104,7 +104,7 @@ impl<'a> Evidence<'a> {
 /// Whether a write-off that the document has passed covers the edit that was saved under `ids`. One whose folder is not here
 /// passes a write-off when that is read, since no base need ever come.
 pub(super) fn is_in_a_write_off(documents: &Documents, doc: DocId, ids: First<Span>) -> bool {
-    let passed = if documents.is_away(doc) { documents.progress.newest() } else { documents.shown(doc) };
+    let passed = if !documents.presence(doc).has_come() { documents.progress.newest() } else { documents.shown(doc) };
     let write_offs = documents.progress.write_offs(Index(0), passed.index);
     write_offs.iter().any(|it| it.ids.touches(documents.renumberings.current(ids)))
 }

@@ -86,7 +86,7 @@ impl Reports {
                 documents.catalog.find(&report.doc).filter(|&doc| is_in_a_write_off(documents, doc, First(report.ids)));
             if self.losses.is_void(First(report.ids)) {
                 (report.outcome, report.moved_by) = (Outcome::Absent, None);
-            } else if doc.is_some_and(|doc| documents.is_away(doc)) {
+            } else if doc.is_some_and(|doc| !documents.presence(doc).has_come()) {
                 // Its folder has been dropped, so nothing here shows whether it was kept.
                 (report.outcome, report.moved_by) = (Outcome::Unchecked, None);
             } else if let Some(doc) = doc {

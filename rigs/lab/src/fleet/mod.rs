@@ -423,6 +423,9 @@ impl Fleet {
         }
         let is_cut = self.is_cut(packet.from, packet.to);
         let Machine { host, frozen, .. } = &mut self.machines[packet.to];
+        if host.config.is_silent && !is_cut && self.plan.sites[packet.from] == self.plan.sites[packet.to] {
+            host.note_aboard(packet.from);
+        }
         match frozen {
             _ if is_cut => {}
             Some(waiting) => waiting.push(packet),

@@ -34,9 +34,8 @@ impl Fleet {
         self.machines[peer].calls
     }
 
-    /// A laptop that has moved to a silent site is no mate there until the roster says so.
     pub(super) fn is_silent_between(&self, one: usize, other: usize) -> bool {
-        (self.plan.sites[one] != self.plan.sites[other] || self.has_moved(one) || self.has_moved(other))
+        self.plan.sites[one] != self.plan.sites[other]
             && [one, other].iter().any(|&peer| self.machines[peer].host.config.is_silent)
     }
 

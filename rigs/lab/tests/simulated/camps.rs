@@ -1,9 +1,12 @@
-//! The tree among laptops that hold different folders: whoever holds a folder gets its edits from those in reach.
+//! Laptops that hold different folders: each gets its own from those in reach, and is told the truth about them.
 
-use crate::folders::{BASE, CREW, ICE, append, fleet, text};
-use driftline_lab::fleet::Fleet;
+use crate::folders::{BASE, CREW, ICE, append, fleet, fleet_of, text};
+use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::State;
+use driftline_protocol::Folders;
+use driftline_protocol::api::{Collided, Filing, Rejection, State};
+use driftline_protocol::naming::pinned;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -95,4 +98,128 @@ fn a_ship_with_most_of_the_fleet_joins_the_shore_by_a_laptop_that_lacks_folders(
         }
         fleet.assert_promises_kept();
     }
+}
+
+/// The base is out of reach, and the guest has been invited by its shipmate.
+fn fleet_with_a_guest(camps: &[usize], chosen: Option<&[&str]>) -> (Fleet, usize) {
+    let (mut fleet, [host, guest]) = (fleet_of(Plan { founders: 2, ..Plan::new(&[0, 1, 1], "") }, camps), [1, 2]);
+    rename(&mut fleet, BASE, CREW, "ice/rota");
+    fleet.settle();
+    fleet.isolate(&[BASE]);
+    fleet.run_for(2 * MINUTE);
+    fleet.choose_folders(guest, chosen);
+    fleet.join(guest, host);
+    fleet.settle();
+    (fleet, guest)
+}
+
+#[test]
+fn a_guest_gets_the_documents_that_were_moved_into_its_folder() {
+    let (mut fleet, guest) = fleet_with_a_guest(&[], Some(&["ice"]));
+    assert_eq!(fleet.inspect(guest, |it| it.by_name().peek("ice/rota")), Some(Ok("Bo".into())));
+    assert_eq!(fleet.inspect(guest, |it| Folders(it).awaits_chosen()), Some(false));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_guest_at_a_camp_lists_what_has_come_and_says_that_it_is_not_all() {
+    let (mut fleet, guest) = fleet_with_a_guest(&[1], None);
+    assert_eq!(fleet.inspect(guest, |it| it.by_name().names().map(|all| all.len())), Some(Ok(2)));
+    assert_eq!(fleet.inspect(guest, |it| Folders(it).awaits_chosen()), Some(true));
+    fleet.assert_promises_kept();
+}
+
+fn rename(fleet: &mut Fleet, peer: usize, doc: &str, to: &str) {
+    fleet.file(peer, Filing::Rename { doc: doc.into(), to: to.into() }).unwrap().unwrap();
+}
+
+#[test]
+fn a_camp_is_told_that_its_rename_has_lost_to_a_move_out_of_its_folders() {
+    for made_as in [ICE, CREW] {
+        let (mut fleet, [camp, hub]) = (fleet(&[0, 1, 2], &[1]), [1, 2]);
+        rename(&mut fleet, BASE, made_as, "ice/a");
+        fleet.settle();
+        fleet.isolate(&[camp]);
+        rename(&mut fleet, camp, "ice/a", "ice/b");
+        fleet.run_for(MINUTE);
+        rename(&mut fleet, hub, "ice/a", "crew/a");
+        fleet.heal();
+        fleet.settle();
+        let [here, ashore] = [camp, BASE].map(|it| fleet.shelves(it).unwrap().collisions);
+        assert_eq!((&*ashore[0].doc.name, ashore[0].what), ("crew/a", Collided::RenamedTwice));
+        assert_eq!(here, ashore);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_camp_drops_a_folder_though_the_only_voter_has_chosen_few() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    fleet.choose_folders(BASE, Some(&["crew"]));
+    fleet.settle();
+    append(&mut fleet, camp, ICE, ", cold");
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.settle();
+    assert!(!fleet.holds(camp, ICE) && fleet.holds(BASE, ICE));
+    fleet.assert_promises_kept();
+}
+
+/// The camp has just joined `crew`, whose forty documents would take its link ten minutes.
+fn fleet_with_a_large_folder_arriving() -> (Fleet, usize) {
+    let (mut fleet, camp, mut rng) =
+        (fleet_of(Plan { site_kbit: vec![10_000, 16], ..Plan::new(&[0, 1], "") }, &[1]), 1, SmallRng::seed_from_u64(1));
+    for doc in (0..40).map(|number| format!("crew/{number}")) {
+        fleet.create(BASE, &doc);
+        append(&mut fleet, BASE, &doc, &String::from_iter((0..36_000).map(|_| rng.random_range('!'..='~'))));
+    }
+    fleet.settle();
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.run_to_the_moment(|fleet| arriving(fleet, camp).len() > 30);
+    (fleet, camp)
+}
+
+fn arriving(fleet: &mut Fleet, peer: usize) -> Vec<String> {
+    fleet.inspect(peer, |it| Folders(it).arriving().into_iter().map(String::from).collect()).unwrap()
+}
+
+#[test]
+fn a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further() {
+    let (mut fleet, camp) = fleet_with_a_large_folder_arriving();
+    fleet.run_for(MINUTE / 2);
+    fleet.choose_folders(camp, Some(&["ice"]));
+    for _ in 0..4 {
+        append(&mut fleet, BASE, CREW, ".");
+        fleet.run_for(MINUTE);
+    }
+    assert!(!fleet.inspect(camp, |it| Folders(it).held().covers(CREW)).unwrap());
+    fleet.choose_folders(camp, Some(&["ice", "crew"]));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_document_that_is_arriving_is_not_called_damaged_when_it_is_to_be_deleted() {
+    let (mut fleet, camp) = fleet_with_a_large_folder_arriving();
+    let doc = arriving(&mut fleet, camp).pop().unwrap();
+    for filing in [Filing::Trash { doc: doc.into() }, Filing::TrashFolder { folder: "crew".into() }] {
+        assert_eq!(fleet.file(camp, filing), Some(Err(Rejection::Joining)));
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_document_that_was_moved_in_stays_in_use_when_it_is_moved_out_until_a_folder_is_dropped() {
+    let (mut fleet, camp) = (fleet(&[0, 1], &[1]), 1);
+    rename(&mut fleet, BASE, CREW, "ice/rota");
+    fleet.settle();
+    rename(&mut fleet, BASE, "ice/rota", "fuel/rota");
+    fleet.settle();
+    fleet.stop(camp);
+    fleet.start(camp);
+    fleet.settle();
+    assert_eq!(fleet.inspect(camp, |it| it.by_name().peek(&pinned(CREW))), Some(Ok("Bo".into())));
+    assert_eq!(fleet.inspect(camp, |it| it.by_name().peek("fuel/rota")), Some(Err(Rejection::NotHeld)));
+    fleet.choose_folders(camp, Some(&[]));
+    fleet.settle();
+    assert!(!fleet.holds(camp, CREW));
+    fleet.assert_promises_kept();
 }

@@ -18,9 +18,13 @@ pub const CREW: &str = "crew/rota";
 
 /// The base is the whole council. Each of the `camps` has come to hold only `ice`.
 pub fn fleet(sites: &[usize], camps: &[usize]) -> Fleet {
+    fleet_of(Plan::new(sites, ""), camps)
+}
+
+pub fn fleet_of(plan: Plan, camps: &[usize]) -> Fleet {
     let documents = [(ICE, "12 m"), (CREW, "Bo")].map(|(name, text)| (name.to_owned(), text.to_owned())).into();
     let policy = Policy { awaits_hand_in: false, ..Policy::NEVER_REMOVE };
-    let mut fleet = Fleet::new(Plan { documents, policy, ..Plan::new(sites, "") });
+    let mut fleet = Fleet::new(Plan { documents, policy, ..plan });
     fleet.agree(BASE, Order::SetVoters(vec![BASE]));
     camps.iter().for_each(|&camp| fleet.choose_folders(camp, Some(&["ice"])));
     assert!(fleet.run_until(|fleet| camps.iter().all(|&camp| !fleet.holds(camp, CREW)) && fleet.is_at_rest()));
@@ -231,7 +235,8 @@ fn a_document_that_is_moved_in_is_fetched_and_one_that_is_moved_out_is_not_liste
     append(&mut fleet, camp, CREW, ", Cy");
     fleet.file(BASE, Filing::Rename { doc: "ice/rota".into(), to: CREW.into() }).unwrap().unwrap();
     fleet.settle();
-    assert_eq!((text(&mut fleet, BASE, CREW).unwrap(), fleet.holds(camp, CREW)), ("Bo, Cy".into(), false));
+    assert_eq!((text(&mut fleet, BASE, CREW).unwrap(), fleet.holds(camp, CREW)), ("Bo, Cy".into(), true));
+    assert!(listed(&mut fleet, camp).is_empty());
     fleet.assert_promises_kept();
 }
 

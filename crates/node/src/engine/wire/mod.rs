@@ -39,7 +39,7 @@ impl Wire {
         let udp = Udp::bind(settings.listen)?;
         let (key, interfaces) = (secret.key(), interfaces(udp.address));
         Ok(Wire {
-            transport: Transport::new(secret, WIRE_FORMAT, clock_scale)?,
+            transport: Transport::new(secret, &settings.site, WIRE_FORMAT, clock_scale)?,
             tunnels: Tunnels::open(secret, settings, udp.address)?,
             mdns: Mdns::start(Instant::now(), &key, udp.address, if settings.mdns { &interfaces } else { &[] }),
             uses_mdns: settings.mdns,

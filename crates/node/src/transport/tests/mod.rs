@@ -51,7 +51,7 @@ fn listing(end: usize) -> Listing {
 
 /// Ends 0 and 1 know each other. The rest are strangers to them.
 fn start(end: usize, wire_format: u8) -> Transport {
-    let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, 1.0).unwrap();
+    let mut transport = Transport::new(&Secret([end as u8; 32]), &end.to_string(), wire_format, 1.0).unwrap();
     transport.set_addresses([0, 1].map(|end| (key(end), listing(end))));
     transport
 }

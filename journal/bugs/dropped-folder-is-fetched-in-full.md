@@ -1,0 +1,16 @@
+# A folder that is dropped as it arrives is fetched in full
+
+- Class: promise
+- State: mended
+- Found by: an independent test of folders and metered links, on real peers
+- Cases: none
+- Test: `a_folder_that_is_dropped_as_it_arrives_is_fetched_no_further` in `rigs/lab/tests/simulated/camps.rs`
+
+**How it showed.** A metered camp added a folder of 2.9 MB, and dropped it 18 seconds later. Someone ashore was typing in it. All of it crossed the link, and was then deleted.
+
+**Cause.** The drop waited for a held checkpoint with that typing, and none can be held while a base is missing.
+
+**Fix.** The documents that are still arriving are dropped first, by themselves, on a keeper's word. This peer has shown none of them, and it keeps any that has a change of this site's or a stranded one.
+Those that have come then leave by the usual rule.
+
+**Cost.** The peer's links begin again twice.

@@ -1,0 +1,4 @@
+# A document that is moved out had to leave the disk
+
+`a_document_that_is_moved_in_is_fetched_and_one_that_is_moved_out_is_not_listed` demanded the drop that [erased a camp's history](../bugs/document-moved-out-is-dropped.md).
+It now demands that the document stays, unlisted. That bug's own test demands that it goes when a folder is dropped.

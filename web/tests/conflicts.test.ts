@@ -149,3 +149,21 @@ test("a side is its author's last wording, and not one that they have undone", a
   await expect.poll(async () => (await wordings(ship))[1]).toEqual(["ada 16", "bo 14"]);
   expect((await wordings(ship))[0]).toEqual(["ada 45", "bo 55"]);
 });
+
+test.each(["ada", "bo"])("undo after settling with the wording of %s adds no digit to it", async (author) => {
+  const { station, ship, link } = await withManual();
+  const page = await openDoc(station, DOC);
+  link.isCut = true;
+  await page.getByText("Set 45 psi.").click();
+  for (const key of ["Home", ...Array(4).fill("ArrowRight"), "Delete", "5"]) await page.keyboard.press(key);
+  await ship.edit(DOC, [15, 1, "8"]);
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  link.isCut = false;
+  await expect.poll(() => wordings(station)).toEqual([["ada 55", "bo 48"]]);
+  await page.getByRole("button", { name: `Use this wording, ${author}’s` }).click();
+  const settled = manual(author === "ada" ? "55" : "48", "12");
+  await comesToShow(page, settled);
+  for (const key of ["ControlOrMeta+z", "ControlOrMeta+z", "ControlOrMeta+End", "!"])
+    await page.locator(".cm-content").press(key);
+  await ship.comesToShow(DOC, `${settled}!`);
+});

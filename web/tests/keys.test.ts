@@ -2,7 +2,17 @@
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { becomesSaved, comesToShow, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
+import {
+  becomesSaved,
+  comesToSay,
+  comesToShow,
+  isUsable,
+  newProfile,
+  openDoc,
+  PHONE,
+  shown,
+  visit,
+} from "./support/browser";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
@@ -84,7 +94,22 @@ test("undo puts back a letter beside its twin, and a word beside a colleague's o
   await peer.edit(DOC, [3, 0, " twice"]);
   await comesToShow(page, "al  twice");
   await press(page, ...Array(4).fill("ControlOrMeta+z"));
-  await expect.poll(() => peer.text(DOC)).toBeOneOf(["all ice twice", "all  twiceice"]);
+  await peer.comesToShow(DOC, "all ice twice");
+});
+
+test("undo leaves a colleague's correction of one's own as it is, and says so", async () => {
+  const peer = await peerWith("45 psi");
+  const page = await openDoc(peer, DOC);
+  await press(page, "Home", "Shift+ArrowRight", "Shift+ArrowRight", ..."55");
+  await peer.comesToShow(DOC, "55 psi");
+  await peer.edit(DOC, [0, 2, "60"]);
+  await comesToShow(page, "60 psi");
+  await press(page, ...Array(2).fill("ControlOrMeta+z"));
+  expect(await shown(page)).toBe("60 psi");
+  await comesToSay(page, "A colleague has changed that text since");
+  await press(page, "End", "!");
+  await peer.comesToShow(DOC, "60 psi!");
+  expect(await page.getByText("A colleague has changed").count()).toBe(0);
 });
 
 test("Find's “Select all” selects every match", async () => {

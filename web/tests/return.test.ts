@@ -51,7 +51,7 @@ test("an operator removes a ship, which returns and is told where its edits went
   await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe(" Battery flat.");
   await ship.edit(DOC, [0, 12, ""]);
   await comesToShow(page, merged);
-  expect(await page.locator(".notice").count()).toBe(0);
+  expect(await page.locator(".notice").allTextContents()).toEqual([]);
   for (const key of ["Delete", "Enter", "!"]) await page.keyboard.press(key);
   for (const peer of [ship, station]) await peer.comesToShow(DOC, merged.replace("flat.", "flat.!"));
 });

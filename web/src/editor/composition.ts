@@ -40,8 +40,8 @@ export class HeldChanges {
   }
 
   /** What a change to the editor's text does to the replica's. */
-  carry(transaction: Transaction): ChangeSet {
-    const { changes, startState } = transaction;
+  carry(transaction: Transaction, changes = transaction.changes): ChangeSet {
+    const { startState } = transaction;
     if (transaction.isUserEvent("input.type.compose.start"))
       changes.iterChangedRanges((from) => (this.beginsLine = from === startState.doc.lineAt(from).from));
     this.typedAt = performance.now();

@@ -11,7 +11,7 @@ import {
   type SelectionRange,
   Transaction,
 } from "@codemirror/state";
-import { EditorView, keymap, placeholder } from "@codemirror/view";
+import { EditorView, keymap, placeholder, ViewPlugin } from "@codemirror/view";
 import { conflictMarks } from "../conflicts/marks";
 import { composeAll } from "../sync/patches";
 import type { Session } from "../sync/session";
@@ -25,7 +25,7 @@ import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
 import { pointing } from "./pointing";
 import { isRestoredBy, restOf, severalSelections } from "./selections";
-import { crossedDoubles, fromPeer, ownHistory, putsBack, withoutDoubles } from "./undo";
+import { correctionOf, crossedDoubles, fromPeer, isUndoOvertaken, ownHistory, putsBack } from "./undo";
 import { wholeCharacters } from "./whole-characters";
 
 const FIND_LABELS = {
@@ -61,6 +61,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     extensions: [
       ownHistory,
       mendCrossedUndos,
+      ViewPlugin.define(() => ({ destroy: () => (isUndoOvertaken.value = false) })),
       access.of([]),
       follower.of([]),
       lineEnds,
@@ -90,11 +91,12 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     ],
     dispatchTransactions(transactions) {
       if (transactions.some((it) => isTyping(it) && isRefused(it.changes))) return;
-      const mending = transactions.length === 1 ? withoutDoubles(transactions[0]) : undefined;
-      const all = mending ? [...transactions, mending] : transactions;
+      const correction = transactions.length === 1 ? correctionOf(transactions[0]) : undefined;
+      const all = correction ? [...transactions, correction.mending] : transactions;
       try {
         view.update(all);
-        const typed = all.filter(isTyping).map((transaction) => held.carry(transaction));
+        const typed = transactions.filter(isTyping).map((it) => held.carry(it, correction?.changes));
+        if (typed.length > 0) isUndoOvertaken.value = correction?.isOvertaken ?? false;
         if (typed.length > 0) session.type(composeAll(typed), all.some(putsBack));
       } catch (error) {
         // CodeMirror would only log it, and leave the typing on the screen as if it were saved.

@@ -1,83 +1,67 @@
 // Undo takes back the user's own edits. The history holds positions and text, so cleanup cannot take away anything
 // that it needs. It keeps to the user's characters because every change from the peer is exact, and never a diff.
 //
-// Text that two people deleted is in both their histories, and must come back only once. So the editor notes what
-// others write where its user has deleted, and puts nothing back there once they have.
+// Deleted text must not come back beside what has replaced it, or "45" and a colleague's "60" would read "4560". And text
+// that two people deleted is in both their histories, and must come back only once. `gaps` has what is needed for both.
 
 import { history } from "@codemirror/commands";
-import { type ChangeSet, MapMode, StateField, Transaction, type TransactionSpec } from "@codemirror/state";
+import { type ChangeSet, type ChangeSpec, MapMode, Transaction, type TransactionSpec } from "@codemirror/state";
+import { signal } from "@preact/signals";
 import type { Range } from "../sync/runs";
-
-const DEPTH = 1000;
-
-/** Where the user has deleted text. It takes in whatever anyone types there. */
-interface Gap extends Range {
-  deleted: string;
-  byOthers: Range[];
-}
-
-interface Part extends Range {
-  after: Range;
-}
-
-function partsOf(changes: ChangeSet): Part[] {
-  const parts: Part[] = [];
-  changes.iterChangedRanges((from, to, start, end) => parts.push({ from, to, after: { from: start, to: end } }));
-  return parts;
-}
-
-const touch = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
-
-const gaps = StateField.define<Gap[]>({
-  create: () => [],
-  update(old, transaction) {
-    if (!transaction.docChanged) return old;
-    const { changes } = transaction;
-    const [parts, isRemote] = [partsOf(changes), transaction.annotation(Transaction.remote)];
-    const all = isRemote || transaction.isUserEvent("undo") ? old : withDeleted(old, parts, transaction);
-    const kept = ({ from, to }: Range) => ({ from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) });
-    return all.map((gap) => {
-      const arrived = isRemote ? parts.filter((part) => touch(part, gap)).map(({ after }) => after) : [];
-      const byOthers = [...gap.byOthers.map(kept), ...arrived].filter(({ from, to }) => from < to);
-      const [from, to] = [changes.mapPos(gap.from, -1), changes.mapPos(gap.to, 1)];
-      // Putting the text back takes no more changes than it has characters.
-      return { from, to, deleted: gap.deleted, byOthers: byOthers.slice(-gap.deleted.length) };
-    });
-  },
-});
-
-/** Backspace after Backspace makes one gap. */
-function withDeleted(old: Gap[], parts: Part[], { startState: { doc } }: Transaction): Gap[] {
-  const all = [...old];
-  for (const part of parts.filter(({ from, to }) => from < to).slice(-DEPTH)) {
-    const index = all.findLastIndex((gap) => touch(gap, part) && gap.from === gap.to);
-    const { from: middle, deleted } = index < 0 ? { from: part.to, deleted: "" } : all.splice(index, 1)[0];
-    const text = doc.sliceString(part.from, middle) + deleted + doc.sliceString(middle, part.to);
-    all.push({ from: part.from, to: part.to, deleted: text, byOthers: [] });
-  }
-  return all.slice(-DEPTH);
-}
+import { DEPTH, type Gap, gaps, gapsOf, isFromHistory, partsOf, touch } from "./gaps";
 
 export const ownHistory = [history({ minDepth: DEPTH }), gaps];
 
-/** If `undo` has put back text that a colleague had put back already: what takes the second copy out again. */
-export function withoutDoubles(undo: Transaction): Transaction | undefined {
-  if (!undo.isUserEvent("undo")) return undefined;
-  const { state } = undo;
-  const textOf = ({ from, to }: Range) => state.sliceDoc(from, to);
-  const filled = state.field(gaps).filter(({ byOthers, deleted }) => {
-    const pieces = byOthers.toSorted((a, b) => a.from - b.from).map(textOf);
-    return pieces.includes(deleted) || pieces.join("") === deleted;
-  });
-  const isDouble = (put: Range) =>
-    put.from < put.to && filled.some((gap) => touch(gap, put) && gap.deleted.includes(textOf(put)));
-  const changes = partsOf(undo.changes).flatMap(({ after }) => (isDouble(after) ? [after] : []));
-  if (changes.length === 0) return undefined;
-  return state.update({ changes, annotations: Transaction.addToHistory.of(false), filter: false });
+/** The user's last edit was an undo or a redo that has left some text as a colleague had made it. */
+export const isUndoOvertaken = signal(false);
+
+export interface Correction {
+  /** Follows the history's own transaction, which cannot be changed. */
+  mending: Transaction;
+  /** The sum of the two, without the text that one deletes and the other types again. */
+  changes: ChangeSet;
+  isOvertaken: boolean;
+}
+
+/** For an undo or a redo that must not do all that the history says. */
+export function correctionOf(step: Transaction): Correction | undefined {
+  if (!isFromHistory(step)) return undefined;
+  const { startState, state } = step;
+  const met = gapsOf(step).filter((gap) => gap.isRewritten || gap.byOthers.length > 0);
+  const piecesOf = ({ byOthers }: Gap) =>
+    byOthers.toSorted((a, b) => a.from - b.from).map(({ from, to }) => startState.sliceDoc(from, to));
+  const [made, mending]: ChangeSpec[][] = [[], []];
+  let isOvertaken = false;
+  for (const { from, to, after } of partsOf(step.changes)) {
+    const insert = state.sliceDoc(after.from, after.to);
+    const here = met.filter((gap) => touch(gap, { from, to }));
+    const isBack = (gap: Gap) =>
+      gap.deleted.includes(insert) && [...piecesOf(gap), piecesOf(gap).join("")].includes(gap.deleted);
+    // Lines may stand beside others' lines, as when a logger appends to a text that was deleted by mistake.
+    const filled = here.find((gap) => insert && gap.isFilled && ![gap.deleted, ...piecesOf(gap)].join().includes("\n"));
+    const isFollowed = filled && /^\s/.test(piecesOf(filled)[0]) && !/^\s/.test(filled.deleted);
+    if (here.some((gap) => gap.isRewritten) || (filled && !isFollowed)) {
+      isOvertaken = true;
+      mending.push({ ...after, insert: startState.doc.slice(from, to) });
+    } else if (insert && here.some(isBack)) {
+      made.push({ from, to });
+      mending.push(after);
+    } else if (filled?.deleted === insert && filled.from < from) {
+      // The history would join it to the end of the words that were written to follow it.
+      made.push({ from: filled.from, insert }, { from, to });
+      mending.push({ from: step.changes.mapPos(filled.from), insert }, after);
+    } else made.push({ from, to, insert });
+  }
+  if (mending.length === 0) return undefined;
+  return {
+    mending: state.update({ changes: mending, annotations: Transaction.addToHistory.of(false), filter: false }),
+    changes: startState.changes(made),
+    isOvertaken,
+  };
 }
 
 /**
- * Two such undos can cross on their way. Then `remote` replaces all that a colleague had typed in a gap with what was
+ * Two undos of one delete can cross on their way. Then `remote` replaces all that a colleague had typed in a gap with what was
  * deleted there, which now stands twice. Both editors take out the second copy, and so the same characters.
  */
 export function crossedDoubles(remote: Transaction): Range[] {

@@ -1,6 +1,7 @@
 // The few things worth a line above the page: a removal, a return, a failing disk.
 
 import type { ComponentChildren } from "preact";
+import { isUndoOvertaken } from "../editor/undo";
 import { failure } from "../failure";
 import { Undecided } from "../fleet/undecided";
 import { count, utc } from "../format";
@@ -26,6 +27,11 @@ export function Notices() {
       {peer.warnings.map((warning) => (
         <PeerWarning key={warning.text} {...warning} />
       ))}
+      {isUndoOvertaken.value && (
+        <Notice tone="calm">
+          <b>A colleague has changed that text since, so it stays as it is.</b> History has what it said before.
+        </Notice>
+      )}
       <Undecided />
       {isFinal(peer.state) && (
         <Notice tone="grave">

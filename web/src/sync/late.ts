@@ -5,7 +5,7 @@ import type { Passage } from "../peer/types";
 import type { Copy } from "./copy";
 import { type Hunk, lengthOf } from "./hunks";
 import { toPosition, wholeStart } from "./positions";
-import { formatSpan } from "./runs";
+import { formatSpan, parseSpan } from "./runs";
 
 /** A hunk has at least this much of the text on each side. */
 const WORD_LENGTH = 24;
@@ -39,6 +39,16 @@ export function crossedPassages(copy: Copy, hunks: Hunk[]): Passage[] {
       rival: head + slice(from, to) + tail,
     };
   });
+}
+
+/** Adds the `earlier` passages whose ends are still in `copy`. They have the words as their typist first had them. */
+export function withEarlier(copy: Copy, passages: Passage[], earlier: Passage[]): Passage[] {
+  const isThere = (id?: string | null) => !id || copy.runs.find(parseSpan(id)).length > 0;
+  const kept = earlier.filter(({ after, before }) => isThere(after) && isThere(before));
+  return [
+    ...kept,
+    ...passages.filter((it) => !kept.some(({ after, before }) => after === it.after && before === it.before)),
+  ];
 }
 
 /** Those may stand beside others' lines. */

@@ -161,3 +161,14 @@ test("typing in two places goes as two edits, and a replacement by the same as n
   desk.type(0, "a", 1);
   expect([desk.saveAll(), desk.replica.isSaved]).toEqual([[], true]);
 });
+
+test.each([false, true])("typing that crossed a change still says so after a second restart (sent: %s)", (isSent) => {
+  const desk = new Desk("Set 45 psi");
+  desk.type(4, "5", 5);
+  desk.peer.edit([5, 1, "8"]);
+  desk.reconnect();
+  if (isSent) desk.replica.next(0);
+  desk.peer.restart();
+  desk.reconnect();
+  expect(desk.replica.next(0)?.passages).toMatchObject([{ was: "45", text: "55", rival: "48" }]);
+});

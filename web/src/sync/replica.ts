@@ -12,7 +12,7 @@ import type { Change, Edit, Passage, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";
 import { describe, type Hunk, identify, lengthOf, newestNamed, place, standIns } from "./hunks";
-import { crossedPassages } from "./late";
+import { crossedPassages, withEarlier } from "./late";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
 import { formatSpan, parseSpan, type Range, type Span } from "./runs";
@@ -226,6 +226,7 @@ export class Replica {
     const effect = { changes: this.pending.invert(this.saved.text), unplaced };
     this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
     this.sent = this.inherited = this.sharedAt = undefined;
+    this.crossed = [];
     this.nextId = `${freshId()}-0`;
     this.show(effect.changes);
     return effect;
@@ -324,10 +325,13 @@ export class Replica {
     }
     // An id that was skipped has no receipt, so whoever goes on with an older draft would save it a second time.
     if (draft.sent && answer === "rejected") this.nextId = draft.sent.request.id;
+    if (draft.sent?.request.undo && answer === "rejected") this.hasUndo = true;
     const { changes, ids, unplaced } = place(copy, hunks, answer === "forgotten", incomplete, earlier);
     const placed = earlier.length > 0 ? new Set<Hunk>() : new Set(hunks);
     for (const hunk of unplaced) placed.delete(hunk);
-    this.crossed = crossedPassages(copy, [...placed]);
+    // Typing that is placed a second time no longer shows what it crossed the first time.
+    const untold = [...((answer === "rejected" && draft.sent?.request.passages) || []), ...this.crossed];
+    this.crossed = placed.size > 0 ? withEarlier(copy, crossedPassages(copy, [...placed]), untold) : [];
     if (answer === "forgotten") unplaced.push(...this.deletesOfSent());
     this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;

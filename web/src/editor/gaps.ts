@@ -1,0 +1,114 @@
+// What becomes of each place where the user has deleted text. Each step of the undo history names its gaps, so that undo
+// can see what others have done there since.
+
+import { invertedEffects } from "@codemirror/commands";
+import { type ChangeSet, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
+import { lengthOf } from "../sync/hunks";
+import type { Range } from "../sync/runs";
+
+export const DEPTH = 1000;
+const WORD_LENGTH = 40;
+
+/** It takes in whatever anyone types there. */
+export interface Gap extends Range {
+  deleted: string;
+  byOthers: Range[];
+  /** The user's edits that made it, or typed the first word in it. */
+  edits: symbol[];
+  /** `byOthers` came while the user had nothing there, and so stands in the place of the deleted text. */
+  isFilled: boolean;
+  /** Others have deleted some of what the user typed there, or of the word from which the text was deleted. */
+  isRewritten: boolean;
+}
+
+export interface Part extends Range {
+  after: Range;
+}
+
+export function partsOf(changes: ChangeSet): Part[] {
+  const parts: Part[] = [];
+  changes.iterChangedRanges((from, to, start, end) => parts.push({ from, to, after: { from: start, to: end } }));
+  return parts;
+}
+
+export const touch = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
+
+export const isFromHistory = (transaction: Transaction) =>
+  transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
+
+const names = new WeakMap<Transaction, symbol>();
+
+function nameOf(transaction: Transaction): symbol {
+  if (!names.has(transaction)) names.set(transaction, Symbol());
+  return names.get(transaction)!;
+}
+
+export const gaps = StateField.define<Gap[]>({
+  create: () => [],
+  update(old, transaction) {
+    if (!transaction.docChanged) return old;
+    const { changes, startState, newDoc } = transaction;
+    const [parts, isRemote] = [partsOf(changes), transaction.annotation(Transaction.remote)];
+    const isStep = transaction.annotation(Transaction.addToHistory) !== false;
+    const kept = ({ from, to }: Range) => ({ from: changes.mapPos(from, 1), to: changes.mapPos(to, -1) });
+    return (isStep ? withDeleted(old, parts, transaction) : old).map((gap) => {
+      const arrived = isRemote ? parts.filter((part) => touch(part, gap)).map(({ after }) => after) : [];
+      const byOthers = [...gap.byOthers.map(kept), ...arrived].filter(({ from, to }) => from < to);
+      const [from, to] = [changes.mapPos(gap.from, -1), changes.mapPos(gap.to, 1)];
+      const hasGrown = isStep && !gap.isRewritten && to - from > gap.to - gap.from;
+      const typesWord = hasGrown && to - from <= WORD_LENGTH && !/\s/.test(newDoc.sliceString(from, to));
+      return {
+        from,
+        to,
+        deleted: gap.deleted,
+        // Putting the text back takes no more changes than it has characters.
+        byOthers: byOthers.slice(-Math.max(WORD_LENGTH, gap.deleted.length)),
+        edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
+        isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
+        isRewritten: gap.isRewritten || (!!isRemote && parts.some((part) => rewrites(part, gap, startState.doc))),
+      };
+    });
+  },
+  provide: (field) =>
+    invertedEffects.of((transaction) => {
+      const name = nameOf(transaction);
+      return transaction.state.field(field).some(({ edits }) => edits.at(-1) === name) ? [takesBack.of(name)] : [];
+    }),
+});
+
+const takesBack = StateEffect.define<symbol>();
+
+/** Those of the edits that an undo or a redo takes back, as they were before it. */
+export function gapsOf({ effects, startState }: Transaction): Gap[] {
+  const edits = new Set(effects.flatMap((effect) => (effect.is(takesBack) ? [effect.value] : [])));
+  return startState.field(gaps).filter((gap) => gap.edits.some((edit) => edits.has(edit)));
+}
+
+function rewrites(part: Range, gap: Gap, doc: Text): boolean {
+  if (part.from === part.to || part.to < gap.from - WORD_LENGTH || part.from > gap.to + WORD_LENGTH) return false;
+  const head = /^\s/.test(gap.deleted) ? "" : doc.sliceString(Math.max(0, gap.from - WORD_LENGTH), gap.from);
+  const tail = /\s/.test(gap.deleted.at(-1)!) ? "" : doc.sliceString(gap.to, gap.to + WORD_LENGTH);
+  const word = { from: gap.from - head.split(/\s/).at(-1)!.length, to: gap.to + tail.split(/\s/)[0].length };
+  const lost = (ranges: Range[]) =>
+    lengthOf(
+      ranges
+        .map(({ from, to }) => ({ from: Math.max(from, part.from), to: Math.min(to, part.to) }))
+        .filter(({ from, to }) => from < to),
+    );
+  return lost([word]) > lost(gap.byOthers);
+}
+
+/** Backspace after Backspace makes one gap. */
+function withDeleted(old: Gap[], parts: Part[], transaction: Transaction): Gap[] {
+  const [all, { doc }] = [[...old], transaction.startState];
+  for (const part of parts.filter(({ from, to }) => from < to).slice(-DEPTH)) {
+    const index = isFromHistory(transaction)
+      ? -1
+      : all.findLastIndex((gap) => touch(gap, part) && gap.from === gap.to && !gap.isRewritten);
+    const joined = index < 0 ? { from: part.to, deleted: "", edits: [] } : all.splice(index, 1)[0];
+    const deleted = doc.sliceString(part.from, joined.from) + joined.deleted + doc.sliceString(joined.from, part.to);
+    const edits = [...joined.edits, nameOf(transaction)];
+    all.push({ from: part.from, to: part.to, deleted, byOthers: [], edits, isFilled: false, isRewritten: false });
+  }
+  return all.slice(-DEPTH);
+}

@@ -1,0 +1,64 @@
+import { isolateHistory, redo, undo } from "@codemirror/commands";
+import { EditorState } from "@codemirror/state";
+import { expect, test } from "vitest";
+import { Chance } from "../../tests/support/chance";
+import { correctionOf, fromPeer, ownHistory } from "./undo";
+
+/** A step is "undo", "redo", or "WHO|from|to|insert". Returns the text, which must also be what the peer was told. */
+function after(doc: string, steps: string[]): string {
+  let state = EditorState.create({ doc, extensions: ownHistory });
+  for (const step of steps) {
+    const [who, from, to, insert] = step.split("|");
+    if (who === "undo" || who === "redo") {
+      ({ undo, redo })[who]({
+        state,
+        dispatch(transaction) {
+          const correction = correctionOf(transaction);
+          state = (correction?.mending ?? transaction).state;
+          expect(`${(correction ?? transaction).changes.apply(transaction.startState.doc)}`).toBe(`${state.doc}`);
+        },
+      });
+      continue;
+    }
+    const [start, end] = [from, to].map((it) => Math.min(Number(it), state.doc.length));
+    const changes = state.changes({ from: start, to: end, insert });
+    state = state.update(who === "me" ? { changes, annotations: isolateHistory.of("full") } : fromPeer(changes)).state;
+  }
+  return state.doc.toString();
+}
+
+test.each([
+  ["their correction of mine", "me|0|2|55,bo|0|2|60,undo", "60 psi"],
+  ["a settlement that replaces the number", "me|0|1|5,bo|1|2|8,bo|0|2|48,undo", "48 psi"],
+  ["a settlement that keeps my digit", "me|0|1|,me|0|0|5,bo|1|2|8,bo|1|2|2,undo,undo", "52 psi"],
+  ["their correction of one of my keys", "me|0|2|5,me|1|1|5,bo|0|1|6,undo,undo", "65 psi"],
+  ["what they typed where I deleted", "me|0|2|,bo|0|0|6,bo|1|1|0,undo", "60 psi"],
+  ["their word where I deleted one", "me|0|3|,bo|0|0|60 ,undo", "60 psi"],
+  ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
+  ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
+])("undo and redo put nothing beside %s", (_, steps, text) => {
+  expect(after("45 psi", steps.split(","))).toBe(text);
+});
+
+test.each([
+  ["a change to the next word", "me|0|2|55,bo|3|6|bar,undo", "45 bar"],
+  ["a later delete at a place that they have rewritten", "me|0|2|55,bo|0|2|60,me|0|2|,undo", "60 psi"],
+  ["later typing there", "me|0|2|55,bo|0|2|60,me|2|2|0,undo", "60 psi"],
+  ["a step that is left out", "me|6|6|!,me|0|2|55,bo|0|2|60,undo,undo", "60 psi"],
+  ["typing that they have taken back", "me|0|2|,bo|0|0|6,bo|0|1|,undo", "45 psi"],
+  ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
+])("undo still works after %s", (_, steps, text) => {
+  expect(after("45 psi", steps.split(","))).toBe(text);
+});
+
+test("whatever undo leaves out, the peer is told what the editor shows", () => {
+  for (let seed = 0; seed < 5000; seed++) {
+    const chance = new Chance(seed);
+    const steps = Array.from({ length: 14 }, () => {
+      const from = chance.below(10);
+      const edit = [from, from + chance.below(3), chance.pick(["", "", "4", "45", " x", "\n"])];
+      return [chance.pick(["me", "me", "bo", "undo", "undo", "redo"]), ...edit].join("|");
+    });
+    after("45 psi\nice", steps);
+  }
+});

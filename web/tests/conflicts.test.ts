@@ -167,3 +167,61 @@ test.each(["ada", "bo"])("undo after settling with the wording of %s adds no dig
     await page.locator(".cm-content").press(key);
   await ship.comesToShow(DOC, `${settled}!`);
 });
+
+test("a wording that is being typed outlasts other conflicts, a colleague's key and their settlement", async () => {
+  const { station } = await correctedApart();
+  const page = await openDoc(station, DOC);
+  const box = page.getByLabel("How it should read");
+  await page.getByRole("button", { name: "Edit the passage" }).click();
+  await box.fill("52");
+  for (const name of ["Next", "Previous"]) await page.getByRole("button", { name }).click();
+  await box.press("End");
+  await station.edit(DOC, [15, 0, "0"]);
+  await comesToSay(page, "The passage has changed since you began");
+  await page.keyboard.type(" (checked)\n");
+  expect(await box.inputValue()).toBe("52 (checked)");
+  await isUsable(page);
+  for (const _ of [1, 2]) {
+    const [{ id }] = await station.ask<Conflict[]>("GET", "/conflicts");
+    await station.ask("POST", `/conflicts/${id}/settle`, {});
+  }
+  await page.locator(".conflict-panel").waitFor({ state: "detached" });
+  expect(await page.locator(".unused-wording q").textContent()).toBe("52 (checked)");
+  expect(await station.text(DOC)).toContain("Set 508 psi.");
+  await isUsable(page);
+});
+
+test("in the box for a wording, typing replaces the old text, Escape cancels and Enter saves", async () => {
+  const { station } = await correctedApart();
+  const page = await openDoc(station, DOC);
+  const before = await station.text(DOC);
+  for (const [text, key] of [["99", "Escape"], ["52", "Enter"]]) {
+    await page.getByRole("button", { name: "Edit the passage" }).click();
+    await page.locator("textarea:focus").waitFor();
+    await page.keyboard.type(text);
+    await page.keyboard.press(key);
+    await page.locator(".cm-content:focus").waitFor();
+  }
+  await station.comesToShow(DOC, before.replace("58", "52"));
+});
+
+test("on a small phone, the conflicts leave room for a linked passage, and for the text under Find", async () => {
+  const { station } = await correctedApart();
+  const lines = "Nothing to report.\n".repeat(60);
+  await station.edit(DOC, [0, 0, `${lines}Dense swarm\n${lines}`]);
+  const page = await visit(station, "#/", await newProfile({ ...PHONE, viewport: { width: 320, height: 568 } }));
+  const room = (selector: string) => page.locator(selector).evaluate((it) => it.getBoundingClientRect().toJSON());
+  // The panel comes after the scroll.
+  await page.route("**/v1/conflicts?*", (route) => page.locator(".hint").waitFor().then(() => route.continue()));
+  await page.locator("#search").fill("swarm");
+  await page.locator(".hit").click();
+  await page.locator(".conflict-panel").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  const isInView = async () => {
+    const [line, scroller] = [await room(".cm-line:has-text('swarm')"), await room(".cm-scroller")];
+    return line.top >= scroller.top && line.bottom <= scroller.bottom;
+  };
+  await expect.poll(isInView).toBe(true);
+  await page.getByRole("button", { name: "Find" }).click();
+  await expect.poll(async () => (await room(".cm-scroller")).height).toBeGreaterThan(90);
+});

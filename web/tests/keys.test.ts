@@ -44,6 +44,17 @@ test.each(["Enter", "a click"])("no key replaces a search hit: Space scrolls, un
   await peer.comesToShow(DOC, text.replace("swarm", "swarm!"));
 });
 
+test.each(["PageDown", "ArrowDown", "End"])("Space types nothing after %s has scrolled a search hit", async (key) => {
+  const text = `Dense swarm${"\nNothing to report.".repeat(200)}`;
+  const peer = await peerWith(text);
+  const page = await visit(peer);
+  await page.locator("#search").fill("Dense");
+  await page.locator(".hit").click();
+  await comesToSay(page, "To edit, click");
+  await press(page, key, "Space", "ControlOrMeta+End", "Enter", "!");
+  await peer.comesToShow(DOC, `${text}!`);
+});
+
 /** Apart, and then they meet. `keys` take out the number. */
 async function bothTypeOver(keys: string[]) {
   const { station, ship, link } = await stationAndShip();

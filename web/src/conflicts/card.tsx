@@ -1,11 +1,12 @@
 // One conflict: how its passage reads, how each side had it, and the ways to settle it.
 
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { unsettle } from "../editor/steady";
 import { once, useAction } from "../parts/hooks";
 import type { Conflict } from "../peer/types";
 import { settle } from "./list";
+import { beginDraft, draftFor, endDraft, OwnWording } from "./own-wording";
 import "./conflicts.css";
 
 interface Props {
@@ -13,14 +14,17 @@ interface Props {
   isReadOnly: boolean;
   /** In a list of cards. */
   rowsAbove?: number;
+  /** The box for a wording has closed, so the focus needs a new place. */
+  onDone?: () => void;
   /** Its heading. */
   children: ComponentChildren;
 }
 
-export function ConflictCard({ conflict, isReadOnly, rowsAbove, children }: Props) {
+export function ConflictCard({ conflict, isReadOnly, rowsAbove, onDone, children }: Props) {
   const action = useAction();
-  const [isEditing, setEditing] = useState(false);
-  const choose = (text?: string) => action.run(() => settle(conflict, text));
+  const draft = draftFor(conflict);
+  const finish = () => draft && (endDraft(draft), onDone?.());
+  const choose = (text?: string) => action.run(() => settle(conflict, text).then(finish));
   const button = (label: string, name: string, onClick: () => unknown, kind = "") => (
     <button class={kind} hidden={isReadOnly} aria-label={name} aria-disabled={action.isBusy} onClick={once(onClick)}>
       {label}
@@ -41,14 +45,13 @@ export function ConflictCard({ conflict, isReadOnly, rowsAbove, children }: Prop
             {!partial && button("Use this", `Use this wording, ${author || "someone"}’s`, () => choose(text))}
           </Wording>
         ))}
-        {isEditing ? (
-          <OwnWording text={conflict.text} onSave={choose} onCancel={() => setEditing(false)} />
-        ) : (
+        {draft?.of.text !== conflict.text && (
           <Wording of="It now reads" text={conflict.text} context={conflict.context}>
             {button("Keep", "Keep it as it reads", () => choose(), "quiet")}
-            {button("Edit", "Edit the passage", () => setEditing(true), "quiet")}
+            {!draft && button("Edit", "Edit the passage", () => beginDraft(conflict), "quiet")}
           </Wording>
         )}
+        {draft && <OwnWording draft={draft} conflict={conflict} onSave={choose} onCancel={finish} />}
       </dl>
       {conflict.sides.length < 2 && <small>The other wording will show once its author’s laptop is in contact.</small>}
       {action.error && (
@@ -71,42 +74,6 @@ function Wording(props: { of: string; text: string; context?: string[]; children
         {context ? [context[0], <mark>{words}</mark>, context[1]] : words}
       </dd>
       <dd class="choices screen-only">{props.children}</dd>
-    </div>
-  );
-}
-
-function OwnWording({
-  text,
-  onSave,
-  onCancel,
-}: {
-  text: string;
-  onSave: (text: string) => void;
-  onCancel: () => void;
-}) {
-  const box = useRef<HTMLTextAreaElement>(null);
-  useLayoutEffect(() => box.current!.focus(), []);
-  // A text area makes every line end a plain one.
-  const save = () => onSave(box.current!.value.replaceAll("\n", text.includes("\r\n") ? "\r\n" : "\n"));
-  return (
-    <div>
-      <dt>It should read</dt>
-      <dd>
-        <textarea
-          ref={box}
-          aria-label="How it should read"
-          rows={Math.min(6, text.split("\n").length + 1)}
-          defaultValue={text}
-        />
-      </dd>
-      <dd class="choices screen-only">
-        <button class="primary" onClick={once(save)}>
-          Save
-        </button>
-        <button class="quiet" onClick={once(onCancel)}>
-          Cancel
-        </button>
-      </dd>
     </div>
   );
 }

@@ -9,6 +9,7 @@ import type { Conflict } from "../peer/types";
 import { docLink } from "../route";
 import { ConflictCard } from "./card";
 import { useConflicts } from "./list";
+import { UnusedWordings } from "./own-wording";
 
 const rowsOf = (cards: Conflict[]) => cards.reduce((rows, { sides }) => rows + sides.length + 2, 0);
 
@@ -20,7 +21,7 @@ export function ConflictsPage() {
   if (!conflicts) return null;
   if (conflicts.length === 0)
     return (
-      <Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty>
+      <><UnusedWordings conflicts={conflicts} /><Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty></>
     );
   return (
     <div class="page conflicts">
@@ -29,8 +30,9 @@ export function ConflictsPage() {
         People changed these passages while they were apart, so they may read as nobody wrote them. Settling one settles
         it for everyone.
       </p>
+      <UnusedWordings conflicts={conflicts} />
       {shown.map((conflict, index) => (
-        <div class="card" key={conflict.id}>
+        <div class="card" key={`${conflict.doc} ${conflict.after}`}>
           <ConflictCard conflict={conflict} isReadOnly={isReadOnly} rowsAbove={rowsOf(shown.slice(0, index))}>
             <h2>
               <a href={docLink(conflict.doc) + (conflict.after ? `&after=${conflict.after}` : "")}>{conflict.doc}</a>

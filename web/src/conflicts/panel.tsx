@@ -2,6 +2,7 @@
 
 import { EditorView } from "@codemirror/view";
 import { useLayoutEffect, useState } from "preact/hooks";
+import { pointOut } from "../editor/pointing";
 import { count, number } from "../format";
 import type { Conflict } from "../peer/types";
 import { route } from "../route";
@@ -9,6 +10,7 @@ import type { Session } from "../sync/session";
 import { ConflictCard } from "./card";
 import { useConflicts } from "./list";
 import { conflictMarks, showMarks } from "./marks";
+import { UnusedWordings } from "./own-wording";
 
 export function ConflictPanel({
   view,
@@ -36,7 +38,9 @@ export function ConflictPanel({
     addEventListener("click", follow);
     return () => removeEventListener("click", follow);
   }, [conflicts]);
-  if (!conflicts?.length) return null;
+  if (!conflicts) return null;
+  const unused = <UnusedWordings conflicts={conflicts} doc={session.name.value} />;
+  if (conflicts.length === 0) return unused;
 
   const conflict = conflicts[shown - 1];
   function goOn(step: number) {
@@ -46,10 +50,18 @@ export function ConflictPanel({
     if (mark) view.dispatch({ effects: EditorView.scrollIntoView(mark.from, { y: "center" }) });
     document.querySelector(`.preview [data-conflict~="${next}"]`)?.scrollIntoView({ block: "center" });
   }
+  /** The cursor may be anywhere, so a key that follows must not type there. */
+  function returnToText() {
+    const mark = view.state.field(conflictMarks).find((mark) => mark.number === shown);
+    if (view.hasFocus || !mark) return;
+    pointOut(view, { from: mark.to, to: mark.to });
+    view.focus();
+  }
   return (
     <>
+      {unused}
       <aside class="conflict-panel screen-only" aria-label="Conflicts">
-        <ConflictCard key={conflict.id} conflict={conflict} isReadOnly={isReadOnly}>
+        <ConflictCard key={conflict.after} onDone={returnToText} conflict={conflict} isReadOnly={isReadOnly}>
           <h2 aria-live="polite">
             Conflict{conflicts.length > 1 && ` ${number(shown)} of ${number(conflicts.length)}`}
           </h2>

@@ -134,9 +134,9 @@ function isTyping(transaction: Transaction): boolean {
 function behindOwnTyping(view: EditorView, session: Session, changes: ChangeSet): EditorSelection | undefined {
   const { empty, head } = view.state.selection.main;
   let selection: EditorSelection | undefined;
-  changes.iterChanges((from, _to, _fromAfter, end, inserted) => {
-    if (empty && from === head && session.isTypingThatReturns(inserted.toString()))
-      selection = EditorSelection.single(end);
+  changes.iterChanges((from, _to, start, _end, inserted) => {
+    const end = empty && from === head ? session.endOfReturningTyping(inserted.toString()) : undefined;
+    if (end !== undefined) selection = EditorSelection.single(start + end);
   });
   return selection;
 }

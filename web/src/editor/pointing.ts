@@ -2,7 +2,7 @@
 // it: until they put the cursor somewhere, the editor is a page to read, in which Space scrolls and Ctrl C copies.
 
 import { EditorSelection, EditorState, Prec, StateEffect, StateField, Transaction } from "@codemirror/state";
-import { Decoration, EditorView, keymap, showPanel, WidgetType } from "@codemirror/view";
+import { Decoration, EditorView, keymap, showPanel, ViewPlugin, WidgetType } from "@codemirror/view";
 import type { Range } from "../sync/runs";
 
 const point = StateEffect.define();
@@ -25,7 +25,9 @@ const isPointing = StateField.define<boolean>({
   create: () => false,
   update(was, transaction) {
     if (transaction.effects.some((effect) => effect.is(point))) return true;
-    return was && (!transaction.selection || !!transaction.annotation(Transaction.remote));
+    // Keys that move the cursor are also those with which a reader scrolls.
+    const isScrolling = transaction.annotation(Transaction.userEvent) === "select";
+    return was && (!transaction.selection || isScrolling || !!transaction.annotation(Transaction.remote));
   },
   provide: (field) => [
     EditorView.editable.from(field, (isOn) => !isOn),
@@ -46,8 +48,24 @@ function beginEditing(view: EditorView, anchor = view.state.selection.main.to): 
   return true;
 }
 
+/** A panel or a notice can come after the link was followed, and take the room where its passage was. */
+const keepInView = ViewPlugin.define((view) => {
+  let height = 0;
+  const observer = new ResizeObserver(() => {
+    const { from } = view.state.selection.main;
+    const depth = view.lineBlockAt(from).top + view.documentTop - view.scrollDOM.getBoundingClientRect().top;
+    const wasInView = depth + view.lineBlockAt(from).height > 0 && depth < height;
+    if (view.state.field(isPointing) && wasInView && view.scrollDOM.clientHeight < height)
+      view.dispatch({ effects: EditorView.scrollIntoView(from, { y: "center" }) });
+    height = view.scrollDOM.clientHeight;
+  });
+  observer.observe(view.scrollDOM);
+  return { destroy: () => observer.disconnect() };
+});
+
 export const pointing = [
   isPointing,
+  keepInView,
   EditorState.transactionFilter.of((transaction) => {
     const isKey = ["input", "delete", "move"].some((event) => transaction.isUserEvent(event));
     const isRefused = isKey && !transaction.isUserEvent("input.replace") && transaction.startState.field(isPointing);

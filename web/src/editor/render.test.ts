@@ -112,3 +112,10 @@ test("a very long line is broken, and loses nothing", () => {
   expect(lines.every((line) => line.isWellFormed())).toBe(true);
   expect(lines.join("")).toBe(`<p>${text.replaceAll("&", "&amp;")}</p>`);
 });
+
+test.each(["", "> "])("a cell that has no heading is shown, after %j", (prefix) => {
+  const rows = ["| Tank | Litres |", "|-|-|", "| A \\| B | 40 | leaks | *badly* |", "C | 12 |"];
+  const html = renderMarkdown(rows.map((row) => prefix + row).join("\n"));
+  expect(html).toContain(">40 | leaks | <em>badly</em></td>");
+  expect(html).toContain(">12</td>");
+});

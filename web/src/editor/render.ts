@@ -72,11 +72,27 @@ function renderPiece(text: string, name: string, offset: number, slugger: Slugge
   ruler.after("block", "any-link", () => void (parser.validateLink = isLink));
   ruler.at("strip_references", showDefinitions);
   ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, boxOn));
+  ruler.before("inline", "surplus-cells", keepSurplusCells);
   ruler.push("definitions", hideUsedDefinitions);
   ruler.push("links", (state) => directLinks(state, name));
   ruler.push("anchors", (state) => addAnchors(state, name, slugger));
   ruler.push("tables", prepareTables);
   return toBlocks(parser.parse(text, {}), parser, lineStarts);
+}
+
+/** Markdown drops the cells that have no heading. They are shown in their row's last cell instead. */
+function keepSurplusCells({ tokens, src }: StateCore): void {
+  let lines: string[] | undefined;
+  let cells: string[] = [];
+  tokens.forEach((token, index) => {
+    if (token.type === "tr_open") {
+      const row = (lines ??= src.split("\n"))[token.map![0]].trimEnd();
+      cells = row.replace(/^[\s>]*\|?/, "").split(/(?<!\\)\|/).reverse();
+    }
+    if (token.type === "td_open") cells.pop();
+    if (token.type !== "tr_close" || tokens[index - 1].type !== "td_close") return;
+    for (const cell of cells.reverse().filter((cell) => cell.trim())) tokens[index - 2].content += ` | ${cell.trim()}`;
+  });
 }
 
 /** A wide table scrolls, by the keyboard too, and does not squeeze its sentences to a word a line. */

@@ -143,8 +143,15 @@ function behindEarlier(hunk: Hunk, earlier: Hunk[], copy: Copy): number | undefi
   if (left === undefined || right === undefined || left >= right) return undefined;
   const { from, to } = copy.offsets({ from: left, to: right });
   const between = copy.text.sliceString(from, to);
-  if (own.text.startsWith(between)) return right;
-  return own.text !== "" && between.startsWith(own.text) ? left + countCodePoints(own.text) : undefined;
+  const end = endOfOwn(own.text, between);
+  return end === undefined ? undefined : left + countCodePoints(between.slice(0, end));
+}
+
+/** Where `own` typing, or its start, ends in the text that has `come` at its place. Others' may be on either side. */
+export function endOfOwn(own: string, come: string): number | undefined {
+  if (own === "" || come === "") return undefined;
+  if (own.startsWith(come)) return come.length;
+  return come.includes(own) ? come.indexOf(own) + own.length : undefined;
 }
 
 /** `targets` are what is left of the text that the hunk replaces. */

@@ -7,7 +7,7 @@ import type { ChangeSet } from "@codemirror/state";
 import { computed, signal } from "@preact/signals";
 import type { LiveMessage, Watched } from "../peer/types";
 import { Copy } from "./copy";
-import { areUntouched, type Hunk, type Typing } from "./hunks";
+import { areUntouched, endOfOwn, type Hunk, type Typing } from "./hunks";
 import type { Answer, Effect, Replica } from "./replica";
 import type { Reason } from "./unsaved";
 
@@ -73,6 +73,8 @@ export class Session {
   private mayLackIds = false;
   /** Shared typing that has left the editor, and may come back with the next text. */
   private listed: Hunk[] = [];
+  /** What has yet to come back of it. The other tab's edit can be later than that text. */
+  private returning: string[] = [];
 
   constructor(
     private readonly doc: string,
@@ -99,6 +101,7 @@ export class Session {
     const takenBack = isShared ? this.replica.takenBackBy(changes) : [];
     if (takenBack.length > 0) this.owner.setAside(takenBack, "taken-back");
     this.replica.type(changes, putsBack);
+    if (this.listed.length === 0) this.returning = [];
     if (isShared) this.listShared();
     else this.flush();
   }
@@ -108,9 +111,14 @@ export class Session {
     return this.isGuarded.peek() && this.replica.losesSavedTextBy(changes);
   }
 
-  /** Whether this text, which is just coming from the peer, is the user's own, as another tab has saved it. */
-  isTypingThatReturns(text: string): boolean {
-    return text !== "" && this.listed.some((typing) => typing.text.startsWith(text));
+  /** If this text, which is just coming from the peer, has the user's own as another tab has saved it: where that ends. */
+  endOfReturningTyping(text: string): number | undefined {
+    for (const [index, own] of this.returning.entries()) {
+      const end = endOfOwn(own, text);
+      if (end === undefined) continue;
+      this.returning[index] = own.slice(end);
+      return end;
+    }
   }
 
   /** The session goes on until its typing is saved. */
@@ -158,6 +166,7 @@ export class Session {
     this.answer = undefined;
     this.reconnect(0);
     this.listed.push(...this.replica.hunks());
+    this.returning = this.listed.map(({ text }) => text);
     this.isGuarded.value = this.listed.length > 0;
     this.show(this.replica.giveUp(true), null, "unknown");
     this.flush();

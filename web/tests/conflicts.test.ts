@@ -195,7 +195,10 @@ test("in the box for a wording, typing replaces the old text, Escape cancels and
   const { station } = await correctedApart();
   const page = await openDoc(station, DOC);
   const before = await station.text(DOC);
-  for (const [text, key] of [["99", "Escape"], ["52", "Enter"]]) {
+  for (const [text, key] of [
+    ["99", "Escape"],
+    ["52", "Enter"],
+  ]) {
     await page.getByRole("button", { name: "Edit the passage" }).click();
     await page.locator("textarea:focus").waitFor();
     await page.keyboard.type(text);
@@ -212,7 +215,12 @@ test("on a small phone, the conflicts leave room for a linked passage, and for t
   const page = await visit(station, "#/", await newProfile({ ...PHONE, viewport: { width: 320, height: 568 } }));
   const room = (selector: string) => page.locator(selector).evaluate((it) => it.getBoundingClientRect().toJSON());
   // The panel comes after the scroll.
-  await page.route("**/v1/conflicts?*", (route) => page.locator(".hint").waitFor().then(() => route.continue()));
+  await page.route("**/v1/conflicts?*", (route) =>
+    page
+      .locator(".hint")
+      .waitFor()
+      .then(() => route.continue()),
+  );
   await page.locator("#search").fill("swarm");
   await page.locator(".hit").click();
   await page.locator(".conflict-panel").waitFor();

@@ -102,3 +102,19 @@ test("the plot of markers ends at the present, though its last sample is hours o
   await comesToSay(page, "peak 49");
   expect(await page.locator(".plot polyline").first().getAttribute("points")).toMatch(/^0,6 .* 100,100$/);
 });
+
+test("a paused ship is named as soon as there are markers, though the council gives it time", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create("log", "Calm, then fog.");
+  await ship.comesToShow("log", "Calm, then fog.");
+  await ship.ask("POST", "/pause");
+  await expect.poll(async () => (await station.status()).in_contact).toBe(1);
+  const page = await visit(station, "#/fleet");
+  // However slow the test, the council's time for an answer has not run out.
+  await page.route("**/v1/fleet", async (route) =>
+    route.fulfill({ json: { ...(await station.ask<object>("GET", "/fleet")), blockers: [] } }),
+  );
+  await station.edit("log", [0, 6, ""]);
+  await comesToSay(page, /Out of contact: bo\. This laptop keeps \d+ markers/);
+  await page.unrouteAll({ behavior: "wait" });
+});

@@ -4,7 +4,7 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { docLink, folderLink } from "../src/route";
 import { comesToSay, isUsable, newProfile, PHONE, visit } from "./support/browser";
-import { lonePeer, type Peer, scratchFolder } from "./support/fleet";
+import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
 
 const NAMES = ["logs/day 10/a.md", "logs/day 9/night/b.md", "logs/c.md", "logs old/d.md", "welcome.md"];
 
@@ -151,4 +151,27 @@ test("the list and the search cover the folders that are chosen, and say so", as
   await page.getByLabel("All, also those that are made later").check();
   await page.getByRole("button", { name: "Save" }).click();
   await comesToSay(page, "The pack is seven tenths here");
+});
+
+test("the page says which folders are missing, and how to get them", async () => {
+  const { station, ship, link } = await stationAndShip();
+  for (const name of ["ice/a.md", "crew/b.md"]) await station.create(name, "Calm.");
+  await ship.comesToShow("crew/b.md", "Calm.");
+  const page = await visit(ship, "#/", await newProfile(PHONE));
+  await page.getByRole("button", { name: "Choose folders" }).click();
+  for (const name of [/^All/, /^ice/, /^crew/]) await page.getByRole("checkbox", { name }).uncheck();
+  for (const box of await page.getByRole("checkbox").all()) await box.uncheck();
+  await comesToSay(page, "this laptop will hold no documents");
+  await isUsable(page);
+  await page.getByRole("button", { name: "Save" }).click();
+  await comesToSay(page, "This laptop holds no folder");
+  await page.getByRole("button", { name: "New document" }).click();
+  await page.getByRole("dialog").getByLabel("Name").fill("notes.md");
+  await page.keyboard.press("Enter");
+  await comesToSay(page, "Use “Choose folders”");
+  await page.keyboard.press("Escape");
+  await list(page).toEqual([]);
+  link.isCut = true;
+  await ship.ask("PUT", "/folders", { chosen: ["ice", "manuals"] });
+  await comesToSay(page, "Folders are still arriving");
 });

@@ -9,6 +9,9 @@ test("the link is paused and resumed, and given a budget and a schedule", async 
   const page = await visit(ship, "#/link");
   await page.getByRole("button", { name: "Pause" }).click();
   await comesToSay(page, "The link is paused. Keep writing");
+  await comesToSay(page, "It goes on after you press Resume");
+  await comesToSay(page, "Only here");
+  expect(await page.getByText("You can go on writing").count()).toBe(1);
   await ship.create("log", "Written in silence.");
   await page.getByRole("button", { name: "Resume" }).click();
   await station.comesToShow("log", "Written in silence.");
@@ -19,6 +22,8 @@ test("the link is paused and resumed, and given a budget and a schedule", async 
   await page.getByLabel("Megabytes a month").fill("200");
   await page.getByRole("button", { name: "Save the budget" }).click();
   await comesToSay(page, "of 200 MB");
+  await comesToSay(page, "The budget is saved");
+  expect(await page.locator(":focus").allTextContents()).toEqual(["Save the budget"]);
 
   await page.getByLabel("Times of day").fill("mornings");
   await page.getByRole("button", { name: "Save the schedule" }).click();

@@ -277,3 +277,13 @@ test("the text around a passage is not cut inside a number", async () => {
   await peer.edit(DOC, [5, 0, `${filler}1009.8 hPa`], [0, 0, `Ice 1.42${filler}`]);
   expect(await (await open("#/report")).locator(".excerpt").textContent()).toBe(`…1.42${filler}Calm.${filler}1009.8…`);
 });
+
+test("the report says so if edits kept their place in a document that is in the trash", async () => {
+  const { station, link, page } = await shipAtSea();
+  await page.keyboard.type(" Bring tea.");
+  await station.ask("POST", "/fleet/remove", { names: ["bo"] });
+  await station.command("rm", DOC);
+  link.isCut = false;
+  await page.getByRole("link", { name: "See what became of your" }).click();
+  await comesToSay(page, "and these edits with it");
+});

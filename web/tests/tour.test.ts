@@ -1,7 +1,8 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { comesToSay, isUsable, newProfile, PHONE } from "./support/browser";
-import { openTour, takeStep } from "./support/demo";
+import { openTour, startDemo, takeStep } from "./support/demo";
+import { freePort } from "./support/fleet";
 
 const laptops = (page: Page) => ["The station", "The ship"].map((title) => page.frameLocator(`[title="${title}"]`));
 
@@ -78,4 +79,39 @@ test.each(["Rename", "Delete"])("its story holds if the visitor tries %s on the 
     .getByRole("button", { name: /Rename|trash/ })
     .click();
   await followTheStory(page);
+});
+
+test("it tells of no conflict if the visitor has changed the pressure, and follows a restarted demo", async () => {
+  const port = await freePort();
+  const first = await startDemo(port);
+  const page = await openTour(await newProfile(), first.address);
+  const [station, ship] = laptops(page);
+  await station.getByText("fuel pump").click();
+  for (const key of ["End", ...Array(5).fill("ArrowLeft"), "Backspace", "0"]) await page.keyboard.press(key);
+  await ship.getByText("to 40 psi").waitFor();
+  await takeStep(page, "Cut the ship’s link");
+  await takeStep(page, "Make those edits");
+  await comesToSay(page, "You have taken the story another way");
+
+  await first.end();
+  await page.goto((await startDemo(port)).address);
+  await comesToSay(page, "Two laptops, one document");
+  await ship.getByText("to 45 psi").waitFor();
+});
+
+test("it goes on when the visitor settles the conflict, and another browser gets a new plan", async () => {
+  const { address } = await startDemo();
+  const page = await openTour(await newProfile(), address);
+  for (const step of [
+    "Cut the ship’s link",
+    "Make those edits",
+    "Remove the ship",
+    "Bring the ship back",
+    "Look at the",
+  ])
+    await takeStep(page, step);
+  await laptops(page)[0].getByRole("button", { name: "Use this wording" }).first().click();
+  await comesToSay(page, "One click settles it");
+  const [station] = laptops(await openTour(await newProfile(), address));
+  await station.getByText("to 45 psi").waitFor();
 });

@@ -21,7 +21,10 @@ export function ConflictsPage() {
   if (!conflicts) return null;
   if (conflicts.length === 0)
     return (
-      <><UnusedWordings conflicts={conflicts} /><Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty></>
+      <>
+        <UnusedWordings conflicts={conflicts} />
+        <Empty title="No conflicts">If people change one passage while they are apart, this page will say so.</Empty>
+      </>
     );
   return (
     <div class="page conflicts">

@@ -74,7 +74,8 @@ export function OwnWording(props: { draft: Draft; conflict: Conflict; onSave(tex
 
 /** The wordings whose conflicts are no longer among `conflicts`, which are those of `doc` or of all documents. */
 export function UnusedWordings({ conflicts, doc }: { conflicts: Conflict[]; doc?: string }) {
-  const isUnused = (draft: Draft) => (doc ?? draft.of.doc) === draft.of.doc && !conflicts.some((it) => isFor(draft, it));
+  const isUnused = (draft: Draft) =>
+    (doc ?? draft.of.doc) === draft.of.doc && !conflicts.some((it) => isFor(draft, it));
   return (
     <>
       {drafts.value

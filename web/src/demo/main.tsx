@@ -6,6 +6,7 @@ import "../style/frame.css";
 import "./tour.css";
 
 if (!document.body.hasAttribute("data-too-old")) {
+  addEventListener("hashchange", signIn);
   await signIn();
   render(<Tour />, document.body);
 }

@@ -1,6 +1,7 @@
 // The document that the tour's story is about. Its visitor may type in it at any time.
 
 import { askAt, docPath, freshId, Problem } from "../peer/api";
+import { repeat } from "../peer/polling";
 import type { Conflict, Created, Patch, Snapshot } from "../peer/types";
 import { countCodePoints } from "../sync/positions";
 import type { Site } from "./control";
@@ -18,11 +19,15 @@ const PATIENCE_MS = 30_000;
 /** Each round of the tour has a new one, so the last round's typing stays as it is. */
 export const planName = (round: number) => (round === 1 ? "plans/today.md" : `plans/day-${round}.md`);
 
-/** Returns its identity, which still leads to it if the visitor renames or deletes it. */
-export async function beginPlan(round: number, station: Site): Promise<string> {
+/**
+ * Passes over the plans that a tour in another browser has used. Returns the identity, which still leads to the plan if
+ * the visitor renames or deletes it.
+ */
+export async function beginPlan(round: number, station: Site): Promise<{ round: number; plan: string }> {
   const { identity } = await askAt<Created>(station.peers[0], "PUT", docPath(planName(round)));
+  if ((await textAt(identity, station)).includes(NOTE)) return beginPlan(round + 1, station);
   await writePlan(identity, station);
-  return identity;
+  return { round, plan: identity };
 }
 
 /** Makes sure that the plan has the line which the tour will take out. */
@@ -43,9 +48,11 @@ export async function sharePlan(doc: string, station: Site, ship: Site): Promise
 
 /**
  * The station deletes a line, unless the visitor has, while the ship adds one right under it and another elsewhere.
- * Each also corrects one digit of the pressure. False if the visitor has deleted it on the ship.
+ * Each also corrects one digit of the pressure. False if the visitor has changed that, or deleted the line on the ship.
  */
 export async function disagree(doc: string, station: Site, ship: Site): Promise<boolean> {
+  const texts = await Promise.all([station, ship].map((site) => textAt(doc, site)));
+  if (!texts.every((text) => text.includes(`${PUMP}45 `))) return false;
   const isNoted = await edit(doc, ship, (text) => {
     const line = findLaunch(text);
     return line ? [lineAt(text, line.index + line[0].length, NOTE)] : [];
@@ -64,16 +71,36 @@ export async function disagree(doc: string, station: Site, ship: Site): Promise<
 }
 
 /** With the station's wording, unless the visitor has settled it already. */
-export async function settlePressure(doc: string, { peers: [peer] }: Site): Promise<void> {
+export async function settlePressure(doc: string, station: Site): Promise<void> {
+  const [peer] = station.peers;
   for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline;) {
-    const conflicts = await askAt<Conflict[]>(peer, "GET", `/conflicts?${new URLSearchParams({ doc })}`);
-    const conflict = conflicts.find(({ text }) => text.includes("58"));
+    const conflict = await pressureConflict(doc, station);
     if (!conflict) return;
     const side = conflict.sides.find(({ author }) => author === peer.name);
     if (side) return askAt(peer, "POST", `/conflicts/${conflict.id}/settle`, { text: side.text });
     await new Promise((resolve) => setTimeout(resolve, 200));
   }
   throw new Problem("busy", "The station’s wording has not come. Settle the conflict on either laptop.");
+}
+
+/** Calls `onSettled` once the visitor has settled the conflict, or mended the number. Returns how to stop. */
+export function watchPressure(doc: string, station: Site, onSettled: () => void): () => void {
+  let [wasShown, isWanted] = [false, true];
+  async function look() {
+    if (await pressureConflict(doc, station)) wasShown = true;
+    else if ((wasShown || !(await textAt(doc, station)).includes(`${PUMP}58 `)) && isWanted) onSettled();
+  }
+  const stop = repeat(() => look().catch(() => {}), 500);
+  return () => ((isWanted = false), stop());
+}
+
+async function pressureConflict(doc: string, { peers: [peer] }: Site): Promise<Conflict | undefined> {
+  const conflicts = await askAt<Conflict[]>(peer, "GET", `/conflicts?${new URLSearchParams({ doc })}`);
+  return conflicts.find(({ text }) => text.includes("58"));
+}
+
+async function textAt(doc: string, { peers: [peer] }: Site): Promise<string> {
+  return (await askAt<Snapshot>(peer, "GET", docPath(doc))).text;
 }
 
 function correctPressure(text: string, digit: number, to: string): Patch[] {
@@ -85,9 +112,8 @@ function findLaunch(text: string): RegExpExecArray | undefined {
   return LAUNCH_LINES.map((line) => line.exec(text)).find((match) => match !== null);
 }
 
-async function launchAt(doc: string, { peers: [peer] }: Site): Promise<string | undefined> {
-  const snapshot = await askAt<Snapshot>(peer, "GET", docPath(doc)).catch(() => undefined);
-  return snapshot && findLaunch(snapshot.text)?.[0];
+async function launchAt(doc: string, site: Site): Promise<string | undefined> {
+  return findLaunch(await textAt(doc, site).catch(() => ""))?.[0];
 }
 
 /** Inserts `line` on a line of its own. */

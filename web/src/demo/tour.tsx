@@ -9,7 +9,7 @@ import { docLink } from "../route";
 import { browserStore, Shelf } from "../storage";
 import icon from "../style/icon.svg";
 import { command, demo, look, sides, type Site } from "./control";
-import { beginPlan, planName } from "./plan";
+import { beginPlan, planName, watchPressure } from "./plan";
 import { stepFor, type StepName, STEPS, STORY } from "./steps";
 
 interface Progress {
@@ -48,8 +48,11 @@ function Guide({ station, ship }: { station: Site; ship: Site }) {
   const action = useAction();
   const [step, doc] = [STEPS[name], plan ?? planName(round)];
   const waitingFor = step.waitingFor?.({ doc, station, ship });
-  const begin = async (round: number) => goTo({ step: "together", round, plan: await beginPlan(round, station) });
+  const begin = async (round: number) => goTo({ step: "together", ...(await beginPlan(round, station)) });
   useLayoutEffect(() => void (plan ?? action.run(() => begin(round))), []);
+  useEffect(() => {
+    if (name === "conflict") return watchPressure(doc, station, () => goTo({ step: "settled" }));
+  }, [name, doc]);
   async function next() {
     if (!step.act) return begin(round + 1);
     const next = await step.act({ doc, station, ship });

@@ -23,6 +23,7 @@ export function HeldFolders() {
       {chosen?.length === 0 && "This laptop holds no folder. "}
       {!!chosen?.length &&
         `This laptop holds only: ${chosen.map(labelOf).join(", ")}. Lists and searches cover no others. `}
+      {status.value?.folders_arriving && <b>Folders are still arriving, so documents may be missing here. </b>}
       <ChooseFoldersButton look="quiet" />
     </p>
   );
@@ -40,13 +41,17 @@ export function ChooseFoldersButton({ look }: { look: "quiet" | "inline" }) {
   );
 }
 
+const chosenIn = (form: FormData) => [...new Set(form.getAll("folder"))].filter((name) => name !== "");
+
 function ChooseFolders({ onClose }: { onClose: () => void }) {
   const [all, setAll] = useState<TopFolders>();
   const [trouble, setTrouble] = useState("");
   const [holdsAll, setHoldsAll] = useState(!status.value?.folders);
+  const [isNone, setNone] = useState(false);
+  const look = ({ target }: Event) => setNone(chosenIn(new FormData((target as HTMLInputElement).form!)).length === 0);
   useEffect(() => void ask<TopFolders>("GET", "/folders").then(setAll, (error) => setTrouble(explain(error))), []);
   async function run(form: FormData) {
-    await ask("PUT", "/folders", { chosen: holdsAll ? null : form.getAll("folder") });
+    await ask("PUT", "/folders", { chosen: holdsAll ? null : chosenIn(form) });
     pollAgain();
     onClose();
   }
@@ -74,6 +79,7 @@ function ChooseFolders({ onClose }: { onClose: () => void }) {
                 name="folder"
                 value={name}
                 disabled={holdsAll}
+                onChange={look}
                 defaultChecked={all.chosen?.includes(name) ?? true}
               />
               {labelOf(name)}{" "}
@@ -87,7 +93,18 @@ function ChooseFolders({ onClose }: { onClose: () => void }) {
         </div>
       )}
       {all?.current === false && (
-        <p class="notice waiting">The fleet has not answered, so folders may be missing here.</p>
+        <>
+          <p class="notice waiting">The fleet has not answered, so folders may be missing here.</p>
+          <label>
+            Another folder, by its name
+            <input name="folder" autocomplete="off" disabled={holdsAll} onInput={look} />
+          </label>
+        </>
+      )}
+      {isNone && !holdsAll && (
+        <p class="notice waiting" role="status">
+          With no folder, this laptop will hold no documents.
+        </p>
       )}
     </Dialog>
   );

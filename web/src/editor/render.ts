@@ -87,7 +87,10 @@ function keepSurplusCells({ tokens, src }: StateCore): void {
   tokens.forEach((token, index) => {
     if (token.type === "tr_open") {
       const row = (lines ??= src.split("\n"))[token.map![0]].trimEnd();
-      cells = row.replace(/^[\s>]*\|?/, "").split(/(?<!\\)\|/).reverse();
+      cells = row
+        .replace(/^[\s>]*\|?/, "")
+        .split(/(?<!\\)\|/)
+        .reverse();
     }
     if (token.type === "td_open") cells.pop();
     if (token.type !== "tr_close" || tokens[index - 1].type !== "td_close") return;

@@ -1,26 +1,28 @@
 import { bytes, count, duration, names, utc } from "../format";
 import { Some } from "../parts/some";
-import { secondsSince, status } from "../peer/status";
+import { isFinal, secondsSince, status } from "../peer/status";
 import type { Blocker, Fleet } from "../peer/types";
 
 /** Who holds up cleanup, since when, and at what cost. */
 export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Blocker[]) => void }) {
   const { blockers, cost } = fleet;
-  const waits = status.value?.waits ?? [];
+  const { waits, markers, state } = status.value!;
+  if (isFinal(state)) return null;
+  // The council names nobody until they have had time to answer, which takes minutes on a metered link.
+  const absent = fleet.members.filter((it) => it.standing === "member" && !it.in_contact).map(({ name }) => name);
   const isCouncilStuck = fleet.council.waiting_for.length > 0 || waits.some(({ what }) => what.includes("council"));
-  const price = (
-    <>
-      this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text, about <b>{bytes(cost.bytes)}</b>.
-      Editing is not affected.
-    </>
-  );
-  if (isCouncilStuck || (blockers.length === 0 && waits.some(({ what }) => what.includes("cleanup")))) {
+  const isWaiting = isCouncilStuck || waits.some(({ what }) => what.includes("cleanup"));
+  if (isCouncilStuck || (blockers.length === 0 && (isWaiting || (markers > 0 && absent.length > 0)))) {
     return (
       <section class="card cleanup waiting">
         <h2>
-          <span class="dot waiting" /> Cleanup is waiting{isCouncilStuck && " for the council"}
+          <span class="dot waiting" /> Cleanup {isWaiting ? "is waiting" : "may have to wait"}
+          {isCouncilStuck && " for the council"}
         </h2>
-        <p>Meanwhile {price}</p>
+        <p>
+          {absent.length > 0 && `Out of contact: ${names(absent)}. `}
+          This laptop keeps <b>{count(markers, "marker")}</b> of deleted text. Editing is not affected.
+        </p>
       </section>
     );
   }
@@ -42,7 +44,10 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Bl
         <span class="dot waiting" /> Cleanup is waiting for {count(blockers.length, "member")} at{" "}
         {sites.length === 1 ? sites[0][0] : count(sites.length, "site")}
       </h2>
-      <p>Until they catch up or are removed, {price}</p>
+      <p>
+        Until they catch up or are removed, this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text,
+        about <b>{bytes(cost.bytes)}</b>. Editing is not affected.
+      </p>
       <Some of={sites} first={3}>
         {(shown) => (
           <ul>

@@ -14,7 +14,7 @@ const WAITING = "Waiting for the council…";
 const MOST = { uses: 10_000, days: 3650 };
 
 export function InviteDialog({ onClose }: { onClose: () => void }) {
-  const [invitation, setInvitation] = useState<Invited>();
+  const [invitation, setInvitation] = useState<Invited & { rights: string }>();
   async function run(form: FormData) {
     const terms = {
       uses: Number(form.get("uses")),
@@ -22,7 +22,8 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
       operator: form.get("rights") === "operate",
       read_only: form.get("rights") === "read",
     };
-    setInvitation(await ask<Invited>("POST", "/fleet/invite", terms));
+    const rights = terms.operator ? "write, invite and remove" : terms.read_only ? "only read" : "read and write";
+    setInvitation({ ...(await ask<Invited>("POST", "/fleet/invite", terms)), rights });
   }
   if (invitation) return <Ticket {...invitation} onClose={onClose} />;
   return (
@@ -48,7 +49,7 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
   );
 }
 
-function Ticket({ ticket, expires, onClose }: Invited & { onClose: () => void }) {
+function Ticket({ ticket, expires, rights, onClose }: Invited & { rights: string; onClose: () => void }) {
   const [name, setName] = useState("");
   const [site, setSite] = useState("");
   const command = `driftline join ${ticket} --name ${shellWord(name || "NAME")} --site ${shellWord(site || "SITE")}`;
@@ -64,7 +65,7 @@ function Ticket({ ticket, expires, onClose }: Invited & { onClose: () => void })
       </label>
       <p>
         Run this on it, and then <code>driftline service install</code>. Anyone who has the ticket can join until{" "}
-        {utc(expires)}.
+        {utc(expires)}, and may then {rights}.
       </p>
       <code class="ticket">{command}</code>
       <CopyButton text={command} />

@@ -1,6 +1,7 @@
 // What the site's link has carried, and the rules for it: a pause, a budget and a schedule.
 
 import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { bytes } from "../format";
 import { useAction, useTitle } from "../parts/hooks";
 import { Sentence } from "../parts/sentence";
@@ -8,15 +9,21 @@ import { ask, Problem } from "../peer/api";
 import { pollAgain, usePolled } from "../peer/polling";
 import type { Period, Usage } from "../peer/types";
 import { NoAnswer } from "../status/no-answer";
+import { saidByPage } from "../status/waits";
 import "./link.css";
 
 const MEGABYTE = 1e6;
 const DAYS_SHOWN = 31;
+const RESUME = "`driftline resume`";
 
 export function LinkPage() {
   const usage = usePolled<Usage>("/usage", 1500);
   const action = useAction();
   useTitle("Link");
+  useLayoutEffect(() => {
+    saidByPage.value = usage?.summary ?? "";
+    return () => void (saidByPage.value = "");
+  }, [usage?.summary]);
   if (!usage) return <NoAnswer />;
   const order = (verb: string) => () => action.run(() => ask("POST", `/${verb}`).then(pollAgain));
   const tile = (label: string, value: string, rest: ComponentChildren) => (
@@ -31,7 +38,9 @@ export function LinkPage() {
     <div class="page fleet link">
       <div class="heading">
         <h1>This site’s link</h1>
-        {usage.silence === "near-budget" && <button onClick={order("resume")}>Catch up now</button>}
+        {usage.silence !== "paused" && usage.summary.includes(RESUME) && (
+          <button onClick={order("resume")}>Catch up now</button>
+        )}
         {usage.silence === "paused" ? (
           <button class="primary" onClick={order("resume")}>
             Resume
@@ -41,18 +50,24 @@ export function LinkPage() {
         )}
       </div>
       <p role="status">
-        <span class={`dot ${usage.silence ? "away" : "well"}`} /> <Sentence text={usage.summary} />
+        <span class={`dot ${usage.silence ? "away" : "well"}`} /> <Sentence text={withControls(usage)} />
       </p>
       <Failure error={action.error} />
       <dl class="tiles">
         {tile("Today", bytes(usage.today), "in UTC")}
         {tile("This month", bytes(usage.month), usage.budget ? `of ${bytes(usage.budget)}` : "with no budget")}
         {tile("Next month", usage.renews, "")}
-        {tile("Typing shows", usage.metered ? "In ten seconds" : "At once", usage.metered ? "metered" : "not metered")}
+        {usage.silence
+          ? tile("Typing shows", "Only here", "until the link goes on")
+          : tile(
+              "Typing shows",
+              usage.metered ? "In ten seconds" : "At once",
+              usage.metered ? "metered" : "not metered",
+            )}
       </dl>
       <div class="pair">
-        <BudgetForm key={`${usage.budget} ${usage.renews_on}`} usage={usage} />
-        <ScheduleForm key={usage.schedule.join()} usage={usage} />
+        <BudgetForm usage={usage} />
+        <ScheduleForm usage={usage} />
       </div>
       <div class="pair">
         <Bars title="By day" periods={usage.days.slice(-DAYS_SHOWN)} />
@@ -60,6 +75,14 @@ export function LinkPage() {
       </div>
     </div>
   );
+}
+
+/** The peer names commands, for which this page has controls. */
+function withControls({ summary, silence }: Usage): string {
+  return summary
+    .replace(RESUME, `you press ${silence === "paused" ? "Resume" : "“Catch up now”"}`)
+    .replace("`driftline budget`", "the budget below")
+    .replace("`driftline schedule none`", "you clear the schedule below");
 }
 
 function BudgetForm({ usage }: { usage: Usage }) {
@@ -70,7 +93,7 @@ function BudgetForm({ usage }: { usage: Usage }) {
     return ask("PUT", "/budget", { bytes: size, renews_on: Number(field("renews-on")) });
   }
   return (
-    <Rule title="Budget" save={save}>
+    <Rule title="Budget" inForce={`${usage.budget} ${usage.renews_on}`} save={save}>
       <p class="faint">At nine tenths the site catches up once a day, and at all of it waits for the next month.</p>
       <label>
         Megabytes a month
@@ -98,7 +121,7 @@ function ScheduleForm({ usage }: { usage: Usage }) {
           .match(/[^\s,]+/g) ?? [],
     });
   return (
-    <Rule title="Schedule" save={save}>
+    <Rule title="Schedule" inForce={usage.schedule.join()} save={save}>
       <p class="faint">Outside these times the site sends nothing. For example: 06:00-06:30, 18:00-18:30</p>
       <label>
         Times of day, in UTC
@@ -110,23 +133,34 @@ function ScheduleForm({ usage }: { usage: Usage }) {
 
 interface RuleProps {
   title: string;
+  /** When this changes, the fields show the new rule. */
+  inForce: string;
   save: (field: (name: string) => string) => Promise<unknown>;
   children: ComponentChildren;
 }
 
-function Rule({ title, save, children }: RuleProps) {
+function Rule({ title, inForce, save, children }: RuleProps) {
+  const form = useRef<HTMLFormElement>(null);
+  const [isSaved, setSaved] = useState(false);
+  useLayoutEffect(() => form.current!.reset(), [inForce]);
   const action = useAction();
   function submit(event: SubmitEvent) {
     event.preventDefault();
     const fields = new FormData(event.currentTarget as HTMLFormElement);
-    void action.run(async () => save((name) => String(fields.get(name)).trim()).then(pollAgain));
+    setSaved(false);
+    void action.run(async () => {
+      await save((name) => String(fields.get(name)).trim());
+      setSaved(true);
+      pollAgain();
+    });
   }
   return (
-    <form class="card" onSubmit={submit}>
+    <form class="card" ref={form} onSubmit={submit} onInput={() => setSaved(false)}>
       <h2>{title}</h2>
       {children}
       <Failure error={action.error} />
       <button>Save the {title.toLowerCase()}</button>
+      <small role="status">{isSaved && `The ${title.toLowerCase()} is saved.`}</small>
     </form>
   );
 }

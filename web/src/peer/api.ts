@@ -14,7 +14,11 @@ export class Problem extends Error {
   }
 }
 
+const NOT_HELD =
+  "This laptop does not hold that folder. Documents in no folder count as one. Use “Choose folders”, under the list of documents.";
+
 export function explain(error: unknown): string {
+  if (error instanceof Problem && error.code === "not-held") return NOT_HELD;
   return error instanceof Problem ? error.message : "Driftline is not answering on this laptop.";
 }
 

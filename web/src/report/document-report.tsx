@@ -10,10 +10,10 @@ import { linkTo, placedIn, readCopy } from "./places";
 import { Refusal } from "./refusal";
 
 /** One document's passages, among its text as it is now. */
-export function DocumentReport({ reports }: { reports: Report[] }) {
+export function DocumentReport({ reports, isTrashed }: { reports: Report[]; isTrashed: boolean }) {
   // Its name may lead to another document by now, if this one is in the trash.
   const { doc, identity } = reports[0];
-  const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(identity) }), reports);
+  const { value: read, error } = useLoaded(async () => ({ reports, copy: await readCopy(identity) }), reports);
   const copy = read?.copy;
   const [{ kept, moved, unchecked, placelessUnchecked, refused, absent, placeless, alreadyGone }] = useMemo(
     () => summarise(read ? read.reports.map((report) => placedIn(read.copy, report)) : reports),
@@ -51,6 +51,12 @@ export function DocumentReport({ reports }: { reports: Report[] }) {
       <h2>
         <a href={docLink(identity)}>{doc}</a>
       </h2>
+      {isTrashed && (
+        <p class="notice waiting">
+          This document is in the <a href="#/trash">trash</a>, and these edits with it.
+        </p>
+      )}
+      {error && !copy && <p class="faint">Its text cannot be shown. {error}</p>}
       {missing(refused, "Refused")}
       {missing(absent, "Absent")}
       {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}

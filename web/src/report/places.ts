@@ -1,6 +1,6 @@
 // A report's positions are those of the moment when it was asked for. The text moves on, so the page goes by ids.
 
-import { openSocket } from "../peer/api";
+import { openSocket, Problem } from "../peer/api";
 import type { LiveMessage, Report } from "../peer/types";
 import { docLink } from "../route";
 import { Copy } from "../sync/copy";
@@ -17,7 +17,7 @@ export function readCopy(doc: string): Promise<Copy> {
     socket.onmessage = ({ data }) => {
       const message: LiveMessage = JSON.parse(data);
       if (message.type === "text") resolve(Copy.of(message));
-      if (message.type === "error") reject(message);
+      if (message.type === "error") reject(new Problem(message.code, message.detail));
     };
     socket.onclose = reject;
   }).finally(() => socket.close());

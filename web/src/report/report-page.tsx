@@ -7,8 +7,9 @@ import { Empty } from "../parts/empty";
 import { once, useLoaded, useTitle } from "../parts/hooks";
 import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
+import { usePolled } from "../peer/polling";
 import { status } from "../peer/status";
-import type { Fleet, Reordering, Report, Status } from "../peer/types";
+import type { Fleet, Reordering, Report, Status, Trashed } from "../peer/types";
 import { useRemembered } from "../visit";
 import { DocumentReport } from "./document-report";
 import { type Summary, summarise } from "./passages";
@@ -37,6 +38,7 @@ export function ReportPage() {
     return { reports, reorderings, fleet, digest };
   };
   const { value: known, error } = useLoaded(load, `${digest} ${isProvisional && moment}`);
+  const trash = usePolled<Trashed[]>("/trash", RELOAD_SECONDS * 1000) ?? [];
   useTitle("Report");
 
   const read = reportsRead.value;
@@ -82,7 +84,11 @@ export function ReportPage() {
       )}
       {summaries.length > 0 && <Tally summaries={summaries} />}
       {shown.map(({ doc }) => (
-        <DocumentReport key={doc} reports={byDoc.get(doc)!} />
+        <DocumentReport
+          key={doc}
+          reports={byDoc.get(doc)!}
+          isTrashed={trash.some(({ identity }) => identity === doc)}
+        />
       ))}
       {more}
       {newOrders.length === 0 && reordered}

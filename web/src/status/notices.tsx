@@ -10,7 +10,7 @@ import { isFinal, status } from "../peer/status";
 import type { Status, Warning } from "../peer/types";
 import { hasNewReports, lastReorderingRead } from "../report/reading";
 import { route } from "../route";
-import { isRoutine } from "./waits";
+import { isRoutine, saidByPage } from "./waits";
 
 export function Notices() {
   const peer = status.value;
@@ -60,7 +60,7 @@ export function Notices() {
         </Notice>
       )}
       {peer.waits
-        .filter((wait) => !wait.problem && !isRoutine(wait))
+        .filter((wait) => !wait.problem && !isRoutine(wait) && !(wait.advice && saidByPage.value.includes(wait.advice)))
         .map(({ reason, advice }) => (
           <Notice key={reason} tone="waiting">
             <Sentence text={`${reason} ${advice}`} />

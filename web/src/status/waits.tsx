@@ -1,9 +1,13 @@
 // Whatever is waiting, in the peer's own words: for what or whom, and what to do.
 
+import { signal } from "@preact/signals";
 import { duration } from "../format";
 import { Sentence } from "../parts/sentence";
 import { secondsSince, status } from "../peer/status";
 import type { Wait } from "../peer/types";
+
+/** What the open page says itself, and so needs no notice above it. */
+export const saidByPage = signal("");
 
 /** Somebody is always out of contact, so that is only listed with the fleet. Anything else is said above every page. */
 export function isRoutine({ what, remedy }: Wait): boolean {

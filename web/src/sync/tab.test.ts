@@ -357,20 +357,23 @@ test.each([
   expect(session.replica.shown.toString()).toBe(wanted);
 });
 
-test.fails("known issue: keys go behind the listed typing, though the other tab's edit is still on its way", async () => {
-  const { owner, heir, session, type } = await shared();
-  heir.connect().tell("Log: ", "a:0:5");
-  owner.tab.refresh();
-  type("!");
-  const socket = owner.connect();
-  socket.tell("Log: ", "a:0:5");
-  // The two were made on one text, so the peer may put either first.
-  for (const { id, patches } of socket.edits)
-    socket.say({ type: "change", id, patches, ids: "a:5:1", runs: ["a:5:1"], version: "2", author: "me" });
-  const patches = [[5 + socket.edits.length, 0, "Day 2."]];
-  socket.say({ type: "change", id: "heir", patches, ids: "a:6:6", runs: ["a:6:6"], version: "3", author: "me" });
-  expect(session.replica.shown.toString()).toBe("Log: Day 2.!");
-});
+test.fails(
+  "known issue: keys go behind the listed typing, though the other tab's edit is still on its way",
+  async () => {
+    const { owner, heir, session, type } = await shared();
+    heir.connect().tell("Log: ", "a:0:5");
+    owner.tab.refresh();
+    type("!");
+    const socket = owner.connect();
+    socket.tell("Log: ", "a:0:5");
+    // The two were made on one text, so the peer may put either first.
+    for (const { id, patches } of socket.edits)
+      socket.say({ type: "change", id, patches, ids: "a:5:1", runs: ["a:5:1"], version: "2", author: "me" });
+    const patches = [[5 + socket.edits.length, 0, "Day 2."]];
+    socket.say({ type: "change", id: "heir", patches, ids: "a:6:6", runs: ["a:6:6"], version: "3", author: "me" });
+    expect(session.replica.shown.toString()).toBe("Log: Day 2.!");
+  },
+);
 
 test("the cursor is told of listed typing that comes back later than the text, and in parts", async () => {
   const { owner, heir, session } = await shared();

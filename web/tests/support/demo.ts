@@ -5,14 +5,20 @@ import type { BrowserContext, Page } from "playwright-core";
 import { onTestFinished } from "vitest";
 import { DRIFTLINE, stop } from "./fleet";
 
-/** Starts `driftline demo`, and opens its guided page. */
-export async function openTour(profile: BrowserContext): Promise<Page> {
-  const demo = spawn(DRIFTLINE, ["demo", "--json", "--port", "0"], { stdio: ["ignore", "pipe", "inherit"] });
-  onTestFinished(() => stop(demo, "SIGINT"));
+export async function startDemo(port = 0) {
+  const demo = spawn(DRIFTLINE, ["demo", "--json", "--port", `${port}`], { stdio: ["ignore", "pipe", "inherit"] });
+  const end = () => stop(demo, "SIGINT");
+  onTestFinished(end);
   const [line] = await once(createInterface(demo.stdout), "line");
   const { url, token } = JSON.parse(line);
+  return { address: `${new URL(url).origin}/#token=${token}`, end };
+}
+
+/** Starts `driftline demo`, and opens its guided page. */
+export async function openTour(profile: BrowserContext, address?: string): Promise<Page> {
+  address ??= (await startDemo()).address;
   const page = await profile.newPage();
-  await page.goto(`${new URL(url).origin}/#token=${token}`);
+  await page.goto(address);
   return page;
 }
 

@@ -16,3 +16,5 @@
 
 **Independent reading.** Tried a dozen such lines. As in all Markdown, `[14:00]: #3` and `[14:00]: ice.md` still define links and are not drawn, nor is
 a cell beyond a table's header.
+
+**Since then** a definition is drawn unless a link uses it, and cells beyond the header are shown in the last cell of their row: see `a cell that has no heading is shown, after %j`.

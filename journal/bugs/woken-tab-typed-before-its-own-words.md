@@ -1,7 +1,7 @@
 # After a takeover, the cursor stood in front of the user's own last words
 
 - Class: wrong
-- State: mended
+- State: partly mended
 - Found by: an independent tester of the page and of import's merge
 - Cases: `woken_tab_types_before_its_own_words`, `woken_tab_types_before_its_words_return`
 - Test: `woken_tab_types_before_its_own_words` in `rigs/cases/page.mjs`, `keys that come before the text go behind the listed typing, if the text has %s` in `web/src/sync/tab.test.ts`
@@ -17,3 +17,6 @@
 **Independent test.** In Chromium the cursor ends behind the words, also if they replaced a selection. Keys that came before the text went in front, which has since been mended.
 
 **Independent reading.** Both cases hold in Chromium, and reading found no way to lose a key. A second takeover before the text is back was not tried.
+
+**Since then** the cursor and early keys also go behind the typing if a colleague's words stand beside it, and the cursor does if it comes later than the text.
+Left: a key that is saved while the other tab's edit is still on its way can land in front of it. To hold keys back for that edit would leave them unsaved if it never came.

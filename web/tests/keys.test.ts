@@ -118,6 +118,7 @@ test("undo leaves a colleague's correction of one's own as it is, and says so", 
   await press(page, ...Array(2).fill("ControlOrMeta+z"));
   expect(await shown(page)).toBe("60 psi");
   await comesToSay(page, "A colleague has changed that text since");
+  await becomesSaved(page);
   await press(page, "End", "!");
   await peer.comesToShow(DOC, "60 psi!");
   expect(await page.getByText("A colleague has changed").count()).toBe(0);

@@ -6,7 +6,7 @@ import type { Blocker, Fleet } from "../peer/types";
 /** Who holds up cleanup, since when, and at what cost. */
 export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Blocker[]) => void }) {
   const { blockers, cost } = fleet;
-  const { waits, markers, state } = status.value!;
+  const { waits, markers_in_documents: markers, state } = status.value!;
   if (isFinal(state)) return null;
   // The council names nobody until they have had time to answer, which takes minutes on a metered link.
   const absent = fleet.members.filter((it) => it.standing === "member" && !it.in_contact).map(({ name }) => name);

@@ -187,3 +187,9 @@ test.each([
     for (const page of pages) await comesToShow(page, "Torque\n120 Nm\n");
   },
 );
+
+test("Ctrl E works with Caps Lock on", async () => {
+  const page = await openDoc(await peerWith("Calm."), DOC);
+  await page.locator("body").dispatchEvent("keydown", { key: "E", ctrlKey: true, metaKey: true });
+  await page.locator(".preview").getByText("Calm.").waitFor();
+});

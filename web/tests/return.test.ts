@@ -287,3 +287,22 @@ test("the report says so if edits kept their place in a document that is in the 
   await page.getByRole("link", { name: "See what became of your" }).click();
   await comesToSay(page, "and these edits with it");
 });
+
+test("a report that was read is no news when only its digest changes, as it does on becoming final", async () => {
+  const { station, ship, link, page } = await shipAtSea();
+  await page.keyboard.type("!");
+  await station.ask("POST", "/fleet/remove", { names: ["bo"] });
+  link.isCut = false;
+  await page.getByRole("link", { name: "See what became of your" }).click();
+  await page.getByRole("button", { name: "Mark as read" }).click();
+  await page.route("**/v1/status?*", async (route) =>
+    route.fulfill({ json: { ...(await ship.status()), reports_digest: "final", site: "later" } }),
+  );
+  await page.getByRole("link", { name: "Documents" }).click();
+  await comesToSay(page, "bo at later");
+  await page.locator(".listing").waitFor();
+  expect(await page.getByText("There is a new report").count()).toBe(0);
+  await expect.poll(() => page.evaluate(() => JSON.stringify(localStorage))).toContain("final");
+  expect(await page.getByText("There is a new report").count()).toBe(0);
+  await page.unrouteAll({ behavior: "wait" });
+});

@@ -1,5 +1,6 @@
 // Every document, by folder and by recency, under a search box.
 
+import { useComputed } from "@preact/signals";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { ago, bytes, count, splitName } from "../format";
 import { ListTools } from "../names/list-tools";
@@ -9,7 +10,7 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
-import { mayWrite, secondsSince } from "../peer/status";
+import { mayWrite, secondsSince, status } from "../peer/status";
 import type { Listed } from "../peer/types";
 import { docLink, replaceRoute, route } from "../route";
 import { NoAnswer } from "../status/no-answer";
@@ -90,6 +91,9 @@ function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
   useLayoutEffect(() => setShowsTree(false), [folder]);
   const { compare, chooser } = useOrder();
   // The keys keep an open "Go back in time" in place when the documents come back.
+  const holdsSome = useComputed(() => !!status.value?.folders).value;
+  if (listings.length === 0 && holdsSome)
+    return <Empty title="No documents on this laptop">The fleet may have some, in folders that are not here.</Empty>;
   if (listings.length === 0) {
     return (
       <div>

@@ -12,7 +12,14 @@ export function useShortcut(key: string, action: () => void): void {
   useLayoutEffect(() => {
     const listener = (event: KeyboardEvent) => {
       const isModified = MODIFIER === "⌘" ? event.metaKey : event.ctrlKey;
-      if (event.key !== key || isModified === /^F\d/.test(key) || event.altKey || event.defaultPrevented) return;
+      if (
+        event.key?.toLowerCase() !== key.toLowerCase() ||
+        (event.shiftKey && key.length === 1) ||
+        isModified === /^F\d/.test(key) ||
+        event.altKey ||
+        event.defaultPrevented
+      )
+        return;
       event.preventDefault();
       if (!event.repeat && !document.querySelector("dialog[open]")) latest.current();
     };

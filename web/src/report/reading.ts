@@ -1,6 +1,7 @@
 // Which reports this browser's user has read, so that a second return does not retell the first.
 
-import { computed, signal } from "@preact/signals";
+import { computed, effect, signal } from "@preact/signals";
+import { ask } from "../peer/api";
 import { status } from "../peer/status";
 import type { Report } from "../peer/types";
 import { browserStore, Shelf } from "../storage";
@@ -23,9 +24,26 @@ const reading = computed(() => marked.value ?? shelf.get(peerKey.value) ?? { ids
 export const reportsRead = computed(() => new Seen(reading.value.ids));
 
 /** Counts would not do: the peer's begins again with a new disk, and a corrected outcome does not raise it. */
-export const hasNewReports = computed(
-  () => !!status.value?.reports && status.value.reports_digest !== reading.value.digest,
-);
+const newDigest = computed(() => {
+  const peer = status.value;
+  return peer?.reports && peer.reports_digest !== reading.value.digest ? peer.reports_digest : undefined;
+});
+
+export const hasNewReports = signal(false);
+
+// The digest also changes when a provisional report becomes final as it was, which is no news.
+effect(() => {
+  const [digest, read] = [newDigest.value, reading.value];
+  if (!digest || !read.digest) return void (hasNewReports.value = !!digest);
+  const isAllRead = (reports: Report[]) => reports.every((report) => reportsRead.peek().has(report));
+  void ask<Report[]>("GET", "/reports")
+    .then(isAllRead, () => false)
+    .then((isRead) => {
+      if (newDigest.peek() !== digest || reading.peek() !== read) return;
+      if (isRead) keep({ ...read, digest });
+      else hasNewReports.value = true;
+    });
+});
 
 /** The peer's numbers begin again with a new disk. */
 export const lastReorderingRead = computed(() => {
@@ -35,6 +53,10 @@ export const lastReorderingRead = computed(() => {
 
 /** `digest` is given if these are all that there are. */
 export function markRead(reports: Report[], reordering: number, digest?: string): void {
-  marked.value = { ids: Seen.of(reports).ids, digest, reordering };
-  shelf.put(peerKey.value, marked.value);
+  keep({ ids: Seen.of(reports).ids, digest, reordering });
+}
+
+function keep(read: Reading): void {
+  marked.value = read;
+  shelf.put(peerKey.peek(), read);
 }

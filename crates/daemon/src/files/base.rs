@@ -120,9 +120,29 @@ impl Base {
         }
     }
 
+    /// This is what was left of a path's last file. Gives the path's versions, once it has the `new` base.
+    pub fn versions_before(self, new: &Base) -> Versions {
+        let earlier = self.versions.unwrap_or_default();
+        match self.identity == new.identity {
+            true => Versions::default().followed_by(earlier.ending_with(&new.text)),
+            false => earlier.followed_by_new(&new.text),
+        }
+    }
+
     /// Whether its file is as it was then.
     pub fn is_of(&self, file: &[u8]) -> bool {
         self.digest == digest(file)
+    }
+
+    /// Whether nothing has happened to its file since then, but for additions at the end.
+    pub fn is_start_of(&self, file: &[u8]) -> bool {
+        // In another spelling than its own, the text's length is not known, so each line's end is tried.
+        let mut start = blake3::Hasher::new();
+        let mut pieces = file.split_inclusive(|byte| b"\r\n".contains(byte));
+        let mut is_end = |piece| {
+            start.update(piece).finalize() == self.digest || start.clone().update(&[0]).finalize() == self.digest
+        };
+        file.starts_with(self.text.as_bytes()) || !self.is_of(self.text.as_bytes()) && pieces.any(&mut is_end)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

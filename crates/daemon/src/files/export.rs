@@ -129,10 +129,13 @@ impl Exporter<'_> {
                 return Some(old.all_versions()?.after_update((&old.text, &old.origins), (&new.text, &new.origins)));
             }
             Some(old) => old.all_versions(),
-            None => self.bases.vacated(file).and_then(|it| it.versions),
+            None => match self.bases.vacated(file) {
+                Some(last) => return Some(last.versions_before(new)),
+                None => None,
+            },
         };
         let earlier = earlier.or_else(|| (self.purpose == Purpose::Mirror).then(Versions::default))?;
-        Some(earlier.followed_by(Versions::beginning_with(&new.text)))
+        Some(earlier.followed_by_new(&new.text))
     }
 
     fn write(&self, file: &Path, old: Option<&Base>, new: &Base, held: &Compared) -> Result<Outcome> {
@@ -166,6 +169,12 @@ impl Exporter<'_> {
                 path.display()
             );
         }
+        // What its writer adds to a file that is kept can only be imported against a base.
+        ensure!(
+            old.is_some() || self.purpose == Purpose::Replace || has_writer(root, file) != Some(true),
+            "a program is still writing to {}, so it is left as it was",
+            path.display()
+        );
         match bases.replace_file(file, on_disk.as_deref(), new)? {
             Replaced::Yes => Ok(Outcome::Changed),
             Replaced::No => {

@@ -47,14 +47,15 @@ impl Layout {
 
 impl Exporter<'_> {
     pub async fn lay_out(&self, documents: &[Listed]) -> Result<Layout> {
-        let walk = Walk::of(&self.root, Path::new(""), Some(&self.bases))?;
+        let walk = self.walk()?;
         let names = HashMap::<_, _>::from_iter(documents.iter().map(|it| (&it.identity, composed(&it.name))));
         let name_of = |file: &Path| document_of(&self.bases.spelling(file));
-        let mut known = Vec::from_iter(walk.files.iter().filter_map(|file| {
+        let know = |file: &PathBuf| {
             let base = self.bases.get(file).ok()?.filter(|base| base.fleet == self.fleet && !is_kept(file, base))?;
             let name = name_of(file)?;
             Some(Known { file: file.clone(), identity: base.document(&name), name: composed(&name) })
-        }));
+        };
+        let mut known = Vec::from_iter(walk.files.iter().filter_map(know));
         let is_in_place = |it: &Known| names.get(&it.identity) == Some(&it.name);
         // Of a document's files, it keeps the one that is in its place, or else one with changes.
         known.sort_by_cached_key(|it| (!is_in_place(it)).then(|| self.is_untouched(&it.file)));
@@ -75,6 +76,16 @@ impl Exporter<'_> {
         let leaving = HashSet::<_>::from_iter(moving.iter().map(|it| &it.file));
         let others = walk.files.iter().filter(|file| !leaving.contains(file) && self.root.exists(file));
         let mut taken = HashSet::<_>::from_iter(others.filter_map(|file| name_of(file)).map(|name| composed(&name)));
+        // A document waits for its place, where an editor may yet save it, and gets no second one.
+        let links = walk.left_out.iter().map(|(file, _)| file).filter(|file| {
+            self.purpose.is_mirror() && self.root.symlink_metadata(file).is_ok_and(|it| it.is_symlink())
+        });
+        let links = HashMap::<_, _>::from_iter(links.filter_map(|it| Some((composed(&name_of(it)?), it.clone()))));
+        for (&identity, name) in names.iter().filter(|(identity, _)| !placed.contains(*identity)) {
+            let refusal = |link: &PathBuf| io::Error::other(format!("{} is a link; remove it", link.display()));
+            layout.files.extend(links.get(name).map(|link| (identity.clone(), Err(refusal(link)))));
+        }
+        taken.extend(links.keys().cloned());
         while let Some(at) = moving.iter().position(|it| taken.contains(&names[&it.identity])) {
             let Known { file, name, identity } = moving.remove(at);
             let new = &names[identity];
@@ -84,6 +95,8 @@ impl Exporter<'_> {
         }
         self.move_all(documents, &moving, &mut layout).await;
 
+        // Files have been kept or moved since the first walk.
+        let walk = if spare.is_empty() && moving.is_empty() { walk } else { self.walk()? };
         let planned = || layout.files.values().flatten();
         // A file in a folder that cannot be read is not gone.
         if walk.unreadable.is_empty() {
@@ -92,6 +105,10 @@ impl Exporter<'_> {
         let needed = HashSet::<_>::from_iter(planned().flat_map(|file| file.ancestors()));
         spare.iter().chain(&moving).for_each(|it| self.remove_empty_folders(&it.file, &needed));
         Ok(layout)
+    }
+
+    fn walk(&self) -> io::Result<Walk> {
+        Walk::of(&self.root, Path::new(""), Some(&self.bases))
     }
 
     /// Gives a path to each document that has none yet. Every file that is `moving` first steps aside, since two documents

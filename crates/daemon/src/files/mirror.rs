@@ -2,6 +2,7 @@
 //!
 //! All that must outlast a kill is in the bases. What it keeps in memory spares it looking at every file again.
 
+use super::base::Base;
 use super::bases::{BASES, has_a_kept_name, is_kept};
 use super::decoding::Decoding;
 use super::export::{Exporter, Purpose};
@@ -26,12 +27,14 @@ use std::time::{Duration, Instant};
 const TIME_TO_RETRY: Duration = Duration::from_secs(2);
 /// A file that has changed at each of this many looks is a log, whose writer will not finish.
 const LOOKS_AT_A_LOG: u32 = 8;
+/// A program that has a file open for longer than this may never close it, so what looks whole is then imported.
+const TIME_TO_FINISH: Duration = Duration::from_secs(5);
 /// Each takes a page of memory.
 const MAX_TRIPWIRES: usize = 10_000;
 
-pub struct Watch<'a> {
-    folder: &'a Folder,
-    path: &'a Path,
+pub struct Watch {
+    folder: Folder,
+    path: PathBuf,
     options: Options,
     root: Dir,
     files: BTreeMap<PathBuf, File>,
@@ -43,6 +46,9 @@ pub struct Watch<'a> {
     troubles: (HashSet<String>, Instant),
     /// The folder had no bases at the start, and has not been filled yet.
     is_new: bool,
+    has_looked: bool,
+    /// [`TIME_TO_FINISH`], but in tests.
+    pub patience: Duration,
 }
 
 #[derive(Default)]
@@ -60,14 +66,31 @@ struct File {
     tripwire: Option<Tripwire>,
     /// It lay in a new folder, and so may be a copy of a document from elsewhere.
     was_found: bool,
+    /// A look has missed it since it was last in step.
+    was_gone: bool,
+    /// Since when some of it has been held back, because a program has it open.
+    unfinished_since: Option<Instant>,
 }
 
-impl<'a> Watch<'a> {
-    pub fn open(folder: &'a Folder, path: &'a Path, decoding: Decoding) -> Result<Watch<'a>> {
+impl Watch {
+    pub fn open(folder: &Folder, path: &Path, decoding: Decoding) -> Result<Watch> {
         let is_new = !path.join(BASES).exists();
         let (root, options) = (open_root(path)?, Options::of_a_mirror(decoding));
-        let (files, documents, notes, troubles) = Default::default();
-        Ok(Watch { folder, path, options, root, files, documents, notes, troubles: (troubles, Instant::now()), is_new })
+        let (files, documents, notes, troubles, has_looked) = Default::default();
+        let (folder, path) = (folder.clone(), path.into());
+        Ok(Watch {
+            folder,
+            path,
+            options,
+            root,
+            files,
+            documents,
+            notes,
+            troubles: (troubles, Instant::now()),
+            is_new,
+            has_looked,
+            patience: TIME_TO_FINISH,
+        })
     }
 
     pub async fn run(&mut self, mut peer: Client, stop: impl Future<Output = ()>) {
@@ -81,24 +104,33 @@ impl<'a> Watch<'a> {
             let failure = looked.err().map(|error| format!("{error:#}; it is tried again"));
             failure.iter().filter(|_| failure != last_failure).for_each(|failure| warn(failure));
             // A peer may come back with another port or token.
-            if let Some(restarted) = failure.as_ref().and_then(|_| Client::of(self.folder).ok()) {
+            if let Some(restarted) = failure.as_ref().and_then(|_| Client::of(&self.folder).ok()) {
                 peer = restarted;
             }
             last_failure = failure;
         }
     }
 
+    /// The next look tries all that has failed again, and tells of it anew.
+    pub fn forget_failures(&mut self) {
+        self.files.values_mut().for_each(|file| file.failure = None);
+        if !std::mem::take(&mut self.troubles.0).is_empty() {
+            self.documents.clear();
+        }
+    }
+
     /// A save is imported by the second look that finds it.
     pub async fn look(&mut self, peer: &Client) -> Result<()> {
-        if self.path.join(BASES).exists() {
+        let has_bases = self.path.join(BASES).exists();
+        if has_bases {
             // Another folder may have been put in its place.
-            self.root = Dir::open_ambient_dir(self.path, cap_std::ambient_authority())?;
+            self.root = Dir::open_ambient_dir(&self.path, cap_std::ambient_authority())?;
         } else {
-            self.root = open_root(self.path)?;
+            self.root = open_root(&self.path)?;
             warn(&format!("{} has gone, so the folder is taken up anew", self.path.join(BASES).display()));
             (self.files, self.documents) = Default::default();
         }
-        self.notice_saves().with_context(|| format!("cannot read {}", self.path.display()))?;
+        self.notice_saves(self.is_new || !has_bases).with_context(|| format!("cannot read {}", self.path.display()))?;
         self.import_saves(peer).await?;
         self.remove_spent_files()?;
         self.export_changes(peer).await?;
@@ -106,14 +138,15 @@ impl<'a> Watch<'a> {
         Ok(())
     }
 
-    fn notice_saves(&mut self) -> Result<()> {
+    fn notice_saves(&mut self, was_found: bool) -> Result<()> {
         let walk = Walk::of(&self.root, Path::new(""), Some(&Bases::open_to_read(&self.root)?))?;
         let notes = HashSet::from_iter(walk.notes());
         notes.difference(&self.notes).for_each(|note| tell(note));
         self.notes = notes;
         for path in &walk.files {
-            self.files.entry(path.clone()).or_default();
+            self.files.entry(path.clone()).or_insert_with(|| File { was_gone: self.has_looked, ..File::default() });
         }
+        self.has_looked = true;
         let wanted = HashSet::<_>::from_iter(self.documents.values().filter_map(|(_, path)| path.as_ref()));
         self.files.retain(|path, file| {
             let stamp = walk.files.binary_search(path).ok().and_then(|_| Stamp::of(&self.root, path));
@@ -121,7 +154,8 @@ impl<'a> Watch<'a> {
                 file.restless = 0;
             } else {
                 let (restless, tripwire) = (file.restless + 1, file.tripwire.take());
-                *file = File { stamp, restless, tripwire, was_found: self.is_new, ..File::default() };
+                let (was_gone, unfinished_since) = (file.was_gone || stamp.is_none(), file.unfinished_since);
+                *file = File { stamp, restless, tripwire, was_found, was_gone, unfinished_since, ..File::default() };
             }
             stamp.is_some() || wanted.contains(path)
         });
@@ -137,25 +171,29 @@ impl<'a> Watch<'a> {
                 let tripwire = spare_tripwires.next().and_then(|_| Tripwire::lay(&self.root, path));
                 file.is_imported =
                     file.stamp.is_none() || self.root.read(path).is_ok_and(|bytes| bases.is_in_step(path, &bytes));
+                file.was_gone &= !file.is_imported || file.stamp.is_none();
                 if file.is_imported { file.tripwire = tripwire } else { saves.push((path, file, tripwire)) }
             }
         }
         if saves.is_empty() {
             return Ok(());
         }
-        let destination = &Destination::take_turn(self.folder, peer).await?;
-        let (root, options, bases) = (&self.root, &self.options, &Bases::open(&self.root)?);
+        let destination = &Destination::take_turn(&self.folder, peer).await?;
+        let (options, bases) = (&self.options, &Bases::open(&self.root)?);
         let import = async |(path, file, tripwire): (&PathBuf, &mut File, Option<Tripwire>)| {
+            let mut is_whole = false;
             let import = async {
                 let name = &document_of(&bases.spelling(path)).context("its name is not UTF-8")?;
-                let Some(save) = file.read(root, path)? else { return Ok(None) };
+                let Some(save) = file.read(bases, path, tripwire.is_some(), self.patience, &mut is_whole)? else {
+                    return Ok(None);
+                };
                 Importer { options, destination, bases: Some(bases), file: path, name }.import(&save).await.map(Some)
             };
             if let Some(outcome) = import.await.with_context(|| format!("cannot import {}", path.display())).transpose()
                 && file.tell(outcome)
             {
-                // Of a file that is still being written, a last half line has been left out.
-                (file.is_imported, file.tripwire) = (file.restless == 0, tripwire);
+                (file.is_imported, file.tripwire, file.was_gone) = (is_whole, tripwire, false);
+                file.unfinished_since.take_if(|_| is_whole || file.restless > 0);
             }
         };
         stream::iter(saves).for_each_concurrent(FILES_AT_ONCE, import).await;
@@ -192,7 +230,8 @@ impl<'a> Watch<'a> {
             return Ok(());
         }
         let purpose = if self.is_new { Purpose::NewMirror } else { Purpose::Mirror };
-        let exporter = &Exporter { purpose, ..Exporter::open(peer, self.path).await? };
+        let path = self.path.clone();
+        let exporter = &Exporter { purpose, ..Exporter::open(peer, &path).await? };
         if needs_layout {
             self.give_out_files(exporter, &all).await?;
         }
@@ -214,6 +253,7 @@ impl<'a> Watch<'a> {
             let has_succeeded = (is_as_written || outcome.is_ok()) && file.tell(outcome);
             if has_succeeded && is_as_written {
                 (file.stamp, file.version, file.is_imported) = (stamp, Some(version), true);
+                (file.was_gone, file.unfinished_since) = (false, None);
             }
         }
         Ok(())
@@ -254,17 +294,41 @@ fn open_root(path: &Path) -> Result<Dir> {
 }
 
 impl File {
-    /// None if it is in the middle of a save. Of a log, only the whole lines.
-    fn read(&self, root: &Dir, path: &Path) -> Result<Option<Save>> {
-        let mut save = Save { is_new_work: !self.was_found, ..Save::read(root, path)? };
+    /// None if it is in the middle of a save. Of a log that is being written, a last half line is left out.
+    fn read(
+        &mut self,
+        bases: &Bases,
+        path: &Path,
+        takes_a_tripwire: bool,
+        patience: Duration,
+        is_whole: &mut bool,
+    ) -> Result<Option<Save>> {
+        let root = &bases.root;
+        let mut save = Save { is_new_work: !self.was_found, was_gone: self.was_gone, ..Save::read(root, path)? };
         save.is_appended = self.tripwire.as_ref().map_or(save.is_unfinished, |it| it.is_intact(root, path));
-        if self.restless == 0 {
-            return Ok(Some(save).filter(|_| Stamp::of(root, path) == self.stamp));
+        save.may_be_appended = self.tripwire.is_none() && takes_a_tripwire;
+        if self.restless == 0 && Stamp::of(root, path) != self.stamp {
+            return Ok(None);
+        }
+        let may_finish =
+            save.is_unfinished && self.unfinished_since.get_or_insert_with(Instant::now).elapsed() < patience;
+        if self.restless == 0 && !may_finish {
+            *is_whole = true;
+            return Ok(Some(save));
         }
         let Some(last) = memchr::memrchr2(b'\n', b'\r', &save.bytes) else { return Ok(None) };
         // In UTF-16, a line's end may be followed by its zero.
-        save.bytes.truncate(last + 1 + usize::from(last % 2 == 0 && save.bytes.get(last + 1) == Some(&0)));
-        Ok(Some(Save { is_unfinished: true, ..save }))
+        let end = last + 1 + usize::from(last % 2 == 0 && save.bytes.get(last + 1) == Some(&0));
+        *is_whole = self.restless == 0 && end == save.bytes.len();
+        save.bytes.truncate(end);
+        let is_rewritten = || match bases.get(path) {
+            Ok(Some(Base { text, versions: Some(versions), .. })) if text.is_empty() => {
+                versions.has_lost_any_of(&String::from_utf8_lossy(&save.bytes))
+            }
+            Ok(Some(base)) => !base.is_start_of(&save.bytes),
+            _ => bases.vacated(path).is_some(),
+        };
+        Ok((!may_finish || !is_rewritten()).then_some(Save { is_unfinished: true, ..save }))
     }
 
     fn may_be_tried(&self) -> bool {

@@ -18,6 +18,7 @@ mod merge;
 mod mirror;
 mod names;
 mod origins;
+pub mod probe;
 mod saved;
 mod stamp;
 mod versions;
@@ -56,7 +57,10 @@ async fn compare(peer: &Client, name: &str, base: Option<&Base>) -> Result<Compa
 
 /// Prints a line on standard error. A closed terminal or a full disk there must not end the work.
 pub fn tell(line: &str) {
-    let _ = writeln!(std::io::stderr(), "{}", harmless(line));
+    match probe::attached() {
+        Some(probe) => probe.hear(line),
+        None => drop(std::io::stderr().write_all((harmless(line) + "\n").as_bytes())),
+    }
 }
 
 fn note(note: &str) {

@@ -13,21 +13,26 @@ const BYTE_ORDER_MARK: char = '\u{feff}';
 const BLOCK_BYTES: usize = 4096;
 
 /// A file's bytes, and what is known of how they got there.
+#[derive(Default)]
 pub struct Save {
     pub(super) bytes: Vec<u8>,
     /// Its writer may have more to write.
     pub(super) is_unfinished: bool,
     /// It has not been written anew since its base, as an editor would have done.
     pub(super) is_appended: bool,
+    /// Nothing tells whether it has.
+    pub(super) may_be_appended: bool,
     /// It was saved in a mirrored folder, and so is no copy of a document that this peer has yet to get.
     pub(super) is_new_work: bool,
+    /// Its path has been empty since its base, so its writer may have begun with nothing.
+    pub(super) was_gone: bool,
 }
 
 impl Save {
     pub fn read(root: &Dir, file: &Path) -> std::io::Result<Save> {
         let (had_writer, bytes) = (has_writer(root, file), root.read(file)?);
         let is_unfinished = [had_writer, has_writer(root, file)].contains(&Some(true));
-        Ok(Save { bytes, is_unfinished, is_appended: false, is_new_work: false })
+        Ok(Save { bytes, is_unfinished, ..Save::default() })
     }
 }
 
@@ -77,7 +82,9 @@ pub fn require_whole([base, at_stake]: [&str; 2], file: &str, save: &Save) -> Re
     let is_in_a_new_line = new.is_open() && !at_stake.is_open() && (1..new.count()).contains(&typed);
     let (lacked, deleted) = (count(&base, lacked), count(&at_stake, deleted));
     let is_shorter = lacked > added || lacked > 0 && new.is_open() && (is_in_an_old_line || !base.is_open());
-    if is_shorter && save.is_unfinished {
+    // As when a logger begins a file whose document a colleague has begun too.
+    let is_begun_anew = deleted == 0 && added == new.count() && !new.closed().is_empty();
+    if is_shorter && save.is_unfinished && !is_begun_anew {
         bail!("it ends at line {}, and a program is still writing to it", new.count());
     } else if is_blank(file) && !is_blank(base.text) {
         bail!("it is empty, as after a save on a full disk");
@@ -115,7 +122,7 @@ mod tests {
     }
 
     fn is_accepted(base: &str, file: &str) -> bool {
-        let save = Save { bytes: file.into(), is_unfinished: false, is_appended: false, is_new_work: false };
+        let save = Save { bytes: file.into(), ..Save::default() };
         require_whole([base; 2], file, &save).is_ok()
     }
 

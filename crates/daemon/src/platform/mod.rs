@@ -25,3 +25,25 @@ fn rename_if_free(root: &cap_std::fs::Dir, from: &std::path::Path, to: &std::pat
         Err(_) => root.rename(from, root, to),
     }
 }
+
+/// Some network shares and FUSE mounts cannot sync a folder. Nothing more can be done there, so that is no failure.
+fn unless_unsupported(synced: std::io::Result<()>) -> std::io::Result<()> {
+    use std::io::ErrorKind::{InvalidInput, Unsupported};
+    synced.or_else(|error| {
+        let is_unsupported = error.raw_os_error().is_some_and(|code| NOT_SUPPORTED.contains(&code));
+        if is_unsupported || matches!(error.kind(), InvalidInput | Unsupported) { Ok(()) } else { Err(error) }
+    })
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use cap_std::fs::Dir;
+
+    #[test]
+    fn a_folder_that_cannot_be_synced_is_no_failure_but_a_failing_disk_is() {
+        let proc = Dir::open_ambient_dir("/proc", cap_std::ambient_authority()).unwrap();
+        assert_eq!(proc.open(".").unwrap().sync_all().unwrap_err().raw_os_error(), Some(libc::EINVAL));
+        super::sync_folder(&proc, ".".as_ref()).unwrap();
+        assert!(super::unless_unsupported(Err(std::io::Error::from_raw_os_error(libc::EIO))).is_err());
+    }
+}

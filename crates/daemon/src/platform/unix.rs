@@ -117,9 +117,11 @@ pub fn creating(is_public: bool) -> OpenOptions {
     OpenOptions::new().write(true).create_new(true).mode(if is_public { 0o666 } else { 0o600 }).clone()
 }
 
+pub(super) const NOT_SUPPORTED: [i32; 1] = [libc::ENOTSUP];
+
 /// Makes the names in a folder durable.
 pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
-    root.open(folder)?.sync_all()
+    super::unless_unsupported(root.open(folder)?.sync_all())
 }
 
 /// Gives two files each other's names.

@@ -110,8 +110,12 @@ pub fn creating(_is_public: bool) -> OpenOptions {
     OpenOptions::new().write(true).create_new(true).clone()
 }
 
+/// `ERROR_INVALID_FUNCTION` and `ERROR_NOT_SUPPORTED`.
+pub(super) const NOT_SUPPORTED: [i32; 2] = [1, 50];
+
 pub fn sync_folder(root: &Dir, folder: &Path) -> io::Result<()> {
-    root.open_with(folder, OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS))?.sync_all()
+    let folder = root.open_with(folder, OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS))?;
+    super::unless_unsupported(folder.sync_all())
 }
 
 /// In three steps, of which none leaves `other` without a file. It fails while an editor holds `other` open.

@@ -22,6 +22,7 @@ mod history;
 mod hostile;
 mod import_conflicts;
 mod losses;
+mod mirror_days;
 mod mistakes;
 mod names;
 mod paths;

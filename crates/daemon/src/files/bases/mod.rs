@@ -9,6 +9,7 @@ pub use replacing::{Replaced, has_a_kept_name, is_kept};
 
 use super::base::Base;
 use super::names::composed;
+use crate::files::probe::change;
 use crate::platform::{creating, file_number, permission_bits, rename_to_new, sync_folder};
 use cap_std::fs::{Dir, File, OpenOptions};
 use std::cell::OnceCell;
@@ -122,8 +123,8 @@ impl Bases {
     pub fn accept(&self, file: &Path, base: &Base) -> io::Result<()> {
         self.write(DRAFT, file, base)?.sync_all()?;
         // In two steps, so that a stop leaves no older proposal beside it.
-        self.dir.rename(DRAFT, &self.dir, self.key(file, "next"))?;
-        self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base"))?;
+        change(|| self.dir.rename(DRAFT, &self.dir, self.key(file, "next")))?;
+        change(|| self.dir.rename(self.key(file, "next"), &self.dir, self.key(file, "base")))?;
         self.remove(&key(file, VACATED))
     }
 
@@ -147,15 +148,16 @@ impl Bases {
             }
             self.sync()?;
             if !self.root.exists(&folder) {
-                self.root.create_dir_all(&folder)?;
+                change(|| self.root.create_dir_all(&folder))?;
                 // A private folder that is renamed stays private.
                 let _as_far_as_it_can =
                     self.root.set_permissions(&folder, self.root.metadata(folder_of(from))?.permissions());
             }
-            rename_to_new(&self.root, from, to)
+            change(|| rename_to_new(&self.root, from, to))
         };
         give_bases().inspect_err(|_| drop(self.forget(&new)))?;
-        let _unless_it_was_only_imported = self.dir.rename(old.clone() + "exported", &self.dir, new + "exported");
+        let _unless_it_was_only_imported =
+            change(|| self.dir.rename(old.clone() + "exported", &self.dir, new + "exported"));
         sync_folder(&self.root, &folder)?;
         self.forget(&old)
     }
@@ -197,7 +199,7 @@ impl Bases {
         let Some(base) = self.read(&format!("{stem}base")).ok().flatten().filter(|it| it.is_mirrored) else {
             return Ok(());
         };
-        let versions = base.all_versions().map(|versions| versions.ending_with(""));
+        let versions = base.all_versions();
         let left = Base { identity: base.identity, versions, ..Base::default() };
         self.write(&format!("{stem}{VACATED}"), Path::new(""), &left).map(drop)
     }
@@ -242,8 +244,8 @@ impl Bases {
     }
 
     fn create(&self, key: &str, is_public: bool) -> io::Result<File> {
-        let _or_it_is_not_there = self.dir.remove_file(key);
-        self.dir.open_with(key, &creating(is_public))
+        let _or_it_is_not_there = change(|| self.dir.remove_file(key));
+        change(|| self.dir.open_with(key, &creating(is_public)))
     }
 
     fn write(&self, key: &str, file: &Path, base: &Base) -> io::Result<File> {
@@ -252,7 +254,7 @@ impl Bases {
         let bytes = base.to_bytes();
         // Otherwise each small file has tables cleared that would suit a large one.
         encoder.set_pledged_src_size(Some(bytes.len() as u64))?;
-        encoder.write_all(&bytes)?;
+        change(|| encoder.write_all(&bytes))?;
         encoder.finish()
     }
 
@@ -266,7 +268,7 @@ impl Bases {
     }
 
     fn remove(&self, key: &str) -> io::Result<()> {
-        match self.dir.remove_file(key) {
+        match change(|| self.dir.remove_file(key)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed.and_then(|()| self.sync()),
         }

@@ -5,6 +5,7 @@
 
 use super::{Bases, DRAFT, folder_of, key};
 use crate::files::base::{Base, digest};
+use crate::files::probe::change;
 use crate::platform::{creating, exchange, has_other_names, has_writer, rename_to_new, sync_folder};
 use driftline_node::{hex, random};
 use std::io::{self, ErrorKind, Write};
@@ -44,7 +45,7 @@ impl Bases {
         };
         let replaced = replace();
         let kept = self.settle(&new)?;
-        let _or_it_is_not_there = self.root.remove_file(draft_of(file));
+        let _or_it_is_not_there = change(|| self.root.remove_file(draft_of(file)));
         replaced.map(|replaced| kept.map_or(replaced, Replaced::AndKept))
     }
 
@@ -61,7 +62,7 @@ impl Bases {
         if self.may_be_written_to(kept, base) || !self.is_in_step(kept, &self.root.read(kept)?) {
             return Ok(false);
         }
-        self.root.remove_file(kept)?;
+        change(|| self.root.remove_file(kept))?;
         self.forget(&self.key(kept, "")).map(|()| true)
     }
 
@@ -85,20 +86,20 @@ impl Bases {
 
     fn prepare(&self, file: &Path, seen: Option<&[u8]>, base: &Base) -> io::Result<()> {
         let old = self.root.metadata(file).ok();
-        self.root.create_dir_all(folder_of(file))?;
-        let _or_it_is_not_there = self.root.remove_file(draft_of(file));
-        let mut draft = self.root.open_with(draft_of(file), &creating(old.is_none()))?;
+        change(|| self.root.create_dir_all(folder_of(file)))?;
+        let _or_it_is_not_there = change(|| self.root.remove_file(draft_of(file)));
+        let mut draft = change(|| self.root.open_with(draft_of(file), &creating(old.is_none())))?;
         old.map_or(Ok(()), |old| crate::platform::make_like(&draft, &old))?;
-        draft.write_all(base.text.as_bytes())?;
+        change(|| draft.write_all(base.text.as_bytes()))?;
         draft.sync_all()?;
-        let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
-        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
-            hashes.write_all(&digest(text))?;
-        }
-        hashes.sync_all()?;
         sync_folder(&self.root, &folder_of(file))?;
         let base = Base { place: Some(spelt(file)), ..base.clone() };
         self.write(&self.key(file, "new"), file, &base)?.sync_all()?;
+        let mut hashes = self.create(&self.key(file, "exported"), !self.root.exists(file) || self.is_public(file))?;
+        for text in [seen.unwrap_or_default(), base.text.as_bytes()] {
+            change(|| hashes.write_all(&digest(text)))?;
+        }
+        hashes.sync_all()?;
         self.sync()
     }
 
@@ -106,17 +107,17 @@ impl Bases {
     fn swap_in(&self, file: &Path, is_unreadable: bool) -> io::Result<Replaced> {
         let (folder, draft, mut replaced) = (folder_of(file), draft_of(file), Replaced::Yes);
         if self.root.symlink_metadata(file).is_err() {
-            match rename_to_new(&self.root, &draft, file) {
+            match change(|| rename_to_new(&self.root, &draft, file)) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Replaced::No),
                 renamed => renamed?,
             }
-        } else if is_unreadable || exchange(&self.root, &draft, file).is_err() {
+        } else if is_unreadable || change(|| exchange(&self.root, &draft, file)).is_err() {
             if let Some(old) = self.read(&self.key(file, "base")).ok().flatten()
                 && self.may_be_written_to(file, &old)
             {
                 replaced = Replaced::AndKept(self.keep(file, file, Some(&old))?);
             }
-            self.root.rename(&draft, &self.root, file)?;
+            change(|| self.root.rename(&draft, &self.root, file))?;
         }
         sync_folder(&self.root, &folder).map(|()| replaced)
     }
@@ -127,7 +128,7 @@ impl Bases {
         let base = match self.read(new) {
             Ok(Some(base)) => base,
             Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error),
-            _ => return self.remove(new).map(|()| None),
+            _ => return self.abandon(new).map(|()| None),
         };
         // Up to format 4, a base had no place, and its draft lay among the bases.
         let file = base.place.as_deref().map(Path::new);
@@ -145,12 +146,22 @@ impl Bases {
                 kept = self.keep_if_needed(&draft, file)?;
             }
             self.remove(&new.replace(".new", ".next"))?;
-            self.dir.rename(new, &self.dir, new.replace(".new", ".base"))?;
+            change(|| self.dir.rename(new, &self.dir, new.replace(".new", ".base")))?;
             self.sync()?;
         }
-        self.remove(new)?;
-        let _or_it_is_not_there = self.root.remove_file(draft);
+        self.abandon(new)?;
+        let _or_it_is_not_there = change(|| self.root.remove_file(draft));
         Ok(kept)
+    }
+
+    /// A first export that has failed leaves no sign of a base, or a file that is then saved there would be refused.
+    fn abandon(&self, new: &str) -> io::Result<()> {
+        let exported = new.replace(".new", ".exported");
+        let had_no_file = self.dir.read(&exported).is_ok_and(|it| it.iter().zip(digest("")).all(|(a, b)| *a == b));
+        if had_no_file && self.dir.exists(new) && !self.dir.exists(new.replace(".new", ".base")) {
+            self.remove(&exported)?;
+        }
+        self.remove(new)
     }
 
     fn keep_if_needed(&self, displaced: &Path, file: &Path) -> io::Result<Option<PathBuf>> {
@@ -164,15 +175,15 @@ impl Bases {
         self.keep(displaced, file, old.as_ref().filter(|old| hashes.starts_with(&old.digest))).map(Some)
     }
 
-    /// Gives `displaced` a new name beside its `place`. No editor has loaded it under that.
+    /// Gives `displaced` a new name beside its `place`.
     fn keep(&self, displaced: &Path, place: &Path, base: Option<&Base>) -> io::Result<PathBuf> {
         let kept = place.with_file_name(format!("{KEPT}{}", hex(&random::<4>())));
         if let Some(base) = base {
-            let base = Base { place: Some(spelt(place)), versions: None, ..base.clone() };
+            let base = Base { place: Some(spelt(place)), ..base.clone() };
             self.write(&key(&kept, "base"), displaced, &base)?.sync_all()?;
             self.sync()?;
         }
-        self.root.rename(displaced, &self.root, &kept)?;
+        change(|| self.root.rename(displaced, &self.root, &kept))?;
         sync_folder(&self.root, &folder_of(place)).map(|()| kept)
     }
 }

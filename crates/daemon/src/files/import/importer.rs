@@ -1,5 +1,6 @@
 //! Deciding whether one file may go into its document, and against which base.
 
+use super::kinship::has_most_of;
 use super::{Destination, Options, warnings};
 use crate::cli::{create, give_up_if_hopeless};
 use crate::files::base::{Base, digest};
@@ -174,12 +175,20 @@ impl Importer<'_> {
             return self.add(save, None).await;
         }
         let (mut whole, mut overruled) = (None, Vec::new());
-        base.versions = base.all_versions().filter(|_| !is_kept(self.file, &base));
+        base.versions = base.all_versions();
+        let may_be_appended = save.may_be_appended || is_kept(self.file, &base);
+        let is_appended = |versions: &Versions| match contents.text.strip_prefix(&base.text) {
+            Some(added) if base.text.is_empty() => save.is_unfinished && !versions.has_lost_any_of(added),
+            Some(added) => save.is_appended || may_be_appended && !versions.has_lost_any_of(added),
+            None => false,
+        };
         match base.versions.clone() {
-            Some(versions) if save.is_appended && contents.text.starts_with(&base.text) => {
+            Some(versions) if is_appended(&versions) => {
                 contents.versions = Some(versions.after_append(&contents.text));
             }
             Some(versions) => {
+                let is_begun_anew = save.was_gone && !has_most_of(&base.text, &contents.text);
+                let versions = if is_begun_anew { Versions::default().followed_by(versions) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
                     versions.read((&base.text, &base.origins), &contents.text);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);
@@ -229,6 +238,14 @@ impl Importer<'_> {
             // The export gives it the rest.
             return Ok(Outcome::Unchanged);
         }
+        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
+        let may_be_stale = !contents.text.starts_with(&held.text) || vacated.is_some() && !held.text.is_empty();
+        if save.is_new_work && other_fleets.is_none() && may_be_stale {
+            // It is as if the mirror had written the document's file just before this save.
+            let versions = Some(vacated.unwrap_or_default().versions_before(&Base::of(&held)));
+            let (fleet, peer) = (self.destination.fleet.id.clone(), self.destination.key.clone());
+            return Box::pin(self.update(Base { fleet, peer, versions, ..Base::of(&held) }, save, id)).await;
+        }
         ensure!(
             contents.text.starts_with(&held.text),
             "the document {name} has other text, and the file was not exported from it; to keep both, rename the file \
@@ -238,7 +255,6 @@ impl Importer<'_> {
             ensure!(is_first_text || held.confirmed || self.expects_no_edits(), UNCONFIRMED);
             self.require_contact(&held)?;
         }
-        let vacated = self.bases.and_then(|bases| bases.vacated(self.file));
         if let Some(last) = vacated.as_ref().filter(|_| held.text.is_empty()) {
             let now = compare(self.destination.peer, &last.document(name), None).await.ok().and_then(|it| it.name);
             warn(&warnings::vacated(self.file, now));

@@ -63,6 +63,12 @@ impl Importer<'_> {
     }
 }
 
+/// Whether `new` has more than half the lines of `old`.
+pub(super) fn has_most_of(old: &str, new: &str) -> bool {
+    let [old, new] = [old, new].map(|text| HashSet::<_>::from_iter(text.split_terminator(['\r', '\n'])));
+    2 * old.intersection(&new).count() > old.len()
+}
+
 /// Whether both have words, and none in common.
 fn are_unrelated(old: &str, new: &str) -> bool {
     let [old, new] = [old, new].map(|text| {

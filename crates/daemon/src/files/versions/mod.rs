@@ -17,7 +17,7 @@ use super::lines::{Line, Lines};
 use super::merge::changes_by_others;
 use super::origins::Origins;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// Of the lines that are gone, besides those that the last save had. One that is forgotten can come back from a stale buffer.
 const MAX_GONE: usize = 100_000;
@@ -54,6 +54,8 @@ enum Source {
     Typed,
     /// Typed, and no earlier version had such a line.
     TypedFirst,
+    /// Its file has had it from the start, under another path or before it was gone for a while.
+    Moved,
 }
 
 impl Entry {
@@ -92,6 +94,12 @@ impl Versions {
         self.changed_to(text, Source::Appended)
     }
 
+    /// Whether an earlier version had a line of this `text`, which has gone since.
+    pub fn has_lost_any_of(&self, text: &str) -> bool {
+        let lines = HashSet::<_>::from_iter(hashes(&Lines::of([text])[0]));
+        self.entries.iter().any(|it| it.died.is_some() && lines.contains(&it.hash))
+    }
+
     /// The file is given the document's `new` text in the place of the `old`. Their ids tell a line from its twin.
     pub fn after_update(self, old: (&str, &Origins), new: (&str, &Origins)) -> Versions {
         let (mut versions, [was, is]) = (self.ending_with(old.0), Lines::of([old.0, new.0]));
@@ -108,17 +116,26 @@ impl Versions {
         versions
     }
 
-    /// For a path that another file, with the `later` versions, is moved to. No editor of this path has typed its lines.
+    /// For a path that is given the `text` of another document, or of its first.
+    pub fn followed_by_new(self, text: &str) -> Versions {
+        self.ending_with("").ending_with(text)
+    }
+
+    /// For a path that a file with the `later` versions is moved to. Whoever has its first lines has them from that file.
     pub fn followed_by(self, later: Versions) -> Versions {
         let mut all = self.ending_with("");
-        let first = all.last + 1;
-        all.last = first + later.last;
-        all.entries.extend(later.entries.into_iter().map(|Entry { hash, born, died, .. }| Entry {
-            hash,
-            born: first + born,
-            died: died.map(|died| first + died),
-            source: Source::Document,
-            is_deleted: false,
+        let (first, known) = (all.last + 1, HashSet::<_>::from_iter(all.entries.iter().map(|it| it.hash)));
+        let mut counts = HashMap::<u64, usize>::new();
+        later.entries.iter().for_each(|it| *counts.entry(it.hash).or_default() += 1);
+        (all.last, all.saves) = (first + later.last, later.saves.iter().map(|save| first + save).collect());
+        all.entries.extend(later.entries.into_iter().map(|it| {
+            let source = match it.source {
+                Source::TypedFirst if known.contains(&it.hash) => Source::Typed,
+                Source::Moved if known.contains(&it.hash) => Source::Document,
+                _ if it.born == 0 && counts[&it.hash] == 1 && !known.contains(&it.hash) => Source::Moved,
+                source => source,
+            };
+            Entry { born: first + it.born, died: it.died.map(|died| first + died), source, ..it }
         }));
         all
     }

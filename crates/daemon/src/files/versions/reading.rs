@@ -9,7 +9,7 @@ use crate::files::common::{Pair, Stretch, common};
 use crate::files::lines::{Line, Lines};
 use crate::files::origins::{Origin, Origins};
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 /// So many of the likeliest versions are compared line by line.
@@ -47,6 +47,8 @@ struct Comparison {
     lines: Vec<usize>,
     pairs: Vec<Pair>,
     others: usize,
+    /// The other text is just that of an earlier version, since which nobody but editors here has changed anything.
+    is_undo: bool,
 }
 
 impl Comparison {
@@ -72,11 +74,15 @@ impl Versions {
         let (mut versions, [old, new]) = (self.ending_with(base.0), Lines::of([base.0, file]));
         let saved = hashes(&new);
         let mut loaded = versions.past_own_saves(versions.nearest(&saved), &saved);
-        let surely_had = versions.surely_had(&loaded);
-        let is_sure = versions.may_be_deleted(&loaded, surely_had);
+        if loaded.lines.is_empty() && rewords_all(&old, &new) {
+            loaded = versions.compare(versions.last, &saved);
+        }
+        let surely_had = versions.surely_had(&loaded, &new);
+        let present = versions.lines_of(versions.last);
+        let text_of = |line: usize| Some(old.all[present.binary_search(&loaded.lines[line]).ok()?]);
+        let is_sure = versions.may_be_deleted(&loaded, surely_had, text_of, &new);
         versions.keep_forms_apart(&mut loaded, &is_sure, &new);
 
-        let present = versions.lines_of(versions.last);
         let line_of_base = |line: usize| present.binary_search(&loaded.lines[line]).ok();
         let (mut lines, mut overruled, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
         let undone = versions.entries.iter().filter(|it| it.died > Some(surely_had) && !it.is_deleted);
@@ -92,7 +98,9 @@ impl Versions {
                     _ => {}
                 }
             }
-            overruled.extend(typed.filter(|&line| undone.contains(&saved[line])).map(|line| new.all[line]));
+            let back = Vec::from_iter(typed.filter(|&line| undone.contains(&saved[line])).map(|line| new.all[line]));
+            lines.extend(back.iter().any(|line| !line.is_blank()).then_some((UNKNOWN_WORDING, None)));
+            overruled.extend(back);
             if let Some((at, twin)) = same.map(|(line, twin)| (line_of_base(line), new.all[twin])) {
                 lines.push((at.map_or(twin, |at| old.all[at]), at));
                 overruled.extend(at.is_none().then_some(twin));
@@ -117,7 +125,13 @@ impl Versions {
 
     fn compare(&self, version: u32, others: &[u64]) -> Comparison {
         let lines = self.lines_of(version);
-        Comparison { version, pairs: common(&self.hashes_of(&lines), others), lines, others: others.len() }
+        Comparison {
+            version,
+            pairs: common(&self.hashes_of(&lines), others),
+            lines,
+            others: others.len(),
+            is_undo: false,
+        }
     }
 
     /// The version that has most of the `saved` lines, and then the fewest others. Of several, the newest.
@@ -158,43 +172,95 @@ impl Versions {
     /// Someone who takes their last saves back, or rewords what those wrote, is nearest to the version from before them.
     /// So is a second editor that has never had them, but that one leaves their places alone and changes others.
     fn past_own_saves(&self, nearest: Comparison, saved: &[u64]) -> Comparison {
-        let changes = nearest.hunks();
+        let (changes, blank) = (nearest.hunks(), hash(&Line { words: "", end: "" }));
         let is_taken_back = |&version: &u32| {
             let lines = self.lines_of(version);
             self.compare(nearest.version, &self.hashes_of(&lines)).hunks().into_iter().all(|Stretch { old, new }| {
+                let is_spacing = old.is_empty() && lines[new.clone()].iter().all(|&at| self.entries[at].hash == blank);
                 lines[new].iter().all(|&at| self.entries[at].is_typed())
                     && nearest.lines[old.clone()].iter().all(|&at| self.entries[at].is_deleted)
-                    && (changes.is_empty() || any_touches(&changes, &old))
+                    && (changes.is_empty() || is_spacing || any_touches(&changes, &old))
             })
         };
         let later = [self.last].into_iter().chain(self.saves.iter().rev().flat_map(|&save| [save + 1, save]));
         let mut later = later.filter(|version| (nearest.version + 1..=self.last).contains(version));
         let found = later.find(is_taken_back);
-        found.map_or(nearest, |version| self.compare(version, saved))
+        let is_undo = changes.is_empty();
+        found.map_or(nearest, |version| Comparison { is_undo, ..self.compare(version, saved) })
     }
 
-    /// The last save whose own change this one has too. A line from the document proves nothing: anyone may type it.
-    fn surely_had(&self, loaded: &Comparison) -> u32 {
-        let kept = loaded.pairs.iter().map(|&(line, _)| self.entries[loaded.lines[line]]);
-        let typed = kept.filter(|it| it.source == Source::TypedFirst).map(|it| it.born).max().unwrap_or(0);
-        let changes = loaded.hunks();
-        let deleted = self.entries.iter().enumerate().filter(|&(at, entry)| {
-            entry.is_deleted && entry.born <= typed && {
-                let place = loaded.lines.partition_point(|&line| line < at);
-                !any_touches(&changes, &(place..place))
-            }
-        });
-        deleted.filter_map(|(_, it)| it.died).filter(|&died| died <= loaded.version).fold(typed, u32::max)
+    /// The last save of whose own lines this one has any. A line from the document proves nothing: anyone may type it.
+    fn surely_had(&self, loaded: &Comparison, file: &Lines) -> u32 {
+        let kept = loaded.pairs.iter().filter(|&&(_, line)| file.all[line].says_something());
+        let kept = kept.map(|&(line, _)| self.entries[loaded.lines[line]]);
+        // One of those may be chance.
+        let moved = kept.clone().filter(|it| it.source == Source::Moved).skip(usize::from(loaded.lines.len() > 3));
+        kept.filter(|it| it.source == Source::TypedFirst).chain(moved).map(|it| it.born).max().unwrap_or(0)
     }
 
-    /// For each line of the `loaded` version.
-    fn may_be_deleted(&self, loaded: &Comparison, surely_had: u32) -> Vec<bool> {
+    /// For each line of the `loaded` version. `present` gives those of them that the file still had.
+    fn may_be_deleted<'a>(
+        &self,
+        loaded: &Comparison,
+        surely_had: u32,
+        present: impl Fn(usize) -> Option<Line<'a>>,
+        file: &Lines,
+    ) -> Vec<bool> {
         let entries = || loaded.lines.iter().map(|&at| self.entries[at]);
-        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had || it.is_typed()));
+        let mut all = Vec::from_iter(entries().map(|it| it.born <= surely_had));
+        let saved = HashSet::<_>::from_iter(hashes(file));
+        // A save that only deleted has no line of its own by which a later one could show that it follows.
+        let is_shared = |it: &&Entry| it.is_deleted && it.born <= surely_had && !saved.contains(&it.hash);
+        let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
+        let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
+        let is_replaced_whole = loaded.pairs.is_empty() && entries().all(|it| it.is_typed() || it.born <= surely_had);
+        let stand_ins = self.stand_ins(&saved);
+        for Stretch { old, new } in loaded.hunks() {
+            let is_no_shorter = new.len() >= old.len();
+            let words =
+                HashSet::from_iter(file.all[new].iter().filter(|it| !known.contains(&hash(it))).flat_map(word_starts));
+            for (line, text) in old.filter_map(|line| Some((line, present(line)?))) {
+                let entry = self.entries[loaded.lines[line]];
+                let is_reworded = || is_mostly_among(&text, &words);
+                all[line] |= match entry.is_typed() {
+                    true if loaded.is_undo || is_replaced_whole || text.is_blank() => true,
+                    true => stand_ins.contains(&loaded.lines[line]) || is_reworded(),
+                    false => {
+                        (entry.source == Source::Moved || Some(entry.born) < last_shared_delete)
+                            && is_no_shorter
+                            && text.says_something()
+                            && is_reworded()
+                    }
+                };
+            }
+        }
+        // A line is not gone if its twin is there, and only lines that the editor may never have had lie between them.
+        let is_old = |line: usize| self.entries[loaded.lines[line]].born <= surely_had;
+        let is_kept = |line: &usize| loaded.pairs.binary_search_by_key(line, |it| it.0).is_ok();
+        let hash_of = |line: usize| self.entries[loaded.lines[line]].hash;
+        for line in (0..all.len()).filter(|line| is_old(*line) && !is_kept(line)) {
+            let (above, below) = ((0..line).rev(), line + 1..all.len());
+            let near = above.take_while(|&it| !is_old(it)).chain(below.take_while(|&it| !is_old(it)));
+            all[line] = near.filter(is_kept).all(|twin| hash_of(twin) != hash_of(line));
+        }
         // What a logger added just after a save was taken for part of that.
         if self.entries.iter().any(|it| it.source == Source::Appended && it.born > loaded.version) {
             let last_lines = entries().rev().take_while(Entry::is_typed).count();
             all[loaded.lines.len() - last_lines..].fill(false);
+        }
+        all
+    }
+
+    /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever
+    /// its editor had there, this save has replaced it.
+    fn stand_ins(&self, saved: &HashSet<u64>) -> HashSet<usize> {
+        let (mut all, mut replacing_saves) = (HashSet::new(), BTreeSet::new());
+        for (at, entry) in self.entries.iter().enumerate() {
+            // A line that a save has left alone ends that save's hunk.
+            replacing_saves.retain(|&save| entry.born == save || !entry.is_in(save));
+            all.extend(replacing_saves.contains(&entry.born).then_some(at));
+            replacing_saves.extend(entry.died.filter(|_| entry.is_deleted && !saved.contains(&entry.hash)));
+            replacing_saves.retain(|save| self.saves.contains(save));
         }
         all
     }
@@ -216,12 +282,31 @@ impl Versions {
             let heading = &loaded.pairs[loaded.pairs.partition_point(|it| it.0 < first - above)..];
             let has_heading = heading.iter().take_while(|it| it.0 < first).any(|it| file.all[it.1].says_something());
             let block = first - above..last + 1 + below;
-            if block.len() <= LONGEST_FORM && (places.len() > 1 || !has_heading) {
+            // A whole file is no entry. Each line that differs is then a conflict by itself.
+            let is_entry = block.len() < loaded.lines.len() || 2 * loaded.pairs.len() < block.len();
+            if is_entry && block.len() <= LONGEST_FORM && (places.len() > 1 || !has_heading) {
                 parted.extend(block);
             }
         }
         loaded.pairs.retain(|(line, _)| !parted.contains(line));
     }
+}
+
+/// The first three letters of each word, so that one which is being typed or corrected stays the same.
+fn word_starts<'a>(line: &Line<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
+    let words = line.words.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.map(|word| word.char_indices().nth(3).map_or(word, |(end, _)| &word[..end]))
+}
+
+fn rewords_all(old: &Lines, new: &Lines) -> bool {
+    let words = HashSet::from_iter(new.all.iter().flat_map(word_starts));
+    old.count() <= new.count() && old.all.iter().all(|line| line.says_something() && is_mostly_among(line, &words))
+}
+
+fn is_mostly_among(line: &Line, words: &HashSet<&str>) -> bool {
+    let is_known =
+        |start: &&str| words.contains(start) || start.len() < 3 && words.iter().any(|it| it.starts_with(start));
+    !words.is_empty() && 2 * word_starts(line).filter(is_known).count() >= word_starts(line).count()
 }
 
 /// These `lines` as one text. Each has its place in the `base`, or else is from the `file`.

@@ -1,1 +1,99 @@
+use super::*;
+use crate::files::merge::merge;
+use driftline_node::ids::Patch;
 
+/// A document and its file, which are in step between any two calls.
+struct Mirrored {
+    text: String,
+    versions: Versions,
+}
+
+impl Mirrored {
+    fn of(text: &str) -> Mirrored {
+        Mirrored { text: text.into(), versions: Versions::beginning_with(text) }
+    }
+
+    fn update(self, text: &str) -> Mirrored {
+        Mirrored { text: text.into(), versions: self.versions.ending_with(text) }
+    }
+
+    fn append(self, line: &str) -> Mirrored {
+        let text = self.text + line;
+        Mirrored { versions: self.versions.after_append(&text), text }
+    }
+
+    #[track_caller]
+    fn plain_save(self, file: &str) -> Mirrored {
+        self.save(file, file, false)
+    }
+
+    #[track_caller]
+    fn save(self, file: &str, expected: &str, is_conflict: bool) -> Mirrored {
+        let (mut text, origins) = (self.text, Origins::default());
+        let it = self.versions.read((&text, &origins), file);
+        let merged = merge((&it.text, &it.origins), (&text, &origins), file, &it.doubts);
+        merged.patches.iter().for_each(|Patch(at, deleted, inserted)| text.replace_range(*at..at + deleted, inserted));
+        assert_eq!((&*text, merged.passages.iter().any(|it| it.rival.is_some())), (expected, is_conflict));
+        Mirrored { versions: it.versions.ending_with(&text), text }
+    }
+}
+
+#[test]
+fn no_line_of_a_colleagues_shows_that_an_editor_had_their_others() {
+    let same = "Generator checked, all well.\n";
+    let text = format!("Log\nLEAK\nEnd\n{same}");
+    Mirrored::of("Log\nEnd\n").update(&text).save(&format!("Log\nEnd\n{same}"), &text, true);
+    let cut_and_pasted = Mirrored::of(&format!("Log\nEnd\n{same}")).update("Log\nLEAK\nEnd\n").update(&text);
+    cut_and_pasted.save(&format!("Title\nLog\nEnd\n{same}"), &format!("Title\n{text}"), true);
+}
+
+#[test]
+fn a_line_from_the_shell_stays_and_shows_nothing() {
+    let mirrored = Mirrored::of("Log\nFuel\n").update("Log\nFuel\nLEAK\n").append("Shell\n");
+    mirrored.save("Title\nLog\nFuel\n", "Title\nLog\nFuel\nLEAK\nShell\n", true);
+}
+
+#[test]
+fn a_colleagues_line_that_one_has_saved_can_be_corrected() {
+    let mirrored = || Mirrored::of("Log\nOld\n").update("Log\nOld\nWind 10 kn\n");
+    mirrored().plain_save("Log\nOld\nWind 10 kn\nMine\n").plain_save("Log\nOld\nMine\n");
+    mirrored().plain_save("Log\nWind 10 kn\n").plain_save("Log\nWind 12 kn\n");
+}
+
+#[test]
+fn two_entries_of_one_form_stay_whole() {
+    let [theirs, ours] = [(1, "FAILED"), (2, "good")].map(|(n, it)| format!("Skidoo {n}\nFuel: full\nBrakes: {it}\n"));
+    let mirrored = Mirrored::of("Log\n").update(&format!("Log\n{theirs}"));
+    mirrored.save(&format!("Log\n{ours}"), &format!("Log\n{theirs}{ours}"), true);
+}
+
+#[test]
+fn a_long_delete_is_not_undone() {
+    let readings = String::from_iter((0..12_000).map(|n| format!("{n}\n")));
+    let mirrored = Mirrored::of(&format!("Log\n{readings}End\n")).update("Log\nEnd\n");
+    mirrored.save(&format!("Log\n{readings}End\nMine\n"), "Log\nEnd\nMine\n", true);
+}
+
+#[test]
+fn a_second_editor_does_not_delete_what_the_first_has_added() {
+    let mirrored = || Mirrored::of("Log\nFuel\n").plain_save("Log\nFuel\nLeak at tank 2\n");
+    mirrored().save("Log\nFuel\nMast is up\n", "Log\nFuel\nLeak at tank 2\nMast is up\n", true);
+    mirrored().save("Log\n", "Log\nLeak at tank 2\n", true);
+}
+
+#[test]
+fn a_lone_writer_rewords_undoes_and_replaces_with_no_conflict() {
+    for saves in [["Log\nWi\n", "Log\nWind 10\n", "Log\n"], ["One\n", "Two\n", "Three\n"]] {
+        saves.iter().fold(Mirrored::of("Log\n"), |it, save| it.plain_save(save));
+    }
+    Mirrored::of("Sky\nclear\n").plain_save("Sky\nfog\nsnow\n").plain_save("Sky\ndark\n");
+}
+
+#[test]
+fn nor_does_a_rename_make_one() {
+    for (text, file) in [("a\nb\nc\nd\ne\n", "A\nb\nc\ne\n"), ("Log\nOld\n", "Log\nNew\n"), ("Fuel 40\n", "Fuel 38\n")]
+    {
+        let versions = Versions::default().followed_by(Versions::beginning_with(text));
+        Mirrored { text: text.into(), versions }.plain_save(file);
+    }
+}

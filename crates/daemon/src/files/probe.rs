@@ -1,0 +1,30 @@
+//! Lets a test step in before each change that this thread makes to a folder, to kill it, fill its disk or save a file.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+
+pub trait Probe {
+    /// An error takes the place of the change.
+    fn before_change(&self) -> io::Result<()>;
+    /// Gets what would go to standard error.
+    fn hear(&self, line: &str);
+}
+
+thread_local! {
+    static ATTACHED: RefCell<Option<Rc<dyn Probe>>> = const { RefCell::new(None) };
+}
+
+pub fn attach(probe: Rc<dyn Probe>) {
+    ATTACHED.set(Some(probe));
+}
+
+pub(super) fn attached() -> Option<Rc<dyn Probe>> {
+    ATTACHED.with_borrow(Clone::clone)
+}
+
+/// Every call that creates, writes, renames or removes a file goes through this.
+pub(super) fn change<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    attached().map_or(Ok(()), |probe| probe.before_change())?;
+    call()
+}

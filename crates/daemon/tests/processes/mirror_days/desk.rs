@@ -1,0 +1,232 @@
+//! The people and programs that work in the folder.
+
+use super::judge::{Judge, Shown, count};
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::PathBuf;
+
+pub struct Desk {
+    pub rng: SmallRng,
+    pub folder: PathBuf,
+    pub names: Vec<String>,
+    pub judge: Judge,
+    pub story: Vec<String>,
+    pub editors: Vec<Option<Buffer>>,
+    /// The files that have been written anew, and not been in step since. What is added to one is part of that save.
+    pub rewritten: BTreeSet<u64>,
+    pub logger: Option<Logger>,
+    /// A save that has paused: its name, its file, and the rest.
+    pub slow_save: Option<(String, File, String)>,
+    /// A file's name and text, as git has them.
+    pub commit: Option<(String, String)>,
+}
+
+#[derive(Clone)]
+pub struct Buffer {
+    pub name: String,
+    pub text: String,
+}
+
+pub enum Logger {
+    Open(File),
+    /// It opens a hard link outside the folder for each line.
+    Linked(PathBuf),
+}
+
+impl Desk {
+    pub fn act(&mut self) {
+        let (name, editor) = (self.any_name(), self.rng.random_range(0..self.editors.len()));
+        // Two programs that write one file at once garble it by themselves.
+        if self.finish_save() {
+            return;
+        }
+        match self.rng.random_range(0..100) {
+            0..20 => self.load(editor, &name),
+            20..60 => self.edit_and_save(editor, true),
+            60..70 => self.append(&name),
+            70..86 => self.log(&name),
+            86..88 => self.logger = None,
+            88..94 => self.commit = self.read(&name).filter(|text| text.ends_with('\n')).map(|text| (name, text)),
+            _ => self.check_out(),
+        }
+    }
+
+    pub fn take_away(&mut self, name: &str) {
+        self.finish_save();
+        self.remove(name);
+        if self.rng.random_bool(0.3) {
+            self.story.push("a link takes its place".into());
+            let _or_it_has_no_folder = symlink(self.folder.join(&self.names[1]), self.folder.join(name));
+        }
+    }
+
+    /// Mostly the first, so that people meet.
+    pub fn any_name(&mut self) -> String {
+        if self.rng.random_bool(0.6) { &self.names[0] } else { self.names.choose(&mut self.rng).unwrap() }.clone()
+    }
+
+    pub fn read(&self, name: &str) -> Option<String> {
+        fs::read_to_string(Some(self.folder.join(name)).filter(|it| !it.is_symlink())?).ok()
+    }
+
+    pub fn load(&mut self, editor: usize, name: &str) {
+        let text = self.read(name).unwrap_or_default();
+        self.story.push(format!("editor {editor} loads {name}: {text:?}"));
+        self.editors[editor] = (!is_cut(&text)).then(|| Buffer { name: name.into(), text });
+    }
+
+    pub fn edit_and_save(&mut self, editor: usize, may_falter: bool) {
+        let Some(Buffer { name, text: old }) = self.editors[editor].clone() else { return };
+        let mut lines = Vec::from_iter(old.lines().map(String::from));
+        for _ in 0..self.rng.random_range(1..3) {
+            let at = self.rng.random_range(0..lines.len() + 2).min(lines.len());
+            match self.rng.random_range(0..10) {
+                0..2 if at < lines.len() && lines.len() > 3 => drop(lines.remove(at)),
+                2..6 if at < lines.len() => {
+                    let new = self.judge.reworded(&lines[at], &mut self.rng);
+                    new.into_iter().for_each(|new| lines[at] = new);
+                }
+                6 if at + 1 < lines.len() => lines[at..].rotate_left(1),
+                _ => lines.insert(at, self.judge.new_line(&mut self.rng)),
+            }
+        }
+        let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
+        if text == old || text.trim().is_empty() {
+            return;
+        }
+        self.judge.editor_saved(&old, &text, &self.read(&name).unwrap_or_default());
+        // Two saves that no look comes between are one, and an editor that has the first seems to have had both.
+        let is_second = self.folder.join(&name).metadata().is_ok_and(|it| self.rewritten.contains(&it.ino()));
+        let typed = lines.into_iter().filter(|line| count(&text, line) > count(&old, line));
+        self.judge.deleted.extend(typed.filter(|line| self.editors.len() > 1 && (is_second || line.is_empty())));
+        self.story.push(format!("editor {editor} saves {name}: {text:?}"));
+        self.save(&name, &text, may_falter);
+        self.editors[editor] = Some(Buffer { name, text });
+    }
+
+    fn save(&mut self, name: &str, text: &str, may_falter: bool) {
+        let (path, way) = (self.folder.join(name), self.rng.random_range(0..if may_falter { 10 } else { 8 }));
+        if way < 4 || path.is_symlink() {
+            self.unlink(name);
+        }
+        self.overwrite(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let mut file = File::create(path).unwrap();
+        let (start, rest) = text.split_at(if way < 8 { text.len() } else { self.rng.random_range(0..text.len()) });
+        file.write_all(start.as_bytes()).unwrap();
+        self.judge.wrote(text);
+        self.rewritten.insert(file.metadata().unwrap().ino());
+        if self.judge.documents.values().all(|it| it.name.as_deref() != Some(name)) {
+            self.judge.revived.extend(text.lines().map(String::from));
+        }
+        if !rest.is_empty() {
+            self.story.push(format!("  and pauses before {rest:?}"));
+            self.slow_save = Some((name.into(), file, rest.into()));
+        }
+    }
+
+    pub fn finish_save(&mut self) -> bool {
+        let Some((name, mut file, rest)) = self.slow_save.take() else { return false };
+        self.story.push(format!("the save of {name} ends"));
+        file.write_all(rest.as_bytes()).unwrap();
+        true
+    }
+
+    /// A full disk stops a save in mid-line, with at least two lines to go. Returns what the file had.
+    pub fn cut_short(&mut self, name: &str) -> Option<String> {
+        let text = self.read(name)?;
+        let (start, rest) = text.split_at(self.rng.random_range(0..=text.len()));
+        let lines_to_go = rest.lines().skip(1).filter(|line| !line.is_empty()).count();
+        (is_cut(start) && !rest.starts_with('\n') && lines_to_go > 1).then_some(())?;
+        self.story.push(format!("a save of {name} breaks off after {start:?}"));
+        fs::write(self.folder.join(name), start).unwrap();
+        Some(text)
+    }
+
+    pub fn note_files_in_step(&mut self) {
+        for Shown { name, text, .. } in self.judge.documents.values() {
+            if let Some(name) = name.as_ref().filter(|name| self.read(name).as_ref() == Some(text)) {
+                self.rewritten.remove(&self.folder.join(name).metadata().unwrap().ino());
+            }
+        }
+    }
+
+    fn open_to_append(&self, name: &str) -> Option<File> {
+        let path = Some(self.folder.join(name)).filter(|it| !it.is_symlink())?;
+        File::options().create(true).append(true).open(path).ok()
+    }
+
+    pub fn append(&mut self, name: &str) {
+        if let Some(file) = self.open_to_append(name) {
+            self.add_line(&file, &format!("the shell adds to {name}"));
+        }
+    }
+
+    fn add_line(&mut self, mut file: &File, who: &str) {
+        let line = self.judge.unique_line(&mut self.rng) + "\n";
+        self.story.push(format!("{who}: {line:?}"));
+        let it = file.metadata().unwrap();
+        self.rewritten.extend((it.len() == 0).then_some(it.ino()));
+        self.judge.deleted.extend(self.rewritten.contains(&it.ino()).then(|| line.trim_end().into()));
+        file.write_all(line.as_bytes()).unwrap();
+        self.judge.wrote(&line);
+    }
+
+    fn log(&mut self, name: &str) {
+        let file = match &self.logger {
+            Some(Logger::Open(file)) => file.try_clone().unwrap(),
+            Some(Logger::Linked(path)) => File::options().append(true).open(path).unwrap(),
+            None if self.read(name).is_some() && self.rng.random_bool(0.3) => {
+                let outside = self.folder.with_file_name(format!("link-{}", self.story.len()));
+                self.story.push(format!("a logger gets a hard link to {name}"));
+                fs::hard_link(self.folder.join(name), &outside).unwrap();
+                return self.logger = Some(Logger::Linked(outside));
+            }
+            None => {
+                self.story.push(format!("a logger opens {name}"));
+                return self.logger = self.open_to_append(name).map(Logger::Open);
+            }
+        };
+        self.add_line(&file, "the logger writes");
+    }
+
+    /// That takes back what was done in editors here since the commit, and nothing of anybody else's.
+    fn check_out(&mut self) {
+        let Some((name, text)) = self.commit.clone() else { return };
+        self.story.push(format!("git checks {name} out: {text:?}"));
+        let Judge { typed, deleted, revived, .. } = &mut self.judge;
+        revived.extend(text.lines().filter(|&line| deleted.contains(line)).map(String::from));
+        deleted.extend(typed.iter().cloned());
+        self.unlink(&name);
+        self.save(&name, &text, false);
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.story.push(format!("{name} is removed"));
+        self.unlink(name);
+    }
+
+    fn unlink(&mut self, name: &str) {
+        self.overwrite(name);
+        let path = self.folder.join(name);
+        let inode = path.symlink_metadata().ok().map(|it| it.ino());
+        self.logger.take_if(|logger| match logger {
+            Logger::Open(file) => Some(file.metadata().unwrap().ino()) == inode,
+            Logger::Linked(path) => Some(path.metadata().unwrap().ino()) == inode,
+        });
+        let _ = fs::remove_file(path);
+    }
+
+    /// What people destroy themselves before it is imported cannot be expected anywhere.
+    fn overwrite(&mut self, name: &str) {
+        let old = self.read(name).unwrap_or_default();
+        self.judge.awaited.retain(|line| !old.lines().any(|it| it == line));
+    }
+}
+
+fn is_cut(text: &str) -> bool {
+    !text.is_empty() && !text.ends_with('\n')
+}

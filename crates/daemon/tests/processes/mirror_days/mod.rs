@@ -1,0 +1,76 @@
+//! Random days in a mirrored folder, on real files and a real peer. `docs/files-internals.md` says what is drawn and
+//! demanded, and how to run more seeds.
+
+mod day;
+mod desk;
+mod judge;
+
+use crate::station::fleet;
+use day::Day;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Its trash grows with each.
+const DAYS_OF_A_PEER: u64 = 20;
+
+fn setting(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|it| it.parse().expect("a setting is a number"))
+}
+
+/// Fails with the shortest story of those that went wrong.
+fn for_each_seed(seeds: u64, live: impl AsyncFn(&mut Day) -> Result<(), String> + Sync) {
+    let first = setting("FIRST").unwrap_or(0);
+    let (next, end, failures) =
+        (AtomicU64::new(first), first + setting("SEEDS").unwrap_or(seeds), Mutex::new(Vec::new()));
+    let work = async || {
+        while next.load(Ordering::Relaxed) < end {
+            let [ada] = fleet(["ada"], "-").await;
+            for seed in (0..DAYS_OF_A_PEER).map(|_| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
+                let mut day = Day::begin(&ada, seed).await;
+                if let Err(fault) = live(&mut day).await {
+                    println!("seed {seed}: {fault}");
+                    failures.lock().unwrap().push(format!("{}\nseed {seed}: {fault}", day.story()));
+                }
+            }
+        }
+    };
+    std::thread::scope(|threads| {
+        for _ in 0..setting("JOBS").unwrap_or(4) {
+            threads
+                .spawn(|| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work()));
+        }
+    });
+    let mut failures = failures.into_inner().unwrap();
+    failures.sort_by_key(String::len);
+    assert!(
+        failures.is_empty(),
+        "{} seeds failed:\n{}",
+        failures.len(),
+        failures[..failures.len().min(8)].join("\n\n")
+    );
+}
+
+#[test]
+fn no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch() {
+    for_each_seed(120, async |day| day.live().await);
+}
+
+/// Nobody's buffer is ever stale here, so every conflict is needless.
+#[test]
+fn few_saves_of_a_careful_person_make_a_conflict() {
+    for (colleagues_share, most_percent) in [(0.0, 5), (0.3, 15)] {
+        let (saves, conflicts) = (AtomicU64::new(0), AtomicU64::new(0));
+        for_each_seed(20, async |day| {
+            for _ in 0..12 {
+                conflicts.fetch_add(u64::from(day.save_with_care(colleagues_share).await?), Ordering::Relaxed);
+                saves.fetch_add(1, Ordering::Relaxed);
+            }
+            Ok(())
+        });
+        let (saves, conflicts) = (saves.into_inner(), conflicts.into_inner());
+        println!(
+            "A colleague writes before {colleagues_share} of {saves} saves: {conflicts} did not go in as they were"
+        );
+        assert!(conflicts * 100 <= saves * most_percent);
+    }
+}

@@ -1,11 +1,13 @@
-# An update cut off a logger, or a save that had paused
+# An update cut off a logger, a hard link, or a save that had paused
 
 - Class: lost
 - State: mended
 - Found by: an independent test of the clients
 - Cases: none
-- Test: `a_logger_that_holds_its_file_open_loses_no_reading` in `crates/daemon/tests/processes/habits.rs`
+- Test: `a_logger_that_holds_its_file_open_loses_no_reading` in `crates/daemon/tests/processes/habits.rs`, and `no_save_deletes_doubles_or_garbles_what_its_author_did_not_touch` in `crates/daemon/tests/processes/mirror_days/mod.rs`
+
+**How it showed.** After a colleague's note, a logger's readings were in no file and no document. Lines that were added during the update could be overwritten.
 
 **Cause.** The replaced file was unlinked, or renamed back over the new one.
 
-**Fix.** It is kept with its base, and imported until its writer closes it. A shortened file that is still open is not imported. It costs one more sync for each file. The steps that first showed it no longer do.
+**Fix.** It is kept with its base and versions, and imported until its writer closes it. That costs one more sync for each file. At first a kept file had no versions, and lost its base if its document was trashed. The random days showed that each lost a line.

@@ -1,10 +1,12 @@
 //! What people and their other programs do in a folder that is exported or mirrored.
 
-use crate::editors::{has, mirror};
+use crate::editors::{Running, has, mirror};
 use crate::files::{everything, put_file, write};
-use crate::station::{Station, fleet};
+use crate::station::{Station, fleet, found, until};
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Stdio;
 
 async fn assert_documents(station: &Station, expected: &[(&str, &str)]) {
     let all = everything(station).await;
@@ -57,4 +59,107 @@ async fn a_logger_that_holds_its_file_open_loses_no_reading() {
     has(&ada, "work/log", Some("0\n1\nIced\n")).await;
     logger.write_all(b"2\n").unwrap();
     has(&ada, "work/log", Some("0\n1\nIced\n2\n")).await;
+}
+
+/// With a mirror that has written "log".
+async fn mirrored(text: &str) -> (Station, Running) {
+    let [ada] = fleet(["ada"], text).await;
+    let running = mirror(&ada);
+    has(&ada, "work/log", Some(text)).await;
+    (ada, running)
+}
+
+async fn is_told(station: &Station, words: &str) {
+    until(&format!("the mirror says {words:?}"), async || station.log().contains(words).then_some(())).await
+}
+
+#[tokio::test]
+async fn a_link_in_a_files_place_is_named_and_not_read() {
+    let (ada, _mirror) = mirrored("Monday\n").await;
+    put_file(&ada, "work/tuesday", "Tuesday\n");
+    symlink("tuesday", ada.path("link")).unwrap();
+    fs::rename(ada.path("link"), ada.path("work/log")).unwrap();
+    is_told(&ada, "log is a link").await;
+    fs::remove_file(ada.path("work/log")).unwrap();
+    has(&ada, "work/log", Some("Monday\n")).await;
+}
+
+#[tokio::test]
+async fn a_mirror_goes_on_when_its_folder_is_moved_or_its_bases_are_removed() {
+    let (ada, _mirror) = mirrored("One\n").await;
+    assert_eq!(fs::read_to_string(ada.path("work/.driftline-bases/.gitignore")).unwrap(), "*\n");
+    fs::rename(ada.path("work/.driftline-bases"), ada.path("bases")).unwrap();
+    is_told(&ada, "taken up anew").await;
+    write(&ada, "log", "Two\n").await;
+    has(&ada, "work/log", Some("One\nTwo\n")).await;
+    fs::rename(ada.path("work"), ada.path("aside")).unwrap();
+    has(&ada, "work/log", Some("One\nTwo\n")).await;
+    put_file(&ada, "work/log", "One\nTwo\nThree\n");
+    ada.shows("One\nTwo\nThree\n").await;
+}
+
+#[tokio::test]
+async fn a_private_folder_stays_private_through_a_rename() {
+    let [ada] = fleet(["ada"], "Pulse 60\n").await;
+    ada.says("mv log medical/a");
+    ada.says("export work");
+    fs::set_permissions(ada.path("work/medical"), fs::Permissions::from_mode(0o700)).unwrap();
+    for (line, folder) in [("mv medical/a medical/b", "work/medical"), ("mv medical/b clinic/b", "work/clinic")] {
+        ada.says(line);
+        ada.says("export work");
+        assert_eq!(ada.path(folder).metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
+}
+
+#[tokio::test]
+async fn an_encoding_garbles_no_file_that_was_exported() {
+    let [ada] = fleet(["ada"], "Tromsø: −18 °C\n").await;
+    ada.says("export work");
+    put_file(&ada, "work/log", "Tromsø: −18 °C\nCalm\n");
+    fs::write(ada.path("work/old"), b"5 \xb0C\n").unwrap();
+    ada.says("import work --encoding windows-1252");
+    assert_documents(&ada, &[("log", "Tromsø: −18 °C\nCalm\n"), ("old", "5 °C\n")]).await;
+}
+
+#[tokio::test]
+async fn a_warning_that_cannot_be_printed_ends_nothing() {
+    let [ada] = fleet(["ada"], "One\n").await;
+    put_file(&ada, "work/litter.bak", "This gets a note.\n");
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let _mirror = Running(ada.command("mirror work").stdout(Stdio::null()).stderr(full).spawn().unwrap());
+    has(&ada, "work/log", Some("One\n")).await;
+}
+
+#[tokio::test]
+async fn a_new_file_becomes_a_document_after_a_start_at_sea() {
+    let [mut ada, _bo] = fleet(["ada", "bo"], "One\n").await;
+    ada.says("export work");
+    ada.stop();
+    ada.start_at_sea(["bo"]).await;
+    let _mirror = mirror(&ada);
+    put_file(&ada, "work/ice", "Thin\n");
+    until("it is a document", async || ada.read("ice").await.ok().filter(|it| it.text == "Thin\n")).await;
+}
+
+#[tokio::test]
+async fn a_salvage_has_crossed_lines_of_a_trashed_document_in_their_order() {
+    let [mut ada, mut bo, _away] = found(["ada", "bo", "cy"], vec![("log".into(), "Day 1\n".into())]);
+    for (station, line) in [(&mut ada, "From the ship\n"), (&mut bo, "From the shore\n")] {
+        station.start().await;
+        station.append("x", line).await.unwrap();
+        station.stop();
+    }
+    ada.start().await;
+    bo.start().await;
+    let text =
+        until("they merge", async || ada.read("log").await.ok().filter(|it| it.text.lines().count() == 3)).await.text;
+    bo.shows(&text).await;
+    ada.says("rm log");
+    until("bo has trashed it", async || bo.read("log").await.is_err().then_some(())).await;
+    for mut station in [ada, bo] {
+        station.stop();
+        station.says("doctor --salvage out");
+        let file = fs::read_dir(station.path("out/lost+found")).unwrap().next().unwrap().unwrap();
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), text);
+    }
 }

@@ -93,7 +93,10 @@ pub(super) fn readable_copy(store: &mut Store, doc: DocId, more: Vec<Change>) ->
     let mut copy = readable_base(store, doc);
     let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
     let changes = in_causal_order(kept.flatten().chain(more).collect());
-    copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
+    // Edits that crossed keep their order only if they are applied as they are. That works until one names what is lost.
+    let mut edits = changes.iter().flat_map(|change| &change.edits).peekable();
+    while edits.next_if(|edit| copy.apply(edit).is_ok()).is_some() {}
+    copy.patch_in(edits, &Document::new());
     copy
 }
 

@@ -188,7 +188,7 @@ impl Importer<'_> {
             }
             Some(versions) => {
                 let is_begun_anew = save.was_gone && !has_most_of(&base.text, &contents.text);
-                let versions = if is_begun_anew { Versions::default().followed_by(versions) } else { versions };
+                let versions = if is_begun_anew { versions.followed_by_new(&base.text) } else { versions };
                 let Reading { text, origins, doubts, overruled: lines, versions } =
                     versions.read((&base.text, &base.origins), &contents.text);
                 (whole, base.origins) = (Some(std::mem::replace(&mut base.text, text)), origins);

@@ -12,6 +12,7 @@
 **Fix.** `names/rescue.rs` (the rule `HandBackEmptied`). A peer whose work on a document is stranded puts the text aside on its disk, and reports it as an `emptied` loss if an emptying has taken it.
 It must do so before it knows: its own stranded names hide the fleet's lines, and an open document can arrive before the names.
 
-**Not chosen.** Waiting for removed peers would let one lost laptop keep every secret for ever. Typing the text in again would undo what an operator asked for, once for each shipmate.
+**Not chosen.** Waiting for removed peers would let one lost laptop keep every secret for ever.
+At first the loss report was all, and a restore still gave a manual of one line. Now the peer also [puts the text back](../putting-text-back.md), once, so the outcome is that of a member at sea.
 
 **Cost.** A return that brings renames writes one more copy of each renamed or edited document, until cleanup has passed the return. A return with edits alone usually writes none.

@@ -59,6 +59,14 @@ pub enum Rule {
     EmptyOnlyWhatWasSeen,
     /// A peer that an emptying did not wait for gets back its text of a document that it has worked on.
     HandBackEmptied,
+    /// A peer that still has some written-off text puts it back.
+    PutBack,
+    /// Of several such peers, only the first to claim it does.
+    PutBackOnce,
+    /// Text that a write-off may have kept, and somebody may have deleted since, is not put back.
+    PutBackOnProof,
+    /// Segments are not deleted as unlisted while a list of them cannot be read, unless their text has been handed back.
+    KeepUnlisted,
     /// A voter holds every folder.
     VotersHoldAll,
     /// A commit counts as durable only once it is synced to disk.

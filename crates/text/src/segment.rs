@@ -100,6 +100,23 @@ impl Segment {
         Vec::from_iter(self.outline.pieces.iter().filter(Piece::is_live).map(|piece| piece.span)).into()
     }
 
+    /// What these segments inserted and none of them deleted, once, in the order of its ids. It needs no document.
+    pub fn text_of_all(segments: impl Iterator<Item = Segment>) -> String {
+        let (mut characters, mut deleted) = (BTreeMap::new(), Vec::new());
+        for Segment { outline, .. } in segments {
+            let mut text = outline.text.chars();
+            for piece in outline.pieces.iter() {
+                if piece.is_live() {
+                    characters.extend((0..piece.span.len).map(|at| piece.span.start.plus(at)).zip(&mut text));
+                } else if is_outside(&piece) && piece.deletes.iter().any(|delete| delete.stream != FORGOTTEN.stream) {
+                    deleted.push(piece.span);
+                }
+            }
+        }
+        let deleted = Version::from(deleted);
+        characters.into_iter().filter(|&(id, _)| !deleted.contains(id)).map(|(_, character)| character).collect()
+    }
+
     /// The markers that it has kept.
     pub fn markers(&self) -> Version {
         let is_marker = |piece: &Piece| !piece.is_live() && !piece.is_gap() && !is_outside(piece);

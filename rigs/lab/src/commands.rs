@@ -88,6 +88,10 @@ pub struct Fuzz {
     // It finds faults of repair far sooner. Off, since it leaves out most other faults. Run it after a change to `repair`, `reports`
     // or `store`. See journal/bad-disks.md.
     bad_disks: bool,
+    /// Empties the trash, drops folders beside old and empty disks, and forces write-offs. No text may go that nobody deleted.
+    #[arg(long, conflicts_with_all = ["voyages", "backups", "corrections", "readers", "folders", "bad_disks", "shrink"])]
+    // Off, since its exact oracle allows few other faults. Run it after a change to anything in journal/what-deletes-by-itself.md.
+    deletions: bool,
     /// Then shrinks the first seed that failed to a few steps, and writes them to this file.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["voyages", "backups", "corrections", "readers", "trace"])]
     // Off, since it plays that seed some hundreds of times. See journal/shrinking.md.
@@ -155,6 +159,7 @@ impl Fuzz {
             _ if self.bad_disks => fuzz::run_bad_disks::<false>,
             _ if self.folders => fuzz::run_folders,
             _ if self.corrections => fuzz::run_corrections,
+            _ if self.deletions => fuzz::run_deletions,
             _ if self.readers => fuzz::run_readers,
             _ => fuzz::run_seed,
         };

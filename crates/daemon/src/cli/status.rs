@@ -122,6 +122,7 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
 fn contact(status: &Status, fleet: &Fleet) -> String {
     let others = fleet.members.iter().filter(|member| member.key != status.key);
     match (status.member_count, status.in_contact, others.filter_map(|member| member.last_contact).max()) {
+        (1, ..) if status.state == State::Member && fleet.members.len() > 1 => "There is no other member now.".into(),
         (1, ..) if status.state == State::Member => "Nobody else has joined; `driftline invite` makes a ticket.".into(),
         (_, 1, None) => "Nobody can be reached now.".into(),
         (_, 1, Some(last)) => format!("Nobody can be reached now. The last contact was {}.", ago(last)),

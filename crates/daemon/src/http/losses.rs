@@ -80,7 +80,8 @@ impl Loss {
                 "Saved here, and then damaged. It comes back if another peer has it; if not, enter it again."
             }
             LossKind::Text => {
-                "A disk, here or elsewhere, was damaged or lost. Some of this text may not be in the document."
+                "A disk, here or elsewhere, was damaged or lost. Some of this text may not be in the document. \
+                 Look there before you enter it again: what a write-off took is put back by itself where that is safe."
             }
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
             LossKind::Emptied => {

@@ -1,6 +1,7 @@
 //! Prometheus metrics, read from the peer at each scrape.
 
 use super::fleet::{self, Link, Traffic};
+use super::warnings::Topic;
 use super::{App, cleanup, status::Status};
 use axum::extract::State;
 use axum::http::header;
@@ -31,7 +32,8 @@ fn gather(node: &mut NodeView) -> Registry {
     let blocked_seconds = blockers.first().map_or(0, |it| {
         node.clock.wall().unix_seconds.saturating_sub(it.since.unix_seconds).max(it.silent_for.as_secs())
     });
-    let has_unsent = status.reach == Reach::ThisPeer || !status.carries_for.is_empty();
+    let has_last_copy = status.warnings.iter().any(|it| matches!(it.topic, Topic::LastCopy | Topic::Carried));
+    let has_unsent = status.reach == Reach::ThisPeer || has_last_copy;
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
         ("problem", "Whether status names a problem", status.problem.is_some().into()),

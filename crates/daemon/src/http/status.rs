@@ -14,6 +14,7 @@ use driftline_node::schema;
 use driftline_node::{heap, hex};
 use driftline_protocol::Conflicts;
 use driftline_protocol::Registry;
+use driftline_protocol::SoleCopy;
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::wait::Remedy;
@@ -234,7 +235,8 @@ impl Status {
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,
         };
-        let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(usage::warning(node));
+        let own = SoleCopy::of(&node.peer).map(sole_copy_warning);
+        let warnings = warnings(&status, whereabouts, &problems).into_iter().chain(own).chain(usage::warning(node));
         Status { warnings: warnings.collect(), ..status }
     }
 }
@@ -273,6 +275,20 @@ fn last_copy_warning(status: &Status, whereabouts: Authors) -> (Topic, String) {
         ),
         Authors::Gone => (Topic::LastCopy, format!("This disk {risk}. {keep}.")),
     }
+}
+
+fn sole_copy_warning(why: SoleCopy) -> Warning {
+    let text = match why {
+        SoleCopy::KeepersRemoved => {
+            "The peers that kept a copy elsewhere have all been removed, so this disk may have the only copy of what was \
+             saved on it since. Keep it until one of them is back."
+        }
+        SoleCopy::KeepersFilling => {
+            "The peers that keep a copy elsewhere are still filling their disks, so this one may have the only copy of what \
+             was saved on it. Keep it until one of them has caught up."
+        }
+    };
+    Warning { topic: Topic::LastCopy, text: text.into() }
 }
 
 /// The gravest first. `problems` are clauses.

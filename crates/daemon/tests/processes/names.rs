@@ -198,3 +198,20 @@ async fn a_rename_that_crosses_an_emptying_is_not_said_to_have_kept_the_text() {
     ship.start().await;
     until("it is listed", async || ada.says("collisions").contains("its text may be gone").then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_salvage_has_the_names_that_a_retired_peer_gave_at_sea() {
+    let [ada, mut ship] = fleet(["ada", "ship"], "Day 1.").await;
+    ada.says("voters ada");
+    crate::council::hears_of(&ada, &["ada"]).await;
+    ship.stop();
+    ship.start_at_sea(["ada"]).await;
+    ship.says("mv log kept");
+    ada.says("retire ship");
+    ship.stop();
+    ship.start().await;
+    until("it hears", async || ship.says("reports").contains("/names").then_some(())).await;
+    ship.stop();
+    ship.says(&format!("doctor --salvage {}", ship.path("out").display()));
+    assert_eq!(std::fs::read_to_string(ship.path("out/kept")).unwrap(), "Day 1.");
+}

@@ -191,7 +191,8 @@ impl Leader {
             let kept = turn.cx.have.intersection(turn.cx.remnants_cut.unwrap_or(turn.cx.have));
             let (after, ids) = (turn.ledger.newest().index, turn.ledger.newest().cut.without(&kept));
             *turn.write_off = Some(Index(consensus.log().last().index.0 + 1));
-            self.propose(turn, consensus, Subject::Exclusive, Record::WriteOff { after, ids });
+            let record = Record::MeasuredWriteOff { after, ids, extent: turn.cx.extent };
+            self.propose(turn, consensus, Subject::Exclusive, record);
         }
     }
 

@@ -4,7 +4,7 @@ use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Instance, Key, PeerId, PeerSet, Secret};
-use crate::ledger::{Age, Ledger};
+use crate::ledger::{Age, Extent, Ledger};
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
@@ -48,6 +48,8 @@ pub struct Context<'a> {
     pub is_damaged: bool,
     /// If damaged documents wait to be pieced together, only this much of `have` is sure to be in them.
     pub remnants_cut: Option<&'a Version>,
+    /// How much of what this peer lacks a write-off would take.
+    pub extent: Extent,
     /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself. Or a thin voter is owed some.
     pub awaits_backlog: bool,
     /// Something that it needs before its row can count is on its way, to it or from it.

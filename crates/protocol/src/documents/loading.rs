@@ -9,7 +9,7 @@ use super::progress::Progress;
 use super::renumberings::Renumberings;
 use super::reorderings::Reorderings;
 use super::replacements::delete_slots;
-use super::segments::delete_unlisted;
+use super::segments::Unlisted;
 use super::stability::Stability;
 use super::state::{Documents, Parts};
 use super::stranded::Stranded;
@@ -106,8 +106,8 @@ impl Loading {
     }
 
     /// All that can be read is loaded.
-    pub fn finish(self, store: &mut Store) -> Documents {
-        delete_unlisted(store);
+    pub fn finish(self, store: &mut Store, unlisted: Unlisted) -> Documents {
+        unlisted.delete(store);
         self.0
     }
 }

@@ -7,11 +7,12 @@
 //! Segments that have become stable are *settled*: they go into the root without their markers. When few markers are
 //! left, the base is one snapshot again.
 
-use super::manifest::{Keep, Manifest, SegmentInfo, Stop};
+use super::manifest::{Keep, Manifest, SegmentInfo, Stop, StoredSegment};
 use crate::change::{Change, DocId, Index};
 use crate::codec::encode_version;
 use crate::ledger::Checkpoint;
-use crate::store::{self, Damaged, Kind, Store};
+use crate::store::{self, Damaged, Kind, Slot, Store, StoreLoss};
+use driftline_rules::Rule;
 use driftline_text::{Document, Segment, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -171,13 +172,59 @@ pub fn readable_base(store: &mut Store, doc: DocId) -> Document {
 }
 
 /// Deletes the segments and summaries that no base lists: those of one that was replaced, before a crash or just now.
+/// While a list is damaged it leaves them all to the next start, which may find that list's spare.
 pub(super) fn delete_unlisted(store: &mut Store) {
-    let mut unlisted = BTreeSet::from_iter(store.numbers(Kind::Segment));
-    for doc in store.numbers(Kind::Segments).into_iter().map(DocId) {
-        Segments::load(store, doc)
-            .iter()
-            .flat_map(|it| it.manifest.slots())
-            .for_each(|it| _ = unlisted.remove(&it.number));
+    let unlisted = Unlisted::find(store);
+    if unlisted.are_lists_sound || !Rule::KeepUnlisted.holds() {
+        unlisted.delete(store);
     }
-    unlisted.into_iter().for_each(|number| store.forget(Kind::Segment.slot(number)));
+}
+
+/// The segments and summaries that are in no list which can be read.
+pub struct Unlisted {
+    slots: Vec<Slot>,
+    are_lists_sound: bool,
+}
+
+impl Unlisted {
+    /// It reads every list.
+    pub fn find(store: &mut Store) -> Unlisted {
+        let (mut numbers, mut are_lists_sound) = (BTreeSet::from_iter(store.numbers(Kind::Segment)), true);
+        for doc in store.numbers(Kind::Segments).into_iter().map(DocId) {
+            match Segments::load(store, doc) {
+                Ok(list) => list.manifest.slots().for_each(|it| _ = numbers.remove(&it.number)),
+                Err(Damaged) => are_lists_sound = false,
+            }
+        }
+        Unlisted { slots: numbers.into_iter().map(|number| Kind::Segment.slot(number)).collect(), are_lists_sound }
+    }
+
+    /// At a start: their text, if damage may be why they are in no list. Nothing then says which document they belong to.
+    pub fn orphaned_text(&self, store: &mut Store) -> Option<String> {
+        let may_lack_a_list =
+            !self.are_lists_sound || matches!(store.loss(), Some(StoreLoss::Blobs | StoreLoss::Names));
+        let slots = self.slots.iter().filter(|_| may_lack_a_list && Rule::KeepUnlisted.holds());
+        let segments = slots.filter_map(|&slot| {
+            let bytes = store.try_read(slot).ok()??;
+            Segment::from_bytes(&postcard::from_bytes::<StoredSegment>(&bytes).ok()?.bytes).ok()
+        });
+        Some(Segment::text_of_all(segments)).filter(|text| !text.is_empty())
+    }
+
+    /// It is not logged.
+    pub(super) fn delete(self, store: &mut Store) {
+        self.slots.into_iter().for_each(|slot| store.forget(slot));
+    }
+}
+
+#[test]
+fn segments_stay_while_a_list_cannot_be_read() {
+    let mut store = Store::open(Box::new(crate::store::MemoryDisk::new())).unwrap();
+    store.put(Kind::Segment.slot(7), b"a segment");
+    store.put(Kind::Segments.slot(0), &[0xff]);
+    delete_unlisted(&mut store);
+    assert_eq!(store.numbers(Kind::Segment), [7]);
+    store.delete(Kind::Segments.slot(0));
+    delete_unlisted(&mut store);
+    assert!(store.numbers(Kind::Segment).is_empty());
 }

@@ -4,6 +4,7 @@
 //! overtaken between its proposal and its commit, so each is checked again here. One that fails changes nothing but the
 //! ledger's position.
 
+use super::Extent;
 use super::checkpoint::Checkpoint;
 use super::claim::Claim;
 use super::entry::{CheckpointProposal, Entry, Record, StableCut};
@@ -108,8 +109,13 @@ impl Transition<'_> {
             Record::Voters(voters) => change_voters(self.ledger, voters),
             Record::Review => self.review(),
             Record::CatchingUp(peers) => self.note_answers(&peers),
-            Record::WriteOff { after, ids } if after == self.ledger.newest.index => self.write_off(leader, ids),
-            Record::WriteOff { .. } => {}
+            Record::WriteOff { after, ids } if after == self.ledger.newest.index => {
+                self.write_off(leader, ids, Extent::Unknown)
+            }
+            Record::MeasuredWriteOff { after, ids, extent } if after == self.ledger.newest.index => {
+                self.write_off(leader, ids, extent)
+            }
+            Record::WriteOff { .. } | Record::MeasuredWriteOff { .. } => {}
         }
         let warnings = self.ledger.silence().standing_warnings();
         if warnings.len() < self.ledger.settings.value.warnings.len() {
@@ -147,10 +153,10 @@ impl Transition<'_> {
     /// Records a checkpoint that is stable at once. That kills every change outside the cut, since it may name what is
     /// lost, and its holders issue it again. Even so, no marker goes before every member has acknowledged the
     /// checkpoint.
-    fn write_off(&mut self, by: PeerId, ids: Version) {
+    fn write_off(&mut self, by: PeerId, ids: Version, extent: Extent) {
         let index = self.ledger.index();
         self.begin_epoch_with(EpochKind::Lost, Vec::new(), Some(by), None, WRITE_OFF_REASON.into(), ids);
-        self.record_claim(Claim::of_nothing(by, 0, self.follows));
+        self.record_claim(Claim::of_nothing(by, extent as u64, self.follows));
         self.ledger.table = self.ledger.table.next(&self.ledger.rows(), Some(index), self.ledger.age());
         self.ledger.newest = Checkpoint { index, cut: self.ledger.newest.cut.clone() };
         (self.ledger.stable, self.ledger.head.stable_advanced) = (self.ledger.newest.clone(), index);

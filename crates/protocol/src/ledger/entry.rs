@@ -4,6 +4,7 @@
 //! or an operator asks for is a [`Motion`](super::Motion), and needs no new record.
 
 use super::checkpoint::Checkpoint;
+use super::epoch::Extent;
 use super::position::Age;
 use super::state::Ledger;
 use super::table::AckTable;
@@ -45,6 +46,13 @@ pub(crate) enum Record {
     CatchingUp(Vec<PeerId>),
     /// The fleet's first leader runs on a test's fast clock. Only such a fleet ages faster than real time.
     ForTests,
+    /// A [`Record::WriteOff`] that says how much it takes. Only older builds propose the other.
+    MeasuredWriteOff {
+        after: Index,
+        #[serde(with = "super::packed")]
+        ids: Version,
+        extent: Extent,
+    },
 }
 
 /// A checkpoint, as the leader proposes it.

@@ -136,6 +136,20 @@ pub struct WriteOff {
     pub index: Index,
     /// All the ids that it may have given up. Some of them were kept, in documents that had come ahead of the rest.
     pub ids: Version,
+    /// What can be said of those.
+    pub extent: Extent,
+}
+
+/// How much of its ids a [`WriteOff`] has taken. The ledger keeps it as the nonce of the write-off's claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Extent {
+    /// Some may have been kept, and deleted without leaving a marker. Builds before folder format 10 say no more.
+    #[default]
+    Unknown,
+    /// Some may have been kept, and those have their markers.
+    Part,
+    /// None was kept.
+    All,
 }
 
 fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {

@@ -2,7 +2,7 @@
 
 use super::checkpoint::{Checkpoint, Row};
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, EpochKind, WriteOff};
+use super::epoch::{Epoch, EpochKind, Extent, WriteOff};
 use super::marks::Mark;
 use super::motion::{Decision, Denial, Motion};
 use super::policy::Policy;
@@ -281,7 +281,12 @@ impl Ledger {
     pub fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
         let epochs = &self.history[self.history.partition_point(|epoch| epoch.index <= index)..];
         let write_offs = epochs.iter().filter(|epoch| epoch.event == EpochKind::Lost);
-        write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.unpack() })
+        write_offs.map(|epoch| {
+            let claim = self.claims.binary_search_by_key(&epoch.index, |claimed| claimed.index);
+            let nonce = claim.map(|place| self.claims[place].unpack().nonce);
+            let extent = [Extent::Part, Extent::All].into_iter().find(|&it| nonce == Ok(it as u64));
+            WriteOff { index: epoch.index, ids: epoch.held.unpack(), extent: extent.unwrap_or_default() }
+        })
     }
 
     /// Oldest first. No two claims share an index. Each is unpacked as it is reached.

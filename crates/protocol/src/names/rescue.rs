@@ -14,13 +14,24 @@ use crate::naming::is_hidden;
 use crate::store::{Kind, Slot, Store};
 use driftline_rules::Rule;
 use driftline_text::{Document, Span, Version};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// A row of [`Record`]s.
 const TEXTS: Slot = Kind::Losses.slot(9);
 
-/// A document, those ids of its text that the fleet had, and all its text.
-type Record = (DocId, Vec<Span>, String);
+/// A document as it read here.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    /// Its number on this disk.
+    pub doc: DocId,
+    /// Those of the `runs` that the fleet had.
+    pub shared: Vec<Span>,
+    /// The ids of the text, from left to right.
+    pub runs: Vec<Span>,
+    /// All of it.
+    pub text: String,
+}
 
 #[derive(Default)]
 struct Aside {
@@ -46,7 +57,7 @@ impl Rescuer {
     pub fn open(store: &mut Store) -> Rescuer {
         let _only_spare_copies = store.close_holes(TEXTS);
         let records = store.load_each::<Record>(TEXTS).into_iter().flatten();
-        let aside = records.map(|(doc, shared, _)| (doc, Aside { shared, ..Aside::default() })).collect();
+        let aside = records.map(|Record { doc, shared, .. }| (doc, Aside { shared, ..Aside::default() })).collect();
         Rescuer { aside, kept: Default::default() }
     }
 
@@ -77,9 +88,9 @@ impl Rescuer {
             self.aside.entry(doc).or_insert_with(|| {
                 let (runs, text) =
                     look_at(env, documents, doc, |it| (it.runs(0..it.len()), it.text())).unwrap_or_default();
-                let shared = shared_part(documents, doc, runs);
+                let shared = shared_part(documents, doc, runs.clone());
                 if !shared.is_empty() {
-                    env.store.push(TEXTS, &(doc, &shared, text));
+                    env.store.push(TEXTS, &Record { doc, shared: shared.clone(), runs, text });
                 }
                 Aside { shared, ..Aside::default() }
             });
@@ -87,12 +98,7 @@ impl Rescuer {
     }
 
     /// Gives up the texts that an emptying has taken, to be reported in the same commit. Drops those that are safe.
-    pub fn take_emptied(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        names: &mut Names,
-    ) -> Vec<(DocId, String)> {
+    pub fn take_emptied(&mut self, env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<Record> {
         if self.aside.is_empty() {
             return Vec::new();
         }
@@ -126,9 +132,9 @@ impl Rescuer {
         let (records, mut emptied) = (env.store.load_each::<Record>(TEXTS), Vec::new());
         env.store.delete(TEXTS);
         for record in records.into_iter().flatten() {
-            match done.get(&record.0) {
+            match done.get(&record.doc) {
                 None => env.store.push(TEXTS, &record),
-                Some(true) => emptied.push((record.0, record.2)),
+                Some(true) => emptied.push(record),
                 Some(false) => {}
             }
         }

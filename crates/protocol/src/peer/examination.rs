@@ -4,7 +4,7 @@ use super::replica::Replica;
 use crate::api::{Known, Lost, Outcome, Report, passages};
 use crate::change::DocId;
 use crate::config::Config;
-use crate::documents::{DOCUMENT_SLOTS, stranded};
+use crate::documents::{DOCUMENT_SLOTS, Transition, replace_visible, stranded};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::SavedLedger;
@@ -52,6 +52,22 @@ pub enum Salvaged {
     },
 }
 
+/// A peer shows its own stranded lines. An examination is no peer, and would show the names without them.
+fn show_stranded_names(env: &mut Env, Replica { documents, names, .. }: &mut Replica) {
+    let Some(doc) = documents.catalog.find(&names.identity()).filter(|&doc| documents.stranded.contains(doc)) else {
+        return;
+    };
+    let Some(copy) = stranded::saved_old_copy(&mut env.store, doc).map(|_| stranded::old_copy(&mut env.store, doc))
+    else {
+        return;
+    };
+    let changes = stranded::changes(&mut env.store, doc);
+    replace_visible(env, documents, doc, Transition::RemakeOldCopy, |env, documents| {
+        let provenance = stranded::Provenance { must_show: true, ..documents.take_provenance() };
+        documents.keep_old_copy(env, &copy, &changes, provenance);
+    });
+}
+
 impl Examination {
     /// It mends as a start does, so the disk should keep its writes to itself.
     pub fn of(disk: Box<dyn Disk>) -> Result<Examination, DiskError> {
@@ -83,6 +99,7 @@ impl Examination {
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
         let mut replica = Replica::open(&mut env, &config, None);
         SavedLedger::open(&mut env.store).1.iter().for_each(|ledger| replica.names.read_ledger(ledger));
+        show_stranded_names(&mut env, &mut replica);
         replica.names.refresh(&mut env, &mut replica.documents);
         let raw =
             remains.iter_mut().filter_map(|it| if let Salvaged::Raw { name, .. } = it { Some(name) } else { None });

@@ -1,6 +1,5 @@
 //! What a peer keeps in order to decide which folders to hold.
 
-use super::safekeeping::Inquiry;
 use crate::api::FolderSize;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -49,4 +48,16 @@ impl FolderState {
             ..FolderState::default()
         }
     }
+}
+
+/// The [questions](super::safekeeping) about one drop.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    /// Each with when it was asked.
+    pub open: Vec<(u32, Time)>,
+    pub asked: u32,
+    pub unanswered: u32,
+    pub next_at: Time,
+    /// The last answer: when it came, and which documents it left out.
+    pub word: Option<(Time, Vec<[u8; 8]>)>,
 }

@@ -2,7 +2,7 @@
 
 use super::Peer;
 use super::gate::Commit;
-use super::holders::has_copies;
+use super::holders::{self, SoleCopy, has_copies};
 use super::lookup::Lookup;
 use super::replica::Replica;
 use crate::api::{
@@ -110,6 +110,16 @@ impl Inspector<'_> {
         self.0.readiness.is_confirmed(&self.0.situation())
     }
 
+    /// Never more than this peer knows for sure.
+    pub fn reach(&self, ids: Span) -> Reach {
+        holders::reach(self.0, ids)
+    }
+
+    /// The peers of whose edits this disk may have the last copy.
+    pub fn carries_for(&self) -> Vec<PeerId> {
+        holders::carries_for(self.0)
+    }
+
     /// For a request to name.
     pub fn run(&self) -> RunId {
         self.0.replica.reports.run.id
@@ -131,9 +141,11 @@ impl Inspector<'_> {
         let freshness = peer.links.freshness(&peer.network);
         let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let everywhere = self
-            .ledger()
-            .filter(|it| it.all_acknowledged_stable() && has_copies(it, self.me(), &peer.config.profile.site));
+        let everywhere = self.ledger().filter(|it| {
+            peer.filling.is_empty()
+                && it.all_acknowledged_stable()
+                && has_copies(it, self.me(), &peer.config.profile.site)
+        });
         let everywhere = everywhere.map(|it| it.stable().cut.clone()).unwrap_or_default();
         let ours = documents.have().spans_not_in(&everywhere).filter(|&span| documents.is_ours(span));
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
@@ -351,4 +363,13 @@ fn awaits_first_documents(peer: &Peer) -> bool {
     !peer.replica.documents.progress.has_caught_up()
         && !peer.situation().is_out_for_good()
         && !peer.situation().is_a_guest_with_a_part()
+}
+
+impl SoleCopy {
+    /// None also if this peer has never made an edit.
+    pub fn of(Inspector(peer, _): &Inspector) -> Option<SoleCopy> {
+        let documents = &peer.replica.documents;
+        let has_written = || documents.have().streams().rev().any(|it| Some(PeerId::author_of(it)) == documents.me());
+        holders::why_unkept(peer).filter(|_| has_written())
+    }
 }

@@ -46,6 +46,7 @@ pub use folders::Folders;
 pub use founding::{Founding, Past, found, narrow};
 pub use gate::Gate;
 pub use history::{Recent, keep_history};
+pub use holders::SoleCopy;
 pub use inspector::Inspector;
 pub use listed::Listed;
 pub use registry::Registry;
@@ -61,7 +62,7 @@ use crate::identity::{Key, PeerSet};
 use crate::job::Job;
 use crate::ledger::{Denial, EpochKind, Member};
 use crate::network::Network;
-use crate::replication::{LinkContext, Replication};
+use crate::replication::{Filling, LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
 use comparison::Comparison;
@@ -85,6 +86,7 @@ pub struct Peer {
     council: Council,
     network: Network,
     links: Replication,
+    filling: Filling,
     submissions: Submissions,
     own_profile: OwnProfile,
     own_tickets: OwnTickets,

@@ -18,7 +18,7 @@ use crate::names::rescue::Rescuer;
 use crate::names::trash::Sweeper;
 use crate::naming::{Identity, seals_of};
 use crate::recovery::{ParentLocation, Recovery, read_renumberings};
-use crate::repair::{self, write_off};
+use crate::repair::{self, Homecoming, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
 use crate::seals::Seals;
@@ -37,6 +37,7 @@ pub(super) struct Replica {
     pub(super) names: Names,
     pub(super) sweeper: Sweeper,
     pub(super) rescuer: Rescuer,
+    pub(super) homecoming: Homecoming,
     pub(super) eraser: Eraser,
     pub(super) trash_as_told: crate::names::TrashContents,
     pub(super) cleanup: Cleanup,
@@ -66,6 +67,7 @@ impl Replica {
             seals,
             names,
             sweeper,
+            homecoming: Homecoming::open(&mut env.store),
             rescuer: Rescuer::open(&mut env.store),
             eraser,
             trash_as_told: Default::default(),
@@ -166,10 +168,12 @@ impl Replica {
         }
         self.rescuer.put_aside(env, documents, &mut self.names);
         let advance = recovery.advance(env, documents, ledger, is_fresh, parent);
+        self.homecoming.put_back(env, documents, recovery, &self.names, ledger);
         reports.listen(env, documents);
-        for (doc, text) in self.rescuer.take_emptied(env, documents, &mut self.names) {
+        for emptied in self.rescuer.take_emptied(env, documents, &mut self.names) {
             env.counts.bump("emptied text handed back");
-            reports.losses.report_once(env, documents.identity(doc), Lost::Emptied(text));
+            self.homecoming.take_on(env, documents, &emptied);
+            reports.losses.report_once(env, documents.identity(emptied.doc), Lost::Emptied(emptied.text));
         }
         if advance.has_reissued {
             self.cleanup.acknowledger.renew_row();
@@ -197,7 +201,7 @@ impl Replica {
     pub(super) fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
         let Replica { documents, reports, .. } = self;
         if documents.progress.held().index < checkpoint.index && checkpoint.index <= documents.progress.newest().index {
-            write_off::drop_documents(env, documents, reports, checkpoint.index);
+            write_off::drop_documents(env, documents, reports, &mut self.homecoming, checkpoint.index);
             reports.listen(env, documents);
             self.note_held(env, checkpoint);
         }
@@ -244,6 +248,9 @@ impl Replica {
         let Some(new) = installing.finish(env, documents)? else { return Ok(()) };
         // Only now are both copies there, to show what the new one lacks.
         reports.losses.compare_across_write_offs(env, documents, new.doc, &new.base.document, new.at.index);
+        let has_markers = !new.form.is_preview() && !new.base.document.is_thin();
+        let purged = if has_markers { new.purged.index } else { new.at.index };
+        self.homecoming.compare(env, documents, new.doc, &new.base.document, new.at.index, purged);
         if !new.form.is_preview() {
             reports.report_own_written_off(env, documents, new.doc, &new.base.document, new.at.index, &new.purged.cut);
             if let Fetch::Replacement(_) = documents.catalog[new.doc].fetch {

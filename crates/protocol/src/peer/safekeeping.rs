@@ -8,7 +8,6 @@ use super::mail::{self, Addressee};
 use crate::change::{DocId, Index};
 use crate::identity::PeerId;
 use crate::store;
-use crate::time::Time;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -35,18 +34,6 @@ enum Message {
         held: Index,
         damaged: Vec<[u8; 8]>,
     },
-}
-
-/// The questions about one drop.
-#[derive(Default)]
-pub(super) struct Inquiry {
-    /// Each with when it was asked.
-    open: Vec<(u32, Time)>,
-    asked: u32,
-    unanswered: u32,
-    next_at: Time,
-    /// The last answer: when it came, and which documents it left out.
-    word: Option<(Time, Vec<[u8; 8]>)>,
 }
 
 fn hash_of(peer: &Peer, doc: DocId) -> [u8; 8] {

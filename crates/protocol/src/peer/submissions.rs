@@ -17,6 +17,8 @@ pub enum Purpose {
     /// A neighbour that is not a member cannot reach the council itself.
     Guest(LinkId),
     Claim,
+    /// A claim to put written-off text back.
+    Homecoming,
     Profile,
     /// One that was issued without the council, or a newcomer that has used it.
     Ticket(TicketId),
@@ -121,7 +123,7 @@ impl Submissions {
                 Some(Work::Join)
             }
             Purpose::Guest(_) => Some(Work::Return),
-            Purpose::Claim => None,
+            Purpose::Claim | Purpose::Homecoming => None,
         };
         self.pending.iter().rev().filter_map(|(&number, purpose)| Some((work(purpose)?, number))).collect()
     }

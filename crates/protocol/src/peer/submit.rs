@@ -138,6 +138,9 @@ impl Peer {
                 (Some(Purpose::Claim), _) => {
                     self.replica.recovery.claim_decided(&mut self.env, &mut self.replica.documents, result)
                 }
+                (Some(Purpose::Homecoming), _) => {
+                    result.into_iter().for_each(|()| self.replica.homecoming.note_granted())
+                }
                 (Some(Purpose::Profile), _) => {
                     result.into_iter().for_each(|()| self.own_profile.note_agreed());
                     self.keep_profile_current();

@@ -18,21 +18,23 @@ pub struct Redo {
 }
 
 impl Redo {
-    /// The changes that only delete share one entry.
-    pub fn of(doc: &str, changes: &[Change]) -> Vec<Redo> {
-        let (mut deleted, mut all) = (Vec::new(), Vec::new());
-        for change in changes.iter().filter(|change| change.targets().next().is_some()) {
-            let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
-            match Version::from_iter(inserts.map(Edit::span)) {
-                new_text if new_text.is_empty() => deleted.extend(change.targets()),
-                new_text => {
-                    all.push(Redo { doc: doc.into(), targets: Vec::from_iter(change.targets()).into(), new_text })
-                }
+    /// Also gives the ids of the changes that only delete, and are done again whatever else is lost. Those share one entry.
+    ///
+    /// In an editor, a replacement is some deletes and then the new text, each a change of its own. So deletes go together
+    /// with the insert that their author made next.
+    pub fn of(doc: &str, changes: &[Change]) -> (Vec<Redo>, Version) {
+        let (mut all, mut plain) = (Vec::new(), Version::default());
+        for burst in changes.split_inclusive(Change::inserts) {
+            let targets = Version::from(Vec::from_iter(burst.iter().flat_map(Change::targets)));
+            let edits = burst.iter().flat_map(|change| &change.edits);
+            let new_text = Version::from_iter(edits.filter(|edit| matches!(edit, Edit::Insert { .. })).map(Edit::span));
+            if new_text.is_empty() {
+                plain.extend(burst.iter().filter(|change| change.targets().next().is_some()).map(Change::span));
+            }
+            if !targets.is_empty() {
+                all.push(Redo { doc: doc.into(), targets, new_text });
             }
         }
-        if !deleted.is_empty() {
-            all.push(Redo { doc: doc.into(), targets: deleted.into(), new_text: Version::default() });
-        }
-        all
+        (all, plain)
     }
 }

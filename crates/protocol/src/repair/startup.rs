@@ -10,8 +10,8 @@ use super::salvage::{Orphans, read_journal, readable_text};
 use crate::api::{Cause, Lost};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{
-    Condition, DOCUMENT_SLOTS, Documents, Loading, StoredMetadata, Transition, check_base, journal, replace_visible,
-    stranded,
+    Condition, DOCUMENT_SLOTS, Documents, Loading, StoredMetadata, Transition, Unlisted, check_base, journal,
+    replace_visible, stranded,
 };
 use crate::env::Env;
 use crate::naming::is_hidden;
@@ -88,7 +88,12 @@ pub fn load(env: &mut Env, mut loading: Loading, reports: &mut Reports) -> Docum
         reports.note_lost_receipts(env);
         reports.note_lost_cases(&mut env.store, documents);
     }
-    loading.finish(&mut env.store)
+    let unlisted = Unlisted::find(&mut env.store);
+    if let Some(text) = unlisted.orphaned_text(&mut env.store) {
+        env.counts.bump("damage: segments without a list");
+        reports.losses.report(env, None, Lost::Text(text));
+    }
+    loading.finish(&mut env.store, unlisted)
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded, and

@@ -2,18 +2,30 @@
 //!
 //! Its checkpoint has the old cut, but holding those ids no longer means holding the checkpoint: each document is as
 //! the peer that proposed it had it. So every other peer takes every base whole, as after a long absence, and holds the
-//! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
+//! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report, and puts it back.
 
-use super::piece_together;
+use super::{Homecoming, piece_together};
 use crate::api::{Lost, Retained};
 use crate::catch_up::{Installed, Remnant, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, Documents, Metadata, drop_written_off, erase_if_unwritten, journal};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, EpochKind, Ledger};
+use crate::ledger::{Checkpoint, EpochKind, Extent, Ledger};
 use crate::reports::Reports;
 use driftline_text::{Document, Edit};
+
+/// Of a write-off that this peer would propose now. It goes through every document.
+pub fn extent(documents: &Documents) -> Extent {
+    let held = documents.progress.held().index;
+    if documents.previews.iter().next().is_some() {
+        Extent::Unknown
+    } else if documents.catalog.has_damage() || documents.catalog.docs().any(|doc| documents.level(doc).index > held) {
+        Extent::Part
+    } else {
+        Extent::All
+    }
+}
 
 /// For the peer that proposed the write-off which made `checkpoint`: takes whatever it has of a document to be all of that
 /// checkpoint, which every neighbour then lacks. Also returns what that is, for the checker.
@@ -63,13 +75,20 @@ fn make_preview_the_base(
 }
 
 /// For any other peer, on coming to hold `checkpoint`: a document for which no base came was written off altogether.
-pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Reports, checkpoint: Index) {
+pub fn drop_documents(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    homecoming: &mut Homecoming,
+    checkpoint: Index,
+) {
     let passed = documents.progress.write_offs(documents.progress.held().index, checkpoint);
     let Some(index) = passed.last().map(|write_off| write_off.index) else { return };
     report_if_dropped(env, documents, reports, documents.progress.held().index, checkpoint);
     let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
     for doc in Vec::from_iter(documents.catalog.docs_where(got_no_base)) {
         reports.losses.compare_across_write_offs(env, documents, doc, &Document::new(), checkpoint);
+        homecoming.compare(env, documents, doc, &Document::new(), checkpoint, Index(0));
         drop_written_off(env, documents, doc, index);
         if !documents.stranded.contains(doc) {
             erase_if_unwritten(env, documents, doc);

@@ -41,6 +41,11 @@ pub fn has_taken_all(link: &Link, network: &Network) -> bool {
         && network.undelivered(link.id(), Channel::Live).is_empty()
 }
 
+/// Whether the neighbour is owed nothing of the folders that both hold.
+pub(super) fn has_all_it_can_take(link: &Link) -> bool {
+    !link.batcher.has_any_in_transit() && link.feed.as_ref().is_some_and(|feed| feed.announced && feed.owed.is_empty())
+}
+
 /// Whether a neighbour that can be heard is yet to be sent this document.
 pub fn is_owed(link: &Link, doc: DocId, network: &Network) -> bool {
     link.freshness(network).is_some() && link.feed.as_ref().is_some_and(|feed| feed.owed.contains_key(&doc))

@@ -76,6 +76,8 @@ pub struct Link {
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,
+    /// Whether its subscription lacked a stable edit, or one of its own. None once it has those.
+    pub(super) subscribed_short: Option<bool>,
     pub(super) claims: LinkClaims,
     pub(super) folders: FolderRequests,
     pub(super) live: ChannelReader,
@@ -124,6 +126,7 @@ impl Link {
             feed: None,
             intake: Intake::new(medium == Medium::Local),
             custody: Custody::default(),
+            subscribed_short: None,
             claims: LinkClaims::default(),
             folders: FolderRequests::default(),
             live: ChannelReader::new(&cx.docs),

@@ -3,15 +3,15 @@
 //! The author is then often the only one who knows the targets, and deletes them after all. It keeps all of a delete's
 //! targets, since half a delete leaves a text that nobody wrote.
 //!
-//! An edit that only deletes is thus whole after any write-off, and is never named as lost. One that also inserts is done
-//! again only if its new text is still there.
+//! An edit that only deletes is thus whole after any write-off, and is never named as lost. One that also inserts, or is
+//! followed by typing, is done again only if that new text is still there.
 
 use crate::change::{Change, DocId, Index};
 use crate::documents::Documents;
 use crate::first::First;
 use crate::recovery::Redo;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Edit, Span, Version};
+use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
 
 const SLOT: Slot = Kind::Losses.slot(3);
@@ -44,10 +44,9 @@ impl Rivalled {
     /// For own changes, as they were stranded, that the fleet's copy holds again.
     pub(super) fn keep(&mut self, store: &mut Store, documents: &Documents, doc: DocId, changes: &[Change]) {
         let deletes = changes.iter().filter(|change| change.targets().next().is_some());
-        let Some(basis) = deletes.clone().map(|change| change.basis).min() else { return };
-        let plain = deletes.filter(|change| change.edits.iter().all(|edit| matches!(edit, Edit::Delete { .. })));
-        let plain = documents.renumberings.all_first(plain.map(Change::span).collect());
-        let deletes = Deletes { redos: Redo::of(documents.identity(doc), changes), basis, plain };
+        let Some(basis) = deletes.map(|change| change.basis).min() else { return };
+        let (redos, plain) = Redo::of(documents.identity(doc), changes);
+        let deletes = Deletes { redos, basis, plain: documents.renumberings.all_first(plain) };
         store.push(SLOT, &deletes);
         if self.taken_at > basis {
             self.fresh.extend(deletes.redos);

@@ -7,10 +7,11 @@ use super::survival::Fates;
 use super::write_off::{self, lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
+use driftline_protocol::change::Index;
 use driftline_protocol::naming::{is_hidden, is_successor};
 use driftline_text::{Edit, Span, Version};
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_FAILURES: usize = 3;
 
@@ -130,6 +131,26 @@ impl Case<'_> {
         edits.iter().all(|edit| matches!(edit, Edit::Delete { .. }) && edit.names().all(|target| meant.covers(target)))
     }
 
+    /// Whether a change only types what a write-off or an emptying took, and deletes what that brought back.
+    fn puts_back(&self, ids: Span, edits: &[Edit]) -> bool {
+        let void = void_in(self.doc, Index(u64::MAX), &self.evidence.fleet_record.agreed());
+        let is_emptied = self.evidence.fleet_record.is_emptied(self.doc);
+        let lost = self
+            .history
+            .originals
+            .iter()
+            .filter(|it| void.touches(it.ids) || is_emptied && it.ids != ids)
+            .flat_map(|it| &it.entry.edits);
+        let typed =
+            lost.filter_map(|edit| if let Edit::Insert { text, .. } = edit { Some(text.chars()) } else { None });
+        let (typed, deleted) = (BTreeSet::from_iter(typed.flatten()), self.targets_of(|it| void.touches(it.ids)));
+        edits.iter().any(|edit| matches!(edit, Edit::Insert { .. }))
+            && edits.iter().all(|edit| match edit {
+                Edit::Insert { text, .. } => text.chars().all(|it| typed.contains(&it)),
+                Edit::Delete { targets, .. } => targets.iter().all(|&it| deleted.covers(it)),
+            })
+    }
+
     /// A change that took effect with no "saved" must be one whose client never heard anything.
     fn uninvited(&self) -> Option<String> {
         let mut waiting: BTreeMap<usize, Vec<&Ask>> = BTreeMap::new();
@@ -150,6 +171,7 @@ impl Case<'_> {
                 // An operator's peer begins a successor with the text that it could read.
                 _ if is_successor(self.doc) && record.was_asked_to_begin_anew => {}
                 _ if self.evidence.fleet_record.is_emptied(self.doc) && only_deletes => {}
+                _ if self.puts_back(*ids, &entry.edits) => {}
                 _ if does_nothing || self.finishes_a_delete(author, *ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),

@@ -1,4 +1,4 @@
-//! Random histories in which peers delete text by themselves: they empty the trash, and drop folders.
+//! Random histories in which peers delete text by themselves: they empty the trash, drop folders, and write cuts off.
 //!
 //! Nobody deletes by editing, so the oracle is exact. Each history panics if text has gone that no person threw away.
 
@@ -156,4 +156,72 @@ pub fn drops(seed: u64) {
         }
     }
     assert!(left.is_empty(), "seed {seed}: {left:?} outlived the base's disk, and is gone");
+}
+
+/// The base loses its disk, and an operator writes the cut off while two ships that hold some of it are away.
+pub fn write_offs(seed: u64) {
+    const CAMP: usize = 1;
+    let words = |fleet: &mut Fleet, peer| Vec::from_iter(fleet.text(peer).split_whitespace().map(String::from));
+    let read = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().map(|it| it.index()));
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let mut fleet = fleet_of(rng, &[Fleet::LOG]);
+    fleet.stop(CAMP);
+    // It is too long to reach the camp together with the ledger.
+    let filler = String::from_iter((0..20_000).map(|_| rng.random_range('a'..='z')));
+    fleet.append(BASE, &format!("{filler} "));
+    let (mut present, leaves_at) = (vec![BASE, 2, 3], rng.random_range(1..16));
+    for word in 1..9 {
+        fleet.settle();
+        if word == leaves_at {
+            fleet.stop(present.pop().expect("there are three"));
+        }
+        let peer = *present.choose(rng).expect("not empty");
+        let gaps = Vec::from_iter(fleet.text(peer).match_indices(' ').map(|(at, _)| at + 1));
+        let at = *gaps.choose(rng).expect("the first text has one");
+        fleet.splice(peer, at..at, &format!("{word} "));
+    }
+    fleet.settle();
+    let mut due = words(&mut fleet, 2);
+    present[1..].iter().for_each(|&ship| fleet.stop(ship));
+    fleet.start(CAMP);
+    fleet.run_to_the_moment(|fleet| read(fleet, CAMP) == read(fleet, BASE));
+    fleet.isolate(&[CAMP]);
+    fleet.restore(BASE, &Backup::default());
+    fleet.start(BASE);
+    fleet.run_for(Duration::from_secs(1));
+    fleet.heal();
+    // Once for the voter, and once for the cut.
+    for _ in 0..2 {
+        fleet.settle();
+        fleet.agree(CAMP, Order::RestoreCouncil);
+    }
+    fleet.settle();
+    assert!(fleet.counts().contains_key("cut written off"), "seed {seed}: nothing was written off");
+    for ship in if rng.random() { [2, 3] } else { [3, 2] } {
+        if rng.random() {
+            fleet.agree(CAMP, Order::Remove(vec![ship]));
+            pass_time(rng, &mut fleet);
+        }
+        fleet.start(ship);
+        for peer in [ship, CAMP].into_iter().filter(|_| rng.random()) {
+            let word = format!("{ship}-{peer}");
+            if fleet.read(peer, Fleet::LOG).is_some_and(|now| fleet.append_to(peer, &now, &format!("{word} "))) {
+                due.push(word);
+            }
+        }
+        for _ in 0..rng.random_range(0..4) {
+            fleet.run_for(Duration::from_millis(rng.random_range(0..8000)));
+            fleet.crash(ship, Crash::PowerLoss);
+            fleet.start(ship);
+        }
+        pass_time(rng, &mut fleet);
+    }
+    fleet.run_for(Duration::from_secs(1800));
+    let mut found = words(&mut fleet, BASE);
+    for all in [&mut found, &mut due] {
+        all.iter_mut().filter(|word| **word == filler).for_each(|word| word.truncate(8));
+        all.sort();
+    }
+    assert_eq!(found, due, "seed {seed}");
+    fleet.assert_promises_kept();
 }

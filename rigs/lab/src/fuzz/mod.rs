@@ -94,6 +94,14 @@ pub fn run_corrections(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || corrections::run(seed, trace))
 }
 
+/// Like [`run_seed`], for emptyings, drops and write-offs in turn. It has no trace.
+pub fn run_deletions(seed: u64, _trace: bool) -> Tally {
+    tally_of(seed, || {
+        [deletions::emptyings, deletions::drops, deletions::write_offs][(seed % 3) as usize](seed);
+        Default::default()
+    })
+}
+
 /// Like [`run_seed`], for fleets in which some members can only read.
 pub fn run_readers(seed: u64, trace: bool) -> Tally {
     tally_of(seed, || readers::run(seed, trace))

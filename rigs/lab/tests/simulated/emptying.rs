@@ -87,6 +87,7 @@ fn cross_an_emptying(work: fn(&mut Fleet), power_cut: Duration) -> Vec<Lost> {
     fleet.start(SHIP);
     meet(&mut fleet);
     let back = handed_back(&mut fleet, SHIP);
+    assert!(back.iter().all(|loss| *loss == Lost::Emptied(fleet.text(BASE))), "the fleet has all of it again");
     fleet.assert_promises_kept();
     back
 }
@@ -128,4 +129,15 @@ fn a_damaged_document_in_the_trash_does_not_stop_the_rest_from_being_emptied() {
     let named = Filing::Empty { doc: Some("ice".into()), seen: vec![] };
     assert_eq!(fleet.file(hut, named), Some(Err(Rejection::Damaged)));
     assert_eq!(file(&mut fleet, hut, Filing::Empty { doc: None, seen: vec![] }), ["log"]);
+}
+
+/// It should list two documents.
+#[test]
+fn known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile() {
+    let mut fleet = at_sea("Day 1.");
+    write(&mut fleet, BASE, "draft", "Prime the pump.");
+    rename(&mut fleet, BASE, "draft", "manual");
+    write(&mut fleet, SHIP, "draft", "Soundings.");
+    meet(&mut fleet);
+    assert!(list(&mut fleet, SHIP).iter().any(|it| it.starts_with("manual") && it.contains("Soundings.")));
 }

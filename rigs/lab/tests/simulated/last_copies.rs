@@ -3,7 +3,8 @@
 use crate::reports::{fleet_with_a_vessel, outcomes};
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
-use driftline_protocol::api::Outcome;
+use driftline_protocol::SoleCopy;
+use driftline_protocol::api::{Outcome, Reach};
 use driftline_protocol::ledger::Standing;
 use std::time::Duration;
 
@@ -211,4 +212,38 @@ fn a_carrier_names_its_author_though_the_shore_and_then_the_author_are_retired()
     fleet.agree(tender, Order::Retire(vec![dead]));
     fleet.settle();
     assert!(carries_for(&mut fleet, tender).contains(&dead));
+}
+
+#[test]
+fn a_site_knows_that_its_edits_have_no_other_copy_while_the_other_site_is_removed() {
+    let lacks_keepers =
+        |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| SoleCopy::of(it) == Some(SoleCopy::KeepersRemoved)).unwrap();
+    let (mut fleet, [base, _mate, ship]) = Fleet::with_text([0, 0, 1], "Day 1.");
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.append(base, " Day 2.");
+    fleet.settle();
+    assert!(lacks_keepers(&mut fleet, base));
+    fleet.heal();
+    fleet.settle();
+    assert!(!lacks_keepers(&mut fleet, base));
+}
+
+#[test]
+fn a_peer_that_is_filling_an_empty_disk_is_no_copy_of_its_own_edits_or_of_others() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "Day 1.");
+    fleet.seat(base, &[base]);
+    for peer in [base, ship] {
+        fleet.append(peer, &crate::lost_cut::readings().repeat(4));
+    }
+    fleet.settle();
+    fleet.restore(ship, &Default::default());
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| SoleCopy::of(it)).flatten().is_some());
+    assert!(fleet.read(ship, Fleet::LOG).is_none());
+    let reach = |fleet: &mut Fleet| fleet.inspect(base, |it| it.health().reach).unwrap();
+    assert_eq!((reach(&mut fleet), carries_for(&mut fleet, base)), (Reach::ThisPeer, vec![ship]));
+    fleet.settle();
+    assert_eq!((reach(&mut fleet), carries_for(&mut fleet, base)), (Reach::Everyone, vec![]));
 }

@@ -13,7 +13,7 @@ fn read(fleet: &mut Fleet, peer: usize) -> Option<u64> {
     fleet.inspect(peer, |inspector| Some(inspector.ledger()?.index().0))?
 }
 
-fn write_offs(fleet: &mut Fleet, peer: usize) -> Option<usize> {
+pub fn write_offs(fleet: &mut Fleet, peer: usize) -> Option<usize> {
     fleet.inspect(peer, |it| {
         Some(it.ledger()?.history().iter().filter(|epoch| epoch.event == EpochKind::Lost).count())
     })?
@@ -37,7 +37,7 @@ pub fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
     (fleet, [base, camp, ship])
 }
 
-fn lose_the_cut(fleet: &mut Fleet, [base, hut, ship, camp]: [usize; 4]) {
+pub fn lose_the_cut(fleet: &mut Fleet, [base, hut, ship, camp]: [usize; 4]) {
     fleet.stop(ship);
     fleet.start(camp);
     fleet.run_to_the_moment(|fleet| read(fleet, camp) == read(fleet, base));
@@ -65,7 +65,7 @@ fn a_cut_is_not_given_up_while_a_member_that_may_hold_it_is_away() {
 }
 
 #[test]
-fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report() {
+fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_puts_its_text_back() {
     let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
     // Once for the voters, which wait for every member, and once for the cut.
     for _ in 0..2 {
@@ -80,7 +80,8 @@ fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report
     fleet.start(ship);
     fleet.insert_after(ship, " 40 k", "!");
     fleet.settle();
-    assert_eq!([base, ship].map(|peer| fleet.text(peer)), ["ind!"; 2]);
+    let whole = format!("ind{}", readings().replace(" 40 k", " 40 k!"));
+    assert!([base, ship].iter().all(|&peer| fleet.text(peer) == whole));
     let losses = fleet.inspect(ship, |inspector| Vec::from_iter(inspector.losses().map(|loss| loss.what.clone())));
     assert_eq!(losses, Some(vec![Lost::Text(readings())]));
     fleet.assert_promises_kept();
@@ -250,7 +251,7 @@ fn a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview(
 
     fleet.start(ship);
     fleet.settle();
-    assert_eq!(fleet.text(ship), "Fog. Route is safe.");
+    assert_eq!(fleet.text(ship).replace(&readings(), "…"), "Fog.…", "the readings are put back in its place");
     assert_eq!(undeleted(&mut fleet, ship), [" Route is safe."]);
 }
 

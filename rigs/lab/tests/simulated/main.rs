@@ -21,6 +21,7 @@ mod forks;
 mod full_disks;
 mod fuzzer;
 mod giving_up;
+mod homecoming;
 mod last_copies;
 mod limits;
 mod lost_council;

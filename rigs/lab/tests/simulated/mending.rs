@@ -933,7 +933,7 @@ fn with_a_ship_that_has_an_older_copy(seed: u64) -> (Fleet, [usize; 3]) {
     (fleet, peers)
 }
 
-/// The voter's base is damaged, and an operator will not wait for peer 1.
+/// The voter's base is damaged, and an operator will not wait for peer 1. That puts nothing back, as when it lacks the proof.
 fn write_off_without_the_author(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) {
     fleet.stop(bo);
     fleet.flip_a_bit(ada, "Day 1");
@@ -946,7 +946,7 @@ fn write_off_without_the_author(fleet: &mut Fleet, [ada, bo, ship]: [usize; 3]) 
             fleet.run_for(Duration::from_secs(600));
         }
     }
-    come_home(fleet, bo);
+    driftline_rules::Rule::PutBack.dropped(|| come_home(fleet, bo));
 }
 
 /// The author runs for so long after the edit that will be moved.

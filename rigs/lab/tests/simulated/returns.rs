@@ -290,11 +290,24 @@ fn a_retired_authors_delete_is_not_lost_with_its_rival() {
 /// The ship's new version goes with the damaged bases. Its delete alone would leave neither reading.
 #[test]
 fn half_of_a_replacement_is_not_done_again_after_a_write_off() {
+    lose_a_replacement(|fleet| fleet.splice(GATEWAY, 5..7, "55"));
+}
+
+#[test]
+fn nor_are_backspaces_whose_new_text_was_typed_after_them() {
+    lose_a_replacement(|fleet| {
+        for (range, text) in [(6..7, ""), (5..6, ""), (5..5, "5"), (6..6, "5")] {
+            fleet.splice(GATEWAY, range, text);
+        }
+    });
+}
+
+fn lose_a_replacement(replace: fn(&mut Fleet)) {
     let (mut fleet, _) = Fleet::with_text([0, 1, 2, 2], "wind 40 kn");
     fleet.seat(BASE, &[BASE]);
     [CAMP, MATE].into_iter().for_each(|peer| fleet.isolate(&[peer]));
     fleet.isolate(&[GATEWAY]);
-    fleet.splice(GATEWAY, 5..7, "55");
+    replace(&mut fleet);
     fleet.agree(BASE, Order::Remove(vec![CAMP, GATEWAY, MATE]));
     fleet.delete(BASE, "w");
     fleet.settle();

@@ -228,3 +228,21 @@ fn a_root_that_has_lost_its_segments_is_newer_by_a_delete_that_it_has_purged() {
     assert_is_pieced_together(&mut fleet, &[ada, bo], "Log.");
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn the_text_of_segments_whose_list_is_lost_is_handed_back() {
+    crate::rules::the_story_needs(driftline_rules::Rule::KeepUnlisted, || {
+        for harm in [Harm::Vanish, Harm::FlipBit] {
+            let (mut fleet, [ada, bo, cy]) = with_ice_ahead();
+            [bo, cy].into_iter().for_each(|peer| fleet.stop(peer));
+            churn_alone(&mut fleet, ada);
+            fleet.append(ada, " Crevasse at 12 km.");
+            churn_alone(&mut fleet, ada);
+            fleet.stop(ada);
+            let list = Kind::Segments.slot(fleet.number_on_disk(ada, Fleet::LOG));
+            assert!(fleet.damage(ada, harm, &[Region::BothCopies(list)]));
+            fleet.start(ada);
+            assert!(fleet.losses(ada).iter().any(|it| it.what == Lost::Text(" Crevasse at 12 km.".into())));
+        }
+    });
+}

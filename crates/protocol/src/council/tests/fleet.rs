@@ -328,6 +328,7 @@ impl Fleet {
                 lacks_in_vain: false,
                 is_damaged: false,
                 remnants_cut: None,
+                extent: Default::default(),
                 awaits_backlog: false,
                 is_catching_up: false,
                 is_ahead_of_ledger: false,

@@ -228,6 +228,7 @@ fn garbage_never_panics_a_voter() {
                     lacks_in_vain: false,
                     is_damaged: false,
                     remnants_cut: None,
+                    extent: Default::default(),
                     awaits_backlog: false,
                     is_catching_up: false,
                     is_ahead_of_ledger: false,

@@ -1,0 +1,16 @@
+# A ship's new document joins one that once had its name
+
+- Class: promise
+- State: open
+- Found by: an independent test of documents
+- Test: `known_issue_a_new_document_joins_one_that_was_made_under_its_name_and_renamed_meanwhile`
+
+**How it shows.** The shore writes `draft`, and renames it to `manual`. A ship that has heard of neither then writes its own `draft`. Its text ends up in the manual, marked as a conflict of first texts. No text is lost.
+
+**Cause.** A new document's identity comes from its name alone, so that two sites which both begin today's log get one document.
+
+**Why it is hard.** The ship cannot tell the two cases apart when it creates the document, so one of them needs a repair afterwards. Nor does anything but the clocks tell this history
+from one in which both began the log, and the shore then renamed it, where the ship's text is meant to follow.
+
+**What was considered, and not built.** A rename could name the first texts that it has seen, and the author of any other could move its text to a new document. But edits that shipmates
+made to that text meanwhile, its history and its receipts would stay behind, and the move deletes text by itself. No fix has been tried.

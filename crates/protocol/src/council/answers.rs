@@ -18,7 +18,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// The time between two records, each of which has all who have answered. Every record crosses the very links that they
 /// are waiting for, ahead of their documents.
 pub(super) fn pause(policy: Policy) -> Duration {
-    (policy.remove_after.unwrap_or_default() / 2).min(LONGEST_PAUSE)
+    policy.remove_after.map_or(LONGEST_PAUSE, |limit| LONGEST_PAUSE.min(limit / 2))
 }
 
 /// A member's side of that.

@@ -142,9 +142,9 @@ impl<'a> Silence<'a> {
         overdue.into_iter().map(|(peer, _)| peer).filter(|&peer| has_room(peer)).collect()
     }
 
-    /// Whether the policy has warned this member, and may remove it.
+    /// Whether the policy has warned this member. One that removes nobody may be changed at any moment.
     pub(crate) fn awaits_answer(self, peer: PeerId) -> bool {
-        self.ledger.policy().remove_after.is_some() && self.warning(peer).is_some()
+        self.warning(peer).is_some()
     }
 
     /// Says of each member in turn whether the policy may remove it too at `age`. When much of the fleet falls silent, the

@@ -71,6 +71,8 @@ pub struct OldCopiesSent {
     sketches: BTreeMap<DocId, Sketch>,
     /// See [`OldCopiesSent::await_catch_up`].
     caught_up_by: Time,
+    /// See [`OldCopiesSent::await_claim`].
+    claimed_by: BTreeMap<DocId, Time>,
     pause: Pause,
 }
 
@@ -137,6 +139,12 @@ impl OldCopiesSent {
         }
     }
 
+    /// A base of this document has come from another site. The council may have waited only for that, and the old copy
+    /// would carry all its markers back, ahead of the changes that are about to be issued again.
+    pub(super) fn await_claim(&mut self, doc: DocId, now: Time) {
+        self.claimed_by.insert(doc, now + AFTER_A_CATCH_UP);
+    }
+
     /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed` or in transit.
     /// Nothing goes `before` that time. Returns when to call again, if nothing happens before.
     pub(super) fn send(
@@ -152,6 +160,7 @@ impl OldCopiesSent {
             return if cx.docs.stranded.is_empty() { Time::NEVER } else { due_at };
         }
         self.sketches.retain(|&doc, _| cx.docs.stranded.contains(doc));
+        self.claimed_by.retain(|_, by| cx.now < *by);
         let may_be_news = |&doc: &DocId| {
             let must_wait = |sketch: &Sketch| {
                 cx.now < sketch.at + SEALS_PAUSE
@@ -170,6 +179,7 @@ impl OldCopiesSent {
             return Time::NEVER;
         }
         docs.retain(|&doc| !is_owed(doc) && !batcher.low_priority.is_in_transit(doc));
+        docs.retain(|doc| !self.claimed_by.contains_key(doc));
         docs.sort_by_key(|doc| self.sketches.get(doc).map(|sketch| sketch.at));
         // Watched documents have a share of their own, and so can neither starve the rest nor wait behind them.
         let (channel, mut of_watched, mut of_others, mut sent_bytes) = (batcher.low_channel(), 0, 0, 0);

@@ -187,6 +187,40 @@ fn nothing_of_a_transfer_stays_on_either_disk_once_it_has_arrived() {
     }
 }
 
+#[test]
+fn a_returning_ship_does_not_send_back_the_markers_that_it_has_just_fetched() {
+    let (mut fleet, rng) = (shore_and_ships(2, 4, 4, 0), &mut SmallRng::seed_from_u64(1));
+    fleet.append(SHORE, &noise(0.06, 4));
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, " Ice.");
+    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+    fleet.delete(SHORE, "Day 1.");
+    fleet.settle();
+    fleet.stop(2);
+    for _ in 0..10 {
+        let mut retype = |_| {
+            let inserted = rng.random_range('a'..='z').to_string().into();
+            Splice { position: rng.random_range(0..2900), deleted: 1, inserted }
+        };
+        let now = fleet.read(SHORE, Fleet::LOG).unwrap();
+        fleet.edit(SHORE, &now, Vec::from_iter((0..5000).map(&mut retype)));
+    }
+    fleet.run_for(NIGHT);
+    fleet.heal();
+    let began = fleet.elapsed();
+    for state in [State::Rejoining, State::Member] {
+        assert!(fleet.run_until(|fleet| fleet.inspect(SHIP, |it| it.state()) == Some(state)));
+    }
+    assert!(
+        fleet.elapsed() - began > 6 * CONTACT,
+        "the council seems silent only later than {:?}",
+        fleet.elapsed() - began
+    );
+    fleet.run_for(CONTACT);
+    assert!(has(&mut fleet, SHORE, " Ice."));
+}
+
 /// Enough members for the policy to remove the ship, which it does after `limit`.
 fn under_a_policy(kbit: u32, limit: Duration) -> Fleet {
     let mut fleet = shore_and_ships(4, kbit, kbit, 0);
@@ -214,6 +248,21 @@ fn the_policy_does_not_remove_a_ship_that_is_catching_up_either_way() {
         assert!(count(&mut fleet, "policy-answer") <= minutes, "the answers crowd the link that they speak of");
         fleet.assert_promises_kept();
     }
+}
+
+#[test]
+fn a_policy_that_is_turned_on_does_not_remove_a_ship_that_is_catching_up() {
+    let (mut fleet, text) = (under_a_policy(8, 3 * CONTACT), noise(10.0, 8));
+    let only_warns = Policy { warn_after: CONTACT, remove_after: None, awaits_hand_in: true };
+    fleet.agree(SHORE, Order::SetPolicy(only_warns));
+    fleet.append(SHORE, &text);
+    fleet.run_for(4 * CONTACT);
+    assert!(count(&mut fleet, "policy-warning") > 0 && !has(&mut fleet, SHIP, &text));
+    fleet.agree(SHORE, Order::SetPolicy(Policy { remove_after: Some(3 * CONTACT), ..only_warns }));
+    assert!(fleet.run_until(|fleet| has(fleet, SHIP, &text)));
+    fleet.settle();
+    assert_eq!(count(&mut fleet, "policy-removal"), 0);
+    fleet.assert_promises_kept();
 }
 
 /// Its row counts only once a cut has its edits, and they need not be large, or leave by a link of its own.

@@ -95,6 +95,7 @@ struct Trial {
     delivery_rate: Option<u64>,
     /// The rate to grow back to before trying for more.
     peak: u64,
+    began: Time,
     resumes_at: Time,
     has_resumed: bool,
 }
@@ -255,7 +256,7 @@ impl Congestion {
         } else if let Some((signal, since, delivery_rate)) = self.find_signal(&sample, feedback) {
             self.reduce(now, signal, since, delivery_rate);
         }
-        self.drain(now, feedback.later_bytes);
+        self.drain(now, sent_at, feedback.later_bytes);
         let first = *self.round.first.get_or_insert(sample);
         if sent_at >= self.round.began && now - self.round.began >= SHORTEST_ROUND {
             self.last_round = LastRound {
@@ -316,7 +317,7 @@ impl Congestion {
         };
         self.overflows = if matches!(signal, Signal::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
-        self.trial = Some(Trial { signal, before, delivery_rate, peak, resumes_at: now, has_resumed: false });
+        self.trial = Some(Trial { signal, before, delivery_rate, peak, began: now, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = LossTally { usual: self.loss.usual, ..LossTally::default() };
     }
@@ -329,12 +330,14 @@ impl Congestion {
     }
 
     /// Pauses until a little less is in flight than an empty link holds. Whatever of ours is left would be taken for others'.
-    fn drain(&mut self, now: Time, flight_bytes: u64) {
+    fn drain(&mut self, now: Time, sent_at: Time, flight_bytes: u64) {
         if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.has_resumed)
             && let Some(rate) = trial.delivery_rate
         {
             let flight = Duration::from_micros(flight_bytes * 1_000_000 / rate);
-            trial.resumes_at = now + flight.saturating_sub(self.path.clear_rtt() * 7 / 8).min(2 * self.path.queue());
+            let drained_at = now + flight.saturating_sub(self.path.clear_rtt() * 7 / 8).min(2 * self.path.queue());
+            // Only pings leave during the pause. If their answers lengthened it, it might never end.
+            trial.resumes_at = if sent_at > trial.began { drained_at.min(trial.resumes_at) } else { drained_at };
             self.round.began = trial.resumes_at;
         }
     }

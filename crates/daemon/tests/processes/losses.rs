@@ -69,6 +69,11 @@ async fn copying_a_table_out_on_a_full_disk_carries_on_later() {
 async fn alone_and_damaged() -> Station {
     let mut ada = until("only the second edit is destroyed", async || {
         let [mut ada] = fleet(["ada"], "Day 1. ").await;
+        // An export takes real time, in which a fast clock would reach the next compaction.
+        let usual_scale = std::mem::replace(&mut ada.clock_scale, 1);
+        ada.stop();
+        ada.start().await;
+        ada.clock_scale = usual_scale;
         ada.append("2", "Man overboard. ").await.unwrap();
         ada.says(&format!("export {}", ada.path("backup").display()));
         destroy_the_second_entry(&mut ada).then_some(ada)

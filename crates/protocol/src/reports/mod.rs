@@ -12,6 +12,7 @@
 mod absence;
 mod aliases;
 mod cases;
+mod company;
 mod given_up;
 mod judge;
 mod listen;

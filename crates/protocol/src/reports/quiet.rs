@@ -7,39 +7,12 @@
 use super::log::{Bounds, Entry, SLOT};
 use super::state::Reports;
 use crate::api::Report;
-use crate::change::{Change, DocId};
+use crate::change::DocId;
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::store::Store;
-use driftline_text::{Document, Edit, Id, Span, Version};
+use driftline_text::{Document, Id, Span, Version};
 use rustc_hash::FxHashMap;
-
-/// Changes that were stranded together.
-#[derive(Default)]
-pub(super) struct Company {
-    ids: Version,
-    /// The first character of each passage, and the one that it was typed after.
-    anchors: Vec<[Id; 2]>,
-}
-
-impl Company {
-    pub(super) fn add(&mut self, changes: &[Change]) {
-        self.ids.merge(&changes.iter().map(Change::span).collect());
-        for edit in changes.iter().flat_map(|change| &change.edits) {
-            if let Edit::Insert { id, anchor: Some(anchor), .. } = *edit
-                && !self.ids.contains(anchor)
-            {
-                self.anchors.push([id, anchor]);
-            }
-        }
-    }
-
-    /// Where the passages begin that have lost their anchors.
-    fn moved_passages(&self, copy: &Document) -> Vec<usize> {
-        let moved = self.anchors.iter().filter(|&&[_, anchor]| copy.stretches_of(anchor.into()).is_empty());
-        moved.filter_map(|&[first, _]| copy.position_of(first)).collect()
-    }
-}
 
 impl Reports {
     /// For an edit that is stranded only because it touches stranded text, as this peer's `earlier` ones are.

@@ -3,10 +3,10 @@
 use super::absence::Absence;
 use super::aliases::Aliases;
 use super::cases::Cases;
+use super::company::Company;
 use super::judge::{is_in_a_write_off, is_undone};
 use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
-use super::quiet::Company;
 use super::receipts::Receipts;
 use super::rivalled::Rivalled;
 use super::run::Run;

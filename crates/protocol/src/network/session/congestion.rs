@@ -317,7 +317,8 @@ impl Congestion {
         };
         self.overflows = if matches!(signal, Signal::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
-        self.trial = Some(Trial { signal, before, delivery_rate, peak, began: now, resumes_at: now, has_resumed: false });
+        self.trial =
+            Some(Trial { signal, before, delivery_rate, peak, began: now, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = LossTally { usual: self.loss.usual, ..LossTally::default() };
     }
@@ -417,4 +418,28 @@ impl LossTally {
 
 fn bytes_in(rate: u64, time: Duration) -> u64 {
     rate.saturating_mul(time.as_micros() as u64) / 1_000_000
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::network::wire::SessionId;
+
+    #[test]
+    fn the_answers_to_pings_do_not_lengthen_a_pause() {
+        let (rtt, at) = (Duration::from_millis(4), |seconds| Time::default() + Duration::from_secs(seconds));
+        let terms = Terms { id: SessionId(1), local: false, dials: true, caps_kbit: [None; 2], found_kbit: None, rtt };
+        let mut congestion = Congestion::new(at(0), &terms);
+        for (sent, arrived) in [(0, 0), (1, 36)] {
+            congestion.path.observe(at(sent), Arrival::new(at(arrived), 100 * sent), None);
+        }
+        congestion.reduce(at(36), Signal::Queue(congestion.path.queue()), at(1), 1);
+        congestion.drain(at(36), at(1), 100);
+        let end = congestion.free_at();
+        assert!(end > at(86));
+        for ping in [61, 86] {
+            congestion.drain(at(ping) + rtt, at(ping), 100);
+        }
+        assert_eq!(congestion.free_at(), end);
+    }
 }

@@ -33,6 +33,6 @@ Its peer is a model with a base and a journal. Previews, old copies and orders t
 ## What the oracle excuses
 
 - A stay in the trash leaves no trace if the notes of both its ends are lost. Doubting every crash would refuse most restores out of the trash.
-- An id that was listed while the files could not be written is kept from reuse only by the clock. So it is not checked once the clock has been set.
+- An id that was listed while the files could not be written, or whose chapter is damaged, is kept from reuse only by the clock. So it is not checked once the clock has been set.
 - If a clock has shown a time twice, the text of either showing counts.
 - The text before a gap needs an earlier full text. If damage or the cap has taken that, or the history had no step yet, those versions are not owed.

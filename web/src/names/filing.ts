@@ -18,7 +18,7 @@ async function filingOf(identity: string): Promise<Filing> {
     (await ask<Pick<Trashed, "name" | "identity">[]>("GET", list)).find((it) => it.identity === identity)?.name;
   const listed = await find("/docs");
   if (listed !== undefined) return { place: "listed", name: listed };
-  const trashed = await find("/trash");
+  const trashed = await find("/trash?viewer=nobody");
   if (trashed !== undefined) return { place: "trashed", name: trashed };
   // It may have been restored between those two answers, or moved to a folder that this laptop does not list.
   const { name } = await ask<Document>("GET", docPath(identity));

@@ -128,6 +128,8 @@ pub(super) enum Viewer {
     Program,
     Terminal,
     Page,
+    /// It only looks for a name, and shows the list to nobody.
+    Nobody,
 }
 
 /// The contents of the edited documents in each viewer's last list of the trash.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 const NAME: &str = "intake";
 const DRAFT: &str = "intake.new";
-/// The first frame has this key. It holds the batch, when the history began, and since format 10 when damage was last found.
+/// The first frame has this key. It holds the batch, when the history began, and since format 10 two more times.
 const HEAD: DocKey = 0;
 /// Room for more than this is given back after a write.
 const USUAL_WRITE_BYTES: usize = 64 << 10;
@@ -25,11 +25,14 @@ pub struct Intake {
     unwritten: Vec<u8>,
     places: FxHashMap<DocKey, Vec<Place>>,
     /// Differs each time that it is begun anew. A crash can have one batch shelved twice, and this shows it.
+    /// Its top bit is set, so that the length of the head does not depend on chance.
     pub batch: u64,
     /// When this peer's history began, in milliseconds since 1970.
     pub begun_ms: u64,
-    /// When a start last found bytes here that it could not read.
+    /// When notes were last dropped, or a start found bytes here that it could not read.
     pub damaged_ms: u64,
+    /// But for those, it has every note up to this time.
+    pub complete_ms: u64,
     /// What has been added since it was begun.
     pub new_bytes: u64,
     /// Only a build of format 9 had written to it.
@@ -48,7 +51,7 @@ impl Intake {
                 sound_bytes += u64::from(place.len);
                 if let Some(Ok((head, rest))) = (key == HEAD).then(|| postcard::take_from_bytes(contents)) {
                     ((intake.batch, intake.begun_ms), has_head, intake.is_old) = (head, true, rest.is_empty());
-                    intake.damaged_ms = postcard::from_bytes(rest).unwrap_or(0);
+                    (intake.damaged_ms, intake.complete_ms) = postcard::from_bytes(rest).unwrap_or_default();
                 } else if let Ok(record) = postcard::from_bytes(contents) {
                     visit(key, &record);
                     if is_read_back(&record) {
@@ -70,7 +73,8 @@ impl Intake {
     }
 
     fn empty(folder: Rc<dyn Folder>, begun_ms: u64) -> Intake {
-        let (batch, (file, written, unwritten, places, new_bytes)) = (u64::from_le_bytes(random()), Default::default());
+        let (batch, (file, written, unwritten, places, new_bytes)) =
+            (u64::from_le_bytes(random()) | 1 << 63, Default::default());
         Intake {
             folder,
             file,
@@ -81,13 +85,21 @@ impl Intake {
             batch,
             begun_ms,
             damaged_ms: 0,
+            complete_ms: 0,
             new_bytes,
             is_old: false,
         }
     }
 
-    fn push_head(&mut self) {
-        frames::push(&mut self.unwritten, HEAD, &encode(&(self.batch, self.begun_ms, self.damaged_ms)));
+    /// The last one counts.
+    pub fn push_head(&mut self) {
+        let start = self.unwritten.len();
+        frames::push(
+            &mut self.unwritten,
+            HEAD,
+            &encode(&(self.batch, self.begun_ms, self.damaged_ms, self.complete_ms)),
+        );
+        self.new_bytes += (self.unwritten.len() - start) as u64;
     }
 
     pub fn push(&mut self, key: DocKey, record: &Record) {
@@ -166,6 +178,7 @@ impl Intake {
         let mut next = Intake {
             file: Some(self.folder.create(DRAFT)?),
             damaged_ms: self.damaged_ms,
+            complete_ms: self.complete_ms,
             ..Intake::empty(self.folder.clone(), self.begun_ms)
         };
         next.push_head();

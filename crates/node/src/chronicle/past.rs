@@ -84,6 +84,8 @@ impl Draft {
             || then.abs_diff(now) > PAUSE_MS
             || !before.first_authors.iter().any(|author| self.first_authors.contains(author))
         {
+            // The range of a lost time can begin at the change before, which going back to then must not undo.
+            self.version.began_ms += u64::from(self.version.began_ms == then && then < now);
             return Some(std::mem::replace(self, before).version);
         }
         self.version.authors.retain(|author| !before.first_authors.contains(author));

@@ -144,6 +144,8 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     pub at_ms: u64,
+    /// Its changes without a stamp came no earlier.
+    pub since_ms: u64,
     /// Later stamps have higher ones.
     pub serial: u64,
     pub told: Told,

@@ -52,6 +52,8 @@ pub struct Recorder {
     next_erasure: Instant,
     /// The shelves may exceed the cap.
     owes_trim: bool,
+    /// Notes have come since the intake's head was last written.
+    owes_head: bool,
     /// When to try again, if writing has failed.
     retry: Option<Instant>,
 }
@@ -80,6 +82,7 @@ impl Recorder {
             next_sync: Some(clock()),
             owes_erasure,
             owes_trim: true,
+            owes_head: false,
             next_erasure: clock(),
             clock,
             retry: None,
@@ -131,11 +134,16 @@ impl Recorder {
                 }
             }
         }
+        (self.intake.complete_ms, self.owes_head) = (now_ms, true);
+        if self.is_blocked() {
+            self.note_loss(now_ms);
+        }
     }
 
     /// Notes have been dropped, the last of them at this time.
     pub fn note_loss(&mut self, at_ms: u64) {
         self.started_ms = self.started_ms.max(at_ms);
+        self.intake.damaged_ms = self.intake.damaged_ms.max(at_ms);
     }
 
     fn begin(&mut self, now_ms: u64, docs: Vec<Held>, may_be_old: bool) {
@@ -143,6 +151,7 @@ impl Recorder {
         let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
         let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
         let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
+        let (damaged_ms, complete_ms) = (self.intake.damaged_ms, self.intake.complete_ms);
         let since = |then: u64| Moment::default().spanning(then.min(now_ms), now_ms);
         self.started_ms = now_ms;
         for Held { doc, level, tips, is_trashed } in docs {
@@ -160,8 +169,12 @@ impl Recorder {
             } else {
                 let (known, serial) =
                     (progress.found.last().map_or(&progress.told, |it| &it.told), progress.last_serial);
+                let since_ms = if damaged_ms < progress.told_ms.max(1) { complete_ms + 1 } else { 0 };
                 if may_be_old || level > known.level || !tips.iter().all(|&tip| is_within(&known.tips, tip)) {
-                    self.record(key, Record::Found(Found { at_ms: now_ms, serial, told: Told { level, tips } }));
+                    self.record(
+                        key,
+                        Record::Found(Found { at_ms: now_ms, since_ms, serial, told: Told { level, tips } }),
+                    );
                 }
                 if may_be_old {
                     self.note_unknown(key, since(last_ms));
@@ -272,8 +285,14 @@ impl Recorder {
         if let Some(newest @ Record::Chapter(..)) = self.read_back(key, |mut records| (&mut records).find(ends)) {
             let before = self.progress(key).clone();
             let mut progress = before.clone();
-            let begun = Found { at_ms: before.told_ms, serial: before.recorded.serial, told: before.told };
-            let found = before.has_begun.then_some(begun).into_iter().chain(before.found).collect();
+            let begun = Found { at_ms: before.told_ms, since_ms: 0, serial: before.recorded.serial, told: before.told };
+            let found = before
+                .has_begun
+                .then_some(begun)
+                .into_iter()
+                .chain(before.found)
+                .map(|it| Found { since_ms: 0, ..it })
+                .collect();
             progress.apply(&newest);
             self.record(key, Record::Progress(Progress { stamps: before.stamps, found, ..progress }.into()));
         }
@@ -374,6 +393,9 @@ impl Recorder {
         if !may_write {
             return Err(io::ErrorKind::StorageFull.into());
         } else if unwritten > 0 {
+            if std::mem::take(&mut self.owes_head) {
+                self.intake.push_head();
+            }
             self.intake.write()?;
         }
         if must_erase || self.intake.new_bytes > batch_bytes {

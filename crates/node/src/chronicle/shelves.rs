@@ -66,9 +66,12 @@ impl Shelves {
 
     /// If they take more than `most_bytes`, the documents with most history lose their oldest, until a tenth is free.
     pub fn trim(&self, most_bytes: u64) -> io::Result<()> {
-        let open =
-            |name: String| self.folder.open(&name).ok().flatten().and_then(|it| Some((it.bytes().ok()?, it, name)));
-        let shelves = Vec::from_iter((0..SHELVES).map(name_of).filter_map(open));
+        let mut shelves = Vec::new();
+        for name in (0..SHELVES).map(name_of) {
+            if let Some(file) = self.folder.open(&name)? {
+                shelves.push((file.bytes()?, file, name));
+            }
+        }
         if shelves.iter().map(|(len, ..)| len).sum::<u64>() <= most_bytes {
             return Ok(());
         }

@@ -131,7 +131,8 @@ impl Desk {
 
     fn kill(&mut self) {
         self.recorder = open(&self.home, self.cap_bytes, self.now);
-        let docs = vec![Held { doc: "log".into(), level: self.base.1, tips: Vec::new(), is_trashed: false }];
+        let tips = self.journal.iter().map(|it| it.span().start).collect();
+        let docs = vec![Held { doc: "log".into(), level: self.base.1, tips, is_trashed: false }];
         self.recorder.take(self.now, Note::Opened { docs, may_be_old: false });
     }
 
@@ -350,6 +351,20 @@ fn a_time_among_stamps_that_a_kill_has_taken_is_not_guessed_and_their_versions_s
     assert_eq!(past.compare(Point::Before(desk.now - 2500), Point::Now).unwrap().old_text(), "Day 1.\n");
     let before = Point::At(past.versions().nth(1).unwrap().id);
     assert_eq!(past.compare(before, before).unwrap().old_text(), "Day 1.\nDay 2.\nDay 3.\n");
+}
+
+#[test]
+fn a_change_whose_stamp_a_kill_has_taken_came_after_all_that_was_written_of_any_document() {
+    let mut desk = Desk::new(14, "Day 1.\n", 1 << 30);
+    desk.now += 600 * MINUTE;
+    let last_note = desk.now;
+    desk.recorder.take(last_note, Note::Filed(vec![("other".into(), true)]));
+    desk.recorder.write(false);
+    desk.edit(1, 0, 7, "");
+    desk.kill();
+    let mut past = desk.past();
+    assert_eq!(past.versions().next().unwrap().began_ms, last_note + 1);
+    assert_eq!(past.compare(Point::Before(last_note + 1), Point::Now).unwrap().old_text(), "Day 1.\n");
 }
 
 #[test]

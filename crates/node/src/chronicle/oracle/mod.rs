@@ -201,15 +201,17 @@ impl Life {
         }
     }
 
-    /// The history's thread has a turn.
+    /// The history's thread has a turn, which takes a millisecond.
     fn work(&mut self, is_last: bool) {
         let is_sound = self.is_sound();
         let recorder = self.recorder.as_mut().unwrap();
         self.queue.drain(..).for_each(|(at, note)| recorder.take(at, note));
         recorder.write(is_last);
+        let is_synced = recorder.deadline().is_none();
+        self.pass(1);
         if is_sound {
             self.written = Reach { dated: self.truth.shown.len(), told: self.told };
-            self.synced = if recorder.deadline().is_none() { self.written } else { self.synced };
+            self.synced = if is_synced { self.written } else { self.synced };
         }
         if self.cap_bytes < 4000 || self.drive.state().bytes("shelf").len() as u64 > self.cap_bytes / 2 {
             self.truth.harm();

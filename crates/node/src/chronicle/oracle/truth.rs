@@ -45,6 +45,7 @@ impl Truth {
 
     pub fn harm(&mut self) {
         self.is_harmed = true;
+        self.listed.retain(|_, _| self.ambiguous_until_ms == 0);
         self.lose_all();
     }
 

@@ -144,7 +144,7 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     pub at_ms: u64,
-    /// Its changes without a stamp came no earlier.
+    /// Its changes without a stamp came no earlier, unless damage has taken their stamps.
     pub since_ms: u64,
     /// Later stamps have higher ones.
     pub serial: u64,

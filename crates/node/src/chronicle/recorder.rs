@@ -151,7 +151,7 @@ impl Recorder {
         let last_of = |it: &Progress| it.stamps.last().map_or(it.told_ms, |stamp| stamp.moment.at_ms());
         let last_ms = self.documents.values().map(last_of).max().unwrap_or(0);
         let (is_old, begun_ms) = (std::mem::take(&mut self.intake.is_old), self.intake.begun_ms);
-        let (damaged_ms, complete_ms) = (self.intake.damaged_ms, self.intake.complete_ms);
+        let since_ms = self.intake.complete_ms + 1;
         let since = |then: u64| Moment::default().spanning(then.min(now_ms), now_ms);
         self.started_ms = now_ms;
         for Held { doc, level, tips, is_trashed } in docs {
@@ -169,7 +169,6 @@ impl Recorder {
             } else {
                 let (known, serial) =
                     (progress.found.last().map_or(&progress.told, |it| &it.told), progress.last_serial);
-                let since_ms = if damaged_ms < progress.told_ms.max(1) { complete_ms + 1 } else { 0 };
                 if may_be_old || level > known.level || !tips.iter().all(|&tip| is_within(&known.tips, tip)) {
                     self.record(
                         key,
@@ -286,13 +285,7 @@ impl Recorder {
             let before = self.progress(key).clone();
             let mut progress = before.clone();
             let begun = Found { at_ms: before.told_ms, since_ms: 0, serial: before.recorded.serial, told: before.told };
-            let found = before
-                .has_begun
-                .then_some(begun)
-                .into_iter()
-                .chain(before.found)
-                .map(|it| Found { since_ms: 0, ..it })
-                .collect();
+            let found = before.has_begun.then_some(begun).into_iter().chain(before.found).collect();
             progress.apply(&newest);
             self.record(key, Record::Progress(Progress { stamps: before.stamps, found, ..progress }.into()));
         }

@@ -343,3 +343,10 @@ fn history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_mu
     };
     assert_eq!((first..first + seeds).filter(fails).count(), 0);
 }
+
+/// See `journal/bugs/versions-are-listed-twice-after-two-faults.md`.
+#[test]
+#[should_panic = "was not shown then"]
+fn known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together() {
+    live(9_316_732, false);
+}

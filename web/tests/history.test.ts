@@ -251,6 +251,8 @@ test("an erasure is confirmed and truly dated, and a wipe just after it can be u
   await press(page, "Erase history");
   await press(page, "Erase everywhere");
   await comesToSay(page, "The history is erased here");
+  await comesToSay(page, "The oldest text that this laptop has");
+  expect(await page.locator(".comparison .error").count()).toBe(0);
   await ship.edit("valves.md", [0, SAMPLE.length, ""]);
   await versions(page).filter({ hasText: "bo" }).waitFor();
   expect(await versions(page).count()).toBe(2);

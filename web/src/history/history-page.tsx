@@ -109,7 +109,7 @@ function Versions({ identity: name }: { identity: string }) {
           </button>
         )}
       </nav>
-      <Comparison {...{ name, path, versions, chosen, round, onChanged }} />
+      <Comparison {...{ name, path, versions, chosen, onChanged }} round={list.value.round} />
       {isErasing && <EraseDialog name={title} path={path} onDone={onErased} onClose={() => setErasing(false)} />}
     </div>
   );

@@ -148,11 +148,10 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
             };
             let found = progress.found.iter().find(|it| is_within(&it.told.tips, arrival.change));
             let found = found.filter(|_| !is_within(&progress.told.tips, arrival.change));
-            let (earliest, latest) = found.map_or((earliest, latest), |it| {
-                (
-                    earliest.max(if times.damaged < progress.told_ms.max(1) { it.since_ms } else { 0 }),
-                    latest.min(it.at_ms),
-                )
+            let (earliest, latest) = found.map_or((earliest, latest), |found| {
+                let since_ms = if times.damaged < progress.told_ms.max(1) { found.since_ms } else { 0 };
+                let next = matches.next_from(next_stamp).filter(|&at| stamps[at].moment.serial <= found.serial);
+                (earliest.max(since_ms), if next.is_some() { time_of(next) } else { found.at_ms })
             });
             // Otherwise the clock has been set back, by any amount.
             let (earliest, latest) = if earliest <= latest { (earliest, latest) } else { (0, earliest) };

@@ -392,6 +392,8 @@ impl Recorder {
             self.intake.write()?;
         }
         if must_erase || self.intake.new_bytes > batch_bytes {
+            // After a power cut, the shelves must have nothing that the intake knows nothing of.
+            self.intake.sync()?;
             self.shelves.take(&mut self.intake, |intake| intake.begin_anew(&self.documents))?;
             (self.owes_erasure, self.owes_trim) = (false, true);
             self.intake.sync()?;

@@ -1,6 +1,7 @@
 //! A folder in memory, whose calls fail on request, and which a power cut takes back to what was synced.
 
 use crate::chronicle::files::{File, Folder};
+use crate::chronicle::frames;
 use rand::{Rng, rngs::SmallRng};
 use std::collections::BTreeMap;
 use std::io;
@@ -67,6 +68,17 @@ pub struct Drive(Arc<Mutex<State>>);
 impl Drive {
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap()
+    }
+
+    /// What all the files say. Compressed bytes would hide some characters, and spell others by chance.
+    pub fn unpacked(&self) -> Vec<u8> {
+        let (mut all, names) = (Vec::new(), self.state().names.clone());
+        for file in names.iter().filter(|(name, _)| name.starts_with("shelf")).map(|(_, &it)| Opened(self.clone(), it))
+        {
+            let unpack = |_, _, contents: &[u8]| all.extend(zstd::decode_all(&contents[8..]).unwrap());
+            frames::scan(&file, file.bytes().unwrap(), unpack).unwrap();
+        }
+        [all, self.state().bytes("intake")].concat()
     }
 
     fn call(&self) -> io::Result<MutexGuard<'_, State>> {

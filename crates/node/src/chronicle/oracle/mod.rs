@@ -331,7 +331,10 @@ fn live(seed: u64, is_told: bool) {
     life.work(true);
     let files = life.drive.state().bytes("");
     assert!(files.len() as u64 <= cap_bytes, "the files exceed the cap");
-    assert!(!String::from_utf8_lossy(&files).contains(|it| life.truth.secrets.contains(&it)), "a file has a secret");
+    assert!(
+        !String::from_utf8_lossy(&life.drive.unpacked()).contains(|it| life.truth.secrets.contains(&it)),
+        "a file has a secret"
+    );
 }
 
 #[test]

@@ -209,3 +209,16 @@ async fn an_edit_that_changes_nothing_uses_one_id() {
     let [ada] = fleet(["ada"], "0").await;
     assert_eq!(ada.append("2", "").await.unwrap().ids.0.len, 1);
 }
+
+#[tokio::test]
+async fn an_unwatch_does_not_overtake_the_change_of_an_edit_before_it() {
+    let [ada] = fleet(["ada"], "").await;
+    let mut socket = Socket::open(&ada, "/v1/live");
+    for id in ["1", "2", "3", "4", "5"] {
+        socket.send(json!({"type": "watch", "doc": "log"}));
+        socket.send(json!({"type": "append", "doc": "log", "id": id, "text": "!"}));
+        socket.send(json!({"type": "unwatch", "doc": "log"}));
+        socket.next("text");
+        assert_eq!([&socket.next("change")["id"], &socket.next("saved")["id"]], [id, id]);
+    }
+}

@@ -20,6 +20,8 @@ pub struct Clients {
     motions: FxHashMap<RequestId, Answer<()>>,
     /// Those that would restore the council.
     restorations: Vec<RequestId>,
+    /// Unwatches that wait for their sockets' earlier edits, whose changes are still owed.
+    leaving: Vec<(SubscriberId, Arc<str>, Option<oneshot::Sender<()>>)>,
     requests: u64,
     /// Whether the peer has been asked something since it was last polled.
     pub have_asked: bool,
@@ -104,8 +106,8 @@ impl Clients {
                 (Waiter::Watcher { subscriber, doc, options, lacks, _done: done }, watch)
             }
             LiveRequest::Unwatch => {
-                let unwatch = self.subscribers.unwatch(subscriber, doc);
-                return self.unwatch(supervisor, now, unwatch);
+                self.leaving.push((subscriber, doc, done));
+                return self.let_leave(supervisor, now);
             }
             LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
             LiveRequest::Edit { id, base, run, patches, passages, undo } => {
@@ -183,6 +185,19 @@ impl Clients {
             _ => return,
         };
         self.subscribers.tell(subscriber, &message);
+        self.let_leave(supervisor, now);
+    }
+
+    fn let_leave(&mut self, supervisor: &mut Supervisor, now: Time) {
+        for (leaver, doc, done) in std::mem::take(&mut self.leaving) {
+            if self.waiting.values().any(|it| matches!(it, Waiter::Editor { subscriber, .. } if *subscriber == leaver))
+            {
+                self.leaving.push((leaver, doc, done));
+            } else {
+                let unwatch = self.subscribers.unwatch(leaver, doc);
+                self.unwatch(supervisor, now, unwatch);
+            }
+        }
     }
 
     pub fn decided(&mut self, id: RequestId, result: Result<(), Denial>) {

@@ -97,8 +97,9 @@ impl Handle {
 
     /// Whatever comes of it goes to the subscriber's outbox.
     pub async fn live_request(&self, subscriber: SubscriberId, doc: Arc<str>, request: LiveRequest) {
-        // A watch counts from its reply, so an unwatch must not overtake that.
-        let (done, wait) = matches!(request, LiveRequest::Watch { .. }).then(oneshot::channel).unzip();
+        // A watch counts from its reply, and an unwatch from that of the last edit. Nothing may overtake either.
+        let (done, wait) =
+            matches!(request, LiveRequest::Watch { .. } | LiveRequest::Unwatch).then(oneshot::channel).unzip();
         let _ = self.0.send(Command::Live(subscriber, doc, request, done)).await;
         if let Some(wait) = wait {
             let _ = wait.await;

@@ -102,7 +102,10 @@ pub(super) fn review(peer: &mut Peer) {
 /// A parent joins its children's folders, but cannot while the cut is lost, since nobody has a list or a base that is new enough.
 /// What this peer has of them must then go by another way.
 fn drain(peer: &mut Peer) {
-    let (now, parent) = (peer.env.now, peer.links.parent());
+    // An empty disk has nothing to pass on, whatever its parent can take.
+    let documents = &peer.replica.documents;
+    let has_any = documents.catalog.docs_where(|it| it.exists()).next().is_some();
+    let (now, parent) = (peer.env.now, peer.links.parent().filter(|_| has_any));
     let may_be_joining = |link: &Link| {
         let member = peer.council.ledger().zip(link.neighbour).and_then(|(ledger, id)| ledger.roster().get(id));
         member.is_some_and(|it| !it.holds_all()) && !is_voter(peer, link.neighbour)

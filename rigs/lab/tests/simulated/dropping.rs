@@ -68,3 +68,15 @@ fn random_drops_beside_old_and_empty_disks_lose_nothing() {
 fn random_emptyings_take_only_what_was_seen() {
     the_story_needs(Rule::EmptyOnlyWhatWasSeen, || (0..60).for_each(deletions::emptyings));
 }
+
+/// It should go on with the folders that the camp holds.
+#[test]
+fn known_issue_a_camp_cannot_restore_the_council_once_the_last_full_peer_is_gone() {
+    let mut fleet = fleet(&[0, 1], &[CAMP]);
+    fleet.stop(BASE);
+    fleet.run_for(Duration::from_secs(3600));
+    fleet.order(CAMP, Order::RestoreCouncil);
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!(fleet.inspect(CAMP, |it| it.ledger().unwrap().voters().contains(&it.me().unwrap())), Some(false));
+    assert_eq!(text(&mut fleet, CAMP, "ice/core").unwrap(), "12 m");
+}

@@ -1185,3 +1185,26 @@ fn a_retry_is_known_after_damage_has_taken_its_documents_name() {
     assert!(fleet.counts().contains_key("damage: nameless document"));
     assert_eq!((fleet.append_as(ship, "fog", " Fog."), fleet.text(ship)), (ids, "Day 1. Fog.".into()));
 }
+
+/// The line should stay deleted. The ship that deleted it never returns, and the reader has lost the line but not the delete.
+#[test]
+fn known_issue_a_reader_cannot_finish_a_delete_whose_target_it_had_lost() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 1, 1], "Day 1.\n") });
+    let [base, ship, mate, reader] = [0, 1, 2, 3];
+    fleet.seat(base, &[base]);
+    fleet.join_as_reader(reader, base);
+    fleet.settle();
+    fleet.isolate(&[ship, mate, reader]);
+    fleet.settle();
+    fleet.append(mate, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.delete(ship, "Route is safe.\n");
+    fleet.stop(mate);
+    fleet.run_for(Duration::from_secs(120));
+    assert_eq!(fleet.text(reader), "Day 1.\n");
+    fleet.stop(ship);
+    fleet.lose_a_commit(reader, "Route is safe");
+    come_home(&mut fleet, reader);
+    come_home(&mut fleet, mate);
+    assert_eq!(fleet.text(base), "Day 1.\nRoute is safe.\n");
+}

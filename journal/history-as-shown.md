@@ -28,6 +28,8 @@ At first 278 of 1,000 seeds failed, some by the oracle's own mistakes. These wer
 - After a gap, each restart dropped the versions since.
 - After damage, a serial could be given to another text.
 
+A few fresh seeds in 20,000 still fail: [an unnoticed gap](bugs/a-gap-with-equal-ends-goes-unnoticed.md), and [versions that are listed twice](bugs/versions-are-listed-twice-after-two-faults.md).
+
 Its peer is a model with a base and a journal. Previews, old copies and orders that wait are tried only on real peers. The bill and the folder's small files do not use its disk.
 
 ## What the oracle excuses

@@ -80,7 +80,7 @@ pub fn date(progress: &Progress, stamps: &[Stamp], shown: Shown, erases: bool, t
     let covered = [0, 1]
         .map(|list| through_last(copy.outline(list).map(|(id, basis)| erases_all || erasure.may_cover(id, basis))));
     let unsure = [0, 1].map(|list| copy.outline(list).take_while(|(id, _)| !is_sure(id)).count());
-    let is_from_before = |id: &Id| (progress.end.is_none() || is_newer_base) && stamp_of(id).is_none();
+    let is_from_before = |id: &Id| progress.end.is_none() && stamp_of(id).is_none();
     let older_than_the_base = [0, 1]
         .map(|list| through_last(copy.outline(list).map(|(id, basis)| is_from_before(&id) && basis < copy.level)));
 

@@ -367,6 +367,21 @@ fn a_change_whose_stamp_a_kill_has_taken_came_after_all_that_was_written_of_any_
     assert_eq!(past.compare(Point::Before(last_note + 1), Point::Now).unwrap().old_text(), "Day 1.\n");
 }
 
+/// A compaction tells nothing if no change has come since the last, though it raises the base's level.
+#[test]
+fn a_voyage_that_arrives_after_an_untold_compaction_and_before_a_kill_keeps_its_versions() {
+    let mut desk = Desk::new(15, "", 1 << 30);
+    desk.edit(1, 0, 0, "Day 1.\n");
+    desk.compact(1);
+    desk.edit(2, 7, 0, "At sea.\n");
+    desk.edit(2, 7, 8, "");
+    desk.base.1.0 += 1;
+    desk.kill();
+    let mut past = desk.past();
+    let before = Point::At(past.versions().nth(1).unwrap().id);
+    assert_eq!(past.compare(before, before).unwrap().old_text(), "Day 1.\nAt sea.\n");
+}
+
 #[test]
 fn a_ships_version_reads_the_same_after_the_shores_edits_have_entered_its_base() {
     let [mut ship, mut shore] = [11, 12].map(|seed| Desk::new(seed, "45 psi", 1 << 30));

@@ -353,3 +353,10 @@ fn history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_mu
 fn known_issue_versions_are_listed_once_though_damage_and_a_failed_open_come_together() {
     live(9_316_732, false);
 }
+
+/// See `journal/bugs/a-gap-with-equal-ends-goes-unnoticed.md`.
+#[test]
+#[should_panic = "was not shown then"]
+fn known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same() {
+    live(72_819_214, false);
+}

@@ -168,7 +168,14 @@ impl From<Rejection> for Problem {
         };
         let maybe_saved_before =
             matches!(rejection, Rejection::InDoubt(_) | Rejection::EditLost | Rejection::MaybeWrittenOff);
-        Problem { maybe_saved_before, ..code.because(&rejection) }
+        let detail = match &rejection {
+            // The words for these three would deny that anything was saved.
+            Rejection::InDoubt(why) if !matches!(code, Code::NoSuchEdit | Code::RunEnded | Code::BaseTooOld) => {
+                format!("{why}; {rejection}")
+            }
+            _ => rejection.to_string(),
+        };
+        Problem { maybe_saved_before, ..code.because(detail) }
     }
 }
 

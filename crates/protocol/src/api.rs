@@ -7,8 +7,10 @@
 //! observations, reports and losses name documents by their identities.
 
 mod filing;
+mod forks;
 
 pub use filing::{Collided, Collision, Deed, Filing, Known, Trashed};
+pub use forks::{AbandonedCopy, Brought};
 
 use crate::change::{Change, Index};
 use crate::identity::{Key, PeerId};
@@ -157,6 +159,8 @@ pub enum Request {
         /// Whether it begins with the text that can be read here, or empty.
         keep: bool,
     },
+    /// Makes anew the edits that only a fork's abandoned side has of one document, and answers `BroughtHome`.
+    BringHome(Box<AbandonedCopy>),
     /// Ends a conflict for everyone, and answers `Done`.
     Settle {
         /// As it was listed.
@@ -214,6 +218,8 @@ pub enum Reply {
     Filed(Vec<Known>),
     /// The successor is on disk. It takes the name once the council has agreed to this.
     Begun(Box<Motion>),
+    /// These edits to that document are on disk. They go from left to right.
+    BroughtHome(Known, Vec<Brought>),
     /// A document as it stands.
     Text {
         /// Which one.

@@ -18,10 +18,13 @@ const SEALS: &str = "\u{1f}seals/";
 pub(crate) const NAMES: &str = "\u{1f}names";
 /// That of the hidden document which has the orders to erase histories.
 pub(crate) const ERASURES: &str = "\u{1f}erasures";
+/// That of the one which says what has come home from the abandoned sides of forks.
+pub(crate) const FORKS: &str = "\u{1f}forks";
 /// What people see the names called, if they are damaged or an edit to them is refused. No new document can have this name.
 pub const NAMES_LABEL: &str = "/names";
 /// The same for the orders to erase histories.
 const ERASURES_LABEL: &str = "/erasures";
+const FORKS_LABEL: &str = "/forks";
 
 /// Generations below this count how often a name has been used. The rest are of documents that a give-up has made.
 const FIRST_SUCCESSOR: u64 = 1 << 32;
@@ -135,6 +138,7 @@ pub fn label_of(identity: &str) -> Option<&'static str> {
     match parts_of(identity).0 {
         NAMES => Some(NAMES_LABEL),
         ERASURES => Some(ERASURES_LABEL),
+        FORKS => Some(FORKS_LABEL),
         _ => None,
     }
 }

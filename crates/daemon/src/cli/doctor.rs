@@ -114,7 +114,7 @@ impl Doctor {
     }
 }
 
-fn examine(data: &Path, unreadable: &BadPages) -> Result<Examination> {
+pub(super) fn examine(data: &Path, unreadable: &BadPages) -> Result<Examination> {
     Ok(Examination::of(Box::new(ScratchDisk::open_without(data, unreadable)?))?)
 }
 

@@ -7,6 +7,7 @@ mod documents;
 mod files;
 mod fleet;
 mod folders;
+mod forks;
 mod history;
 mod losses;
 mod manuals;
@@ -122,6 +123,8 @@ enum Command {
     Losses(losses::Losses),
     /// Begin damaged documents anew on every peer, with what can be read here, when nobody has a good copy
     GiveUp(losses::GiveUp),
+    /// After a fork, give this peer the edits that only a folder of the abandoned side has
+    BringHome(forks::BringHome),
     /// Say how many bytes this site's link has carried, by day and month
     Usage(Format),
     /// Show or set the most that this site may use in a month
@@ -254,6 +257,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Reports(format) => reports::reports(&peer.await?, format).await,
         Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
         Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,
+        Command::BringHome(from) => forks::bring_home(&peer.await?, from).await,
         Command::Usage(format) => usage::usage(&peer.await?, format).await,
         Command::Budget(budget) => usage::budget(&peer.await?, budget).await,
         Command::Schedule(schedule) => usage::schedule(&peer.await?, schedule).await,

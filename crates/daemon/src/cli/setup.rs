@@ -3,6 +3,7 @@
 use super::say;
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
+use driftline_node::disk::{self, BadPages};
 use driftline_node::folder::Contacts;
 use driftline_node::platform::machine_name;
 use driftline_node::ticket::Ticket;
@@ -126,6 +127,14 @@ pub fn join(folder: &Folder, Join { ticket, find_again, folders, place }: Join, 
             // The roster on its disk is older than this news, and must not replace it.
             folder.save_contacts(&Contacts { as_of: ticket.issued.max(known.as_of + 1), ..known })?;
             return say(format!("This member will also look for its fleet at {through}.\nNext: {run_line}"));
+        }
+        let data = folder.data();
+        if known.fleet.is_some_and(|ours| ours != ticket.fleet) && disk::is_data_folder(&data) {
+            ensure!(
+                !super::doctor::examine(&data, &BadPages::find(&data))?.has_a_ledger(),
+                "this ticket is for another fleet than the one that {} has read from; choose another --dir",
+                folder.path().display()
+            );
         }
         // One that was never admitted may try again, with another ticket or name.
         let earlier = folder.settings()?;

@@ -6,6 +6,7 @@ pub mod conflicts;
 pub mod documents;
 pub mod fleet;
 pub mod folders;
+pub mod forks;
 mod give_up;
 mod guard;
 pub mod history;
@@ -113,6 +114,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(losses::losses))
         .routes(routes!(losses::dismiss))
         .routes(routes!(give_up::give_up))
+        .routes(routes!(forks::bring_home))
         .routes(routes!(search::search))
         .routes(routes!(socket::follow_one))
         .routes(routes!(socket::follow_any))

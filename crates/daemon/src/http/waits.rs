@@ -221,7 +221,8 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::AbandonOneSide => {
             "Keep a side that has an operator, the larger if both have. But after a theft, keep the side that has revoked \
              the thief, however small. If it has no council, run `driftline restore-council` there. \
-             Export the other's documents, stop and retire its peers, and join them anew with empty folders."
+             Stop and retire the other's peers, and join them anew with empty folders. \
+             Then `driftline bring-home OLD_FOLDER` brings in the edits of each."
                 .into()
         }
     }

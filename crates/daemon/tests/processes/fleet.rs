@@ -64,11 +64,16 @@ async fn a_newcomer_reads_while_the_voters_are_off_and_its_ticket_serves_nobody_
     ada.says("voters bo");
     bo.stop();
     let ticket = ada.says("invite");
-    let cy = join("cy", &ticket, "").await;
+    let mut cy = join("cy", &ticket, "").await;
     cy.shows("wind").await;
     ada.append("1", " 40 kn").await.unwrap();
     cy.shows("wind 40 kn").await;
     assert_eq!(code(cy.append("2", "!").await), Code::Joining);
+
+    let [stranger] = fleet(["stranger"], "other").await;
+    cy.stop();
+    cy.refuses(&format!("join {}", stranger.says("invite").trim()), "another fleet");
+    cy.start().await;
 
     let second = join("di", &ticket, "").await;
     second.refuses("status --wait", "used up");

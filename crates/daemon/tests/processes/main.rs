@@ -16,6 +16,7 @@ mod files;
 mod fleet;
 mod folder_history;
 mod folders;
+mod forks;
 mod guide;
 mod habits;
 mod history;

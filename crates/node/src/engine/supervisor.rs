@@ -333,6 +333,7 @@ fn needs_room(request: &Request) -> bool {
         | Append { .. }
         | AppendLines { .. }
         | BeginAnew { .. }
+        | BringHome(_)
         | Settle { .. } => true,
         // A filing is a short line, and the way to empty the trash.
         File { .. } | EraseHistory { .. } | Dismiss { .. } | ChooseFolders(_) => false,

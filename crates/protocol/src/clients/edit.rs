@@ -5,7 +5,7 @@
 
 use super::lines::on_a_new_line;
 use super::rebase::{Rebased, ids_at, rebase};
-use super::retry::{Attempt, answer_retry, deny};
+use super::retry::{Attempt, answer_retry, deny, refuse};
 use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::{Documents, Patches};
@@ -74,7 +74,8 @@ pub fn save<'a>(
     let is_bare = run.is_none() && draft.base().is_none();
     let (request, maybe_saved_before) = (is_bare.then(hash), is_bare && reports.may_lack_receipts(env));
 
-    let patches = patches_of(env, documents, doc, draft)?;
+    let patches = patches_of(env, documents, doc, draft);
+    let patches = patches.map_err(|why| if is_bare { refuse(env, reports, why) } else { why })?;
     let (revision, ids) = issuer.into().issue(env, documents, doc, patches, &id)?;
     reports.listen(env, documents);
 

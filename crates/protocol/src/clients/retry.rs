@@ -93,3 +93,10 @@ pub(super) fn deny(env: &Env, reports: &mut Reports, doc: DocId, id: &str, not_s
     reports.run.note_denial(doc, id);
     not_saved
 }
+
+/// For an unknown id whose edit cannot be made now. That says nothing of an earlier try, if its receipt may be gone.
+pub fn refuse(env: &Env, reports: &Reports, why: Rejection) -> Rejection {
+    use Rejection::*;
+    let may_be_new = matches!(why, NoSuchDocument | NotHeld | Emptied | Revoked | OutOfRange);
+    if may_be_new && reports.may_lack_receipts(env) { InDoubt(Box::new(why)) } else { why }
+}

@@ -1,14 +1,14 @@
 //! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
 
 use super::replica::Replica;
-use crate::api::{Known, Lost, Outcome, Report, passages};
-use crate::change::DocId;
+use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, passages};
+use crate::change::{DocId, Index};
 use crate::config::Config;
-use crate::documents::{DOCUMENT_SLOTS, Transition, replace_visible, stranded};
+use crate::documents::{DOCUMENT_SLOTS, Transition, look_at, replace_visible, stranded};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
-use crate::ledger::SavedLedger;
-use crate::naming::is_hidden;
+use crate::ledger::{Ledger, SavedLedger};
+use crate::naming::{is_hidden, pinned};
 use crate::repair::readable_text;
 use crate::store::{Disk, DiskError, Kind, Slot, StoreLoss};
 use crate::time::{Time, Wall};
@@ -25,6 +25,7 @@ pub struct Examination {
     remains: Vec<Salvaged>,
     env: Env,
     replica: Replica,
+    ledger: Option<Ledger>,
 }
 
 /// Something that could be read.
@@ -98,7 +99,8 @@ impl Examination {
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
         let mut replica = Replica::open(&mut env, &config, None);
-        SavedLedger::open(&mut env.store).1.iter().for_each(|ledger| replica.names.read_ledger(ledger));
+        let ledger = SavedLedger::open(&mut env.store).1;
+        ledger.iter().for_each(|ledger| replica.names.read_ledger(ledger));
         show_stranded_names(&mut env, &mut replica);
         replica.names.refresh(&mut env, &mut replica.documents);
         let raw =
@@ -106,7 +108,7 @@ impl Examination {
         for name in damaged.iter_mut().filter_map(|(_, name)| name.as_mut()).chain(raw) {
             *name = replica.names.name_of(name).into();
         }
-        Ok(Examination { loss, damaged, remains, env, replica })
+        Ok(Examination { loss, damaged, remains, env, replica, ledger })
     }
 
     /// How many there are.
@@ -120,6 +122,36 @@ impl Examination {
         names
             .map(|(_, meta)| self.replica.names.name_of(&meta.identity))
             .filter(|&name| self.damaged.iter().all(|it| it.1.as_deref() != Some(name)))
+    }
+
+    /// Whether any fleet has sent it its ledger.
+    pub fn has_a_ledger(&self) -> bool {
+        self.ledger.is_some()
+    }
+
+    /// Each document for the other side of a fork, or else its name, if it is damaged. There are none without a ledger.
+    pub fn abandoned_copies(&mut self) -> impl Iterator<Item = Result<AbandonedCopy, String>> {
+        let Replica { documents, names, .. } = &self.replica;
+        let is_live = |&doc: &DocId| !names.closings().is_closed(documents.identity(doc));
+        let docs = Vec::from_iter(documents.catalog.ordinary_docs().filter(is_live));
+        docs.into_iter().filter_map(|doc| self.abandoned_copy(doc))
+    }
+
+    fn abandoned_copy(&mut self, doc: DocId) -> Option<Result<AbandonedCopy, String>> {
+        let (env, Replica { documents, names, .. }, ledger) = (&mut self.env, &mut self.replica, self.ledger.as_ref()?);
+        let Known { name, is_trashed, .. } = names.known(documents.identity(doc));
+        let Ok((text, runs)) = look_at(env, documents, doc, |it| (it.text(), it.runs(0..it.len()))) else {
+            return Some(Err(name.to_string()));
+        };
+        // Text can be missing for other reasons than a delete: an old copy, an emptying, or a write-off.
+        let shown = match documents.shows_old_copy(doc) || is_trashed || names.is_emptied(documents.identity(doc)) {
+            true => Default::default(),
+            false => documents.shown_ids(doc),
+        };
+        let had = ledger.write_offs_after(Index(0)).fold(shown, |had, it| had.without(&it.ids));
+        let (fleet, read, identity) =
+            (ledger.fleet(), ledger.trail().bookmark(), pinned(documents.identity(doc)).into());
+        Some(Ok(AbandonedCopy { fleet, read, identity, name: name.to_string(), is_trashed, text, runs, had }))
     }
 
     /// One document at a time, so that they need not fit in memory together.

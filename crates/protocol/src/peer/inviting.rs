@@ -28,7 +28,9 @@ fn issue(Peer { own_tickets, submissions, council, env, .. }: &mut Peer, request
     let Some((id, uses, lasts)) = invite.invitation() else { return };
     if !own_tickets.has(id) && submissions.take_back(council, Purpose::Client(request)) {
         env.counts.bump("ticket issued without the council");
-        let expires = Wall { unix_seconds: env.wall.unix_seconds.saturating_add(lasts.as_secs()) };
+        // As the council does, in case this clock is behind.
+        let asked = council.ledger().map_or(env.wall, |ledger| ledger.wall().max(env.wall));
+        let expires = Wall { unix_seconds: asked.unix_seconds.saturating_add(lasts.as_secs()) };
         let stage = Stage::Open(env.now + lasts);
         own_tickets.tickets.push(OwnTicket { id, uses, invite, expires, newcomers: Vec::new(), stage });
         own_tickets.save(&mut env.store);

@@ -15,6 +15,7 @@ mod forks;
 mod founding;
 pub(crate) mod fuzzing;
 mod gate;
+mod healing;
 mod history;
 mod holders;
 mod inspector;

@@ -11,7 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["upgrade"],
     &["replication"],
     &["repair"],
-    &["clients", "erasures"],
+    &["abandoned", "clients", "erasures"],
     &["reports"],
     &["catch_up", "names", "seals"],
     &["hidden"],

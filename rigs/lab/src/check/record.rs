@@ -229,7 +229,7 @@ impl Record {
         let ask = self.asked.remove(&number);
         self.rejected_count += 1;
         let too_old = matches!(why, BaseTooOld | InDoubt(_)) && ask.as_ref().is_some_and(|ask| ask.has_base);
-        if !too_old && !matches!(why, Joining | NoSuchDocument | Revoked | Damaged) {
+        if !too_old && !matches!(super::ground_of(why), Joining | NoSuchDocument | Revoked | Damaged) {
             self.fail(at, format!("rejected the valid edit {ask:?}: {why}"));
         }
     }

@@ -177,3 +177,24 @@ fn a_sound_ship_that_comes_home_document_by_document_is_in_no_doubt() {
     let recall = Request::Recall { doc: Fleet::LOG.into(), id: "never sent".into() };
     assert_eq!((send(fleet, &recall), fleet.text(SHIP)), (Err(Rejection::NoSuchEdit), format!("wind{FUEL}")));
 }
+
+#[test]
+fn a_refusal_on_an_old_disk_does_not_deny_that_an_earlier_try_was_saved() {
+    let (mut fleet, [_, ship]) = Fleet::with_text([0, 1], "wind");
+    let backup = fleet.backup(ship);
+    fleet.isolate(&[ship]);
+    let patches = vec![Splice { position: 9, deleted: 0, inserted: FUEL.into() }];
+    let refusals = [
+        (Request::Append { doc: "fuel".into(), id: "1".into(), text: FUEL.into() }, Rejection::NoSuchDocument),
+        (Request::Recall { doc: "fuel".into(), id: "1".into() }, Rejection::NoSuchDocument),
+        (Request::Edit { doc: Fleet::LOG.into(), id: "2".into(), base: None, patches }, Rejection::OutOfRange),
+    ];
+    for (request, why) in &refusals {
+        assert_eq!(fleet.ask(ship, request), Some(Err(why.clone())));
+    }
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    for (request, why) in refusals {
+        assert_eq!(fleet.ask(ship, &request), Some(Err(Rejection::InDoubt(why.into()))));
+    }
+}

@@ -1,0 +1,62 @@
+//! A fleet with two histories, and the way back to one.
+
+use crate::files::write;
+use crate::fleet::join;
+use crate::station::{Station, fleet, until};
+use driftline_protocol::api::Reach;
+use serde_json::{Value, json};
+
+async fn replace(station: &Station, old: &str, new: &str) {
+    let at = station.read("log").await.unwrap().text.find(old).unwrap();
+    let kept = if new.starts_with(old) { old.len() } else { 0 };
+    let edit = json!({ "id": format!("{old}{new}"), "patches": [[at + kept, old.len() - kept, new[kept..]]] });
+    station.client().post::<Value>("/v1/docs/log/edits", &edit).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
+    let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Wind 40. Ice thin. Fuel low. End.").await;
+    ada.reaches("all have it", |status| status.reach == Reach::Everyone).await;
+    [&mut bo, &mut cy].into_iter().for_each(Station::stop);
+    let [from_bo, from_cy] = [&bo, &cy].map(|it| format!("bring-home {}", it.folder.path().display()));
+    ada.refuses(&from_bo, "has not forked");
+    ada.says("restore-council --reason fire --yes");
+    ada.says("retire bo cy");
+    replace(&ada, " Ice thin.", "").await;
+    ada.reaches("it is cleaned up", |status| status.markers == 0).await;
+    ada.stop();
+
+    bo.start().await;
+    cy.start().await;
+    until("they have a council", async || {
+        bo.output("restore-council --reason ice --yes", "").status.success().then_some(())
+    })
+    .await;
+    bo.says("retire ada");
+    for (old, new) in [("Wind 40", "Wind 40 kn"), ("Ice", "Ice very"), (" Fuel low.", "")] {
+        replace(&bo, old, new).await;
+    }
+    write(&bo, "ice", "3/10").await;
+    cy.shows("Wind 40 kn. Ice very thin. End.").await;
+    bo.reaches("it is cleaned up", |status| status.markers == 0).await;
+    bo.stop();
+    replace(&cy, " kn", " knots").await;
+    cy.stop();
+
+    ada.start().await;
+    let said = ada.says(&from_bo);
+    for line in ["log: added \" kn\"\n", "log: added \" very\", moved", "log: deleted \" Fuel low.\"", "4 edits"] {
+        assert!(said.contains(line), "{said}");
+    }
+    assert_eq!(ada.read("ice").await.unwrap().text, "3/10");
+    ada.shows("Wind 40 kn. very End.").await;
+    replace(&ada, " very", "").await;
+
+    let anew = join("cy", &ada.says("invite"), "").await;
+    anew.shows("Wind 40 kn. End.").await;
+    assert!(anew.says(&from_cy).contains("home 1 edit."));
+    assert!(anew.says(&from_bo).contains("home 0 edits."));
+    ada.shows("Wind 40 knots. End.").await;
+    let [stranger] = fleet(["stranger"], "other").await;
+    stranger.refuses(&from_bo, "another fleet");
+}

@@ -8,5 +8,10 @@
 **Mended.** A ticket that only waited for the council was called used up, and now has an answer of its own. A guest's second ticket now takes it off the first.
 Code that wanted a place in the roster kept a guest from naming a last copy, and from refreshing an old copy. The second ticket and the refresh were tried only on real peers.
 
-**Open, with no test.** A removed crew's guest is cut off. A guest's `join` takes another fleet's ticket in vain.
-An unused ticket from sea is refused if its inviter is retired, or has its clock set far forward, and gives no reading after a short contact.
+A guest's `join` now refuses another fleet's ticket. A ticket from sea counts its time from the ledger's last date, if the inviter's clock is behind that.
+
+**Open.** Each has a `known_issue_` test in that file. None loses text, and a new invitation from a member ends each.
+
+- A removed crew's guest is cut off, and a removed operator cannot invite. A removed peer is no part of the tree, so it has no children, and no route to an inviter.
+- An unused ticket from sea is refused if its inviter is retired first. The ledger takes no new signature from a retired key.
+- An unused ticket from sea gives no reading after a short contact, since the council then counts its uses.

@@ -86,6 +86,16 @@ pub struct Invited {
     pub expires: u64,
 }
 
+/// Returns once this peer has been in contact with most of the voters, and no longer is.
+async fn loses_quorum(app: &App) -> Result<(), Problem> {
+    for awaited in [true, false] {
+        while app.engine.glance(|node| Ok(node.peer.network().has_quorum())).await? != awaited {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    Ok(())
+}
+
 /// Make a ticket with which to join
 #[utoipa::path(
     post, path = "/v1/fleet/invite", params(Wait), request_body = Invite, responses((status = OK, body = Invited))
@@ -105,7 +115,22 @@ pub(super) async fn invite(
     // The council is not asked for a ticket that could name nobody to dial.
     let now = app.engine.inspect(move |node| node.ticket(invitation).map(|_| node.clock.wall())).await?;
     let Invite { uses, .. } = it;
-    let _ = submit(&app, wait, Motion::Invite { ticket: invitation.into(), uses, asked: now, expires, rights }).await?;
+    let engine = &app.engine;
+    let issue = |invitation: Invitation| async move {
+        let motion = Motion::Invite { ticket: invitation.into(), uses, asked: now, expires, rights };
+        engine.submit(motion).await.map(|()| invitation)
+    };
+    let issued = async {
+        let mut invitation = invitation;
+        loop {
+            // One that the council may have heard of cannot become this peer's own. Nobody is ever given its secret.
+            tokio::select! {
+                issued = issue(invitation) => return issued,
+                lost = loses_quorum(&app) => invitation = lost.map(|()| Invitation(random()))?,
+            }
+        }
+    };
+    let invitation = ask(&app, wait, issued, "so there is no ticket").await?;
     let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }

@@ -467,3 +467,12 @@ async fn the_time_that_cleanup_has_waited_goes_on_rising_without_a_council() {
     let first = blocked_seconds();
     until("it has risen", async || (blocked_seconds() > first + 30).then_some(())).await;
 }
+
+#[tokio::test]
+async fn an_invitation_that_is_asked_for_as_the_link_drops_still_makes_a_ticket() {
+    let [ada, bo] = fleet(["ada", "bo"], "wind").await;
+    ada.says("voters bo");
+    crate::council::hears_of(&ada, &["bo"]).await;
+    rustix::process::kill_process(bo.pid(), Signal::STOP).unwrap();
+    join("cy", &ada.says("invite --wait 60s"), "").await.shows("wind").await;
+}

@@ -15,7 +15,10 @@ async fn replace(station: &Station, old: &str, new: &str) {
 
 #[tokio::test]
 async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
-    let [mut ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "Wind 40. Ice thin. Fuel low. End.").await;
+    let [mut ada, mut cy] = fleet(["ada", "cy"], "Wind 40. Ice thin. Fuel low.").await;
+    let mut bo = join("bo", &ada.says("invite --operator"), "").await;
+    bo.shows("Wind 40. Ice thin. Fuel low.").await;
+    ada.append("end", " End.").await.unwrap();
     ada.reaches("all have it", |status| status.reach == Reach::Everyone).await;
     [&mut bo, &mut cy].into_iter().for_each(Station::stop);
     let [from_bo, from_cy] = [&bo, &cy].map(|it| format!("bring-home {}", it.folder.path().display()));
@@ -59,4 +62,12 @@ async fn the_edits_of_a_forks_abandoned_side_come_home_once() {
     ada.shows("Wind 40 knots. End.").await;
     let [stranger] = fleet(["stranger"], "other").await;
     stranger.refuses(&from_bo, "another fleet");
+}
+
+#[tokio::test]
+async fn a_silent_site_does_not_restore_a_council_that_it_has_not_asked() {
+    let [ada, _bo] = fleet(["ada", "bo"], "wind").await;
+    ada.says("pause");
+    ada.reaches("it is alone", |status| status.in_contact == 1).await;
+    ada.refuses("restore-council --reason silence --yes", "this site is silent");
 }

@@ -566,21 +566,28 @@ impl Engine {
         self.supervisor.trouble().or_else(|| self.other_versions.sentence(&self.directory, self.clock.now()))
     }
 
-    /// A council that runs another version seems lost from here, and to restore it would fork the fleet.
+    /// A council that runs another version, or is beyond a silent link, seems lost from here, and to restore it would fork the fleet.
     fn guard_restoration(&mut self, now: Instant) {
         if !self.clients.is_restoring() {
             return;
         }
-        if let Some(heard) = self.other_versions.sentence(&self.directory, self.clock.now()) {
-            let why = format!("the council may be alive among peers that this one cannot talk to: {heard}");
-            return self.clients.refuse_restoring(&mut self.supervisor, &Code::Denied.because(why));
-        }
-        // A peer that has a neighbour dials nobody else, and so might never hear what the voters run.
         let Ok(Some(peer)) = self.supervisor.inspect() else { return };
         let Some(ledger) = peer.ledger() else { return };
         let absent = ledger.voters().iter().filter(|&&voter| !peer.network().contact().contains(voter));
-        let keys = absent.filter_map(|&voter| Some(ledger.roster().get(voter)?.profile.key));
-        keys.filter(|&key| key != self.profile.key).for_each(|key| self.wire.transport.knock(now, key));
+        let absent = absent.filter_map(|&voter| Some(&ledger.roster().get(voter)?.profile));
+        let absent = Vec::from_iter(absent.filter(|it| it.key != self.profile.key));
+        let is_absent = |key: &Key| absent.iter().any(|it| it.key == *key);
+        let obstacle = if peer.network().is_silent() && absent.iter().any(|it| it.site != self.profile.site) {
+            Some("this site is silent, by a pause, its schedule or its budget; lift that first".into())
+        } else {
+            self.other_versions.sentence_suspecting(&self.directory, self.clock.now(), is_absent)
+        };
+        if let Some(obstacle) = obstacle {
+            let why = format!("the council may be alive among peers that this one cannot talk to: {obstacle}");
+            return self.clients.refuse_restoring(&mut self.supervisor, &Code::Denied.because(why));
+        }
+        // A peer that has a neighbour dials nobody else, and so might never hear what the voters run.
+        absent.iter().for_each(|it| self.wire.transport.knock(now, it.key));
     }
 
     fn abandon(&mut self, problem: &Problem) {

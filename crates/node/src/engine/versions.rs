@@ -33,6 +33,16 @@ impl OtherVersions {
 
     /// Who must be upgraded, while another version is heard.
     pub fn sentence(&self, directory: &Directory, now: Time) -> Option<String> {
+        self.sentence_suspecting(directory, now, |_| true)
+    }
+
+    /// The same, but a caller that shows no key counts only if it could be a suspect.
+    pub fn sentence_suspecting(
+        &self,
+        directory: &Directory,
+        now: Time,
+        is_suspect: impl Fn(&Key) -> bool,
+    ) -> Option<String> {
         let heard = || self.heard.iter().filter(|(_, at)| now - **at < MEMORY).map(|(key, _)| *key);
         let those = |side: Ordering| {
             let is_there = |key: &Key| directory.wire_format(key).is_some_and(|it| it.cmp(&WIRE_FORMAT) == side);
@@ -41,7 +51,8 @@ impl OtherVersions {
         };
         let unnamed = || {
             let could_be = |key: &Key| directory.wire_format(key).is_none_or(|it| it == FIRST_WIRE_FORMAT);
-            let is_believed = heard().any(|key| key.is_none()) && directory.keys().iter().any(could_be);
+            let is_believed =
+                heard().any(|key| key.is_none()) && directory.keys().iter().any(|key| is_suspect(key) && could_be(key));
             is_believed.then(|| "a peer that calls this one".to_string())
         };
         let (them, version, who) = match those(Ordering::Greater) {
@@ -92,6 +103,7 @@ mod tests {
         assert_eq!(others.sentence(&directory, now), None);
         others.hear(&mut directory, now, None, FIRST_WIRE_FORMAT);
         assert!(others.sentence(&directory, now).unwrap().contains("a peer that calls this one"));
+        assert_eq!(others.sentence_suspecting(&directory, now, |&key| key != BO), None);
         directory.note_wire_format(BO, WIRE_FORMAT);
         assert_eq!(others.sentence(&directory, now), None);
     }

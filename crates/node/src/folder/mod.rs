@@ -23,10 +23,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_protocol::selection::Selection;
 use driftline_protocol::store::DiskError;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 const SETTINGS: &str = "config.toml";
 const KEY: &str = "key";
@@ -43,6 +45,8 @@ const LINK: &str = "open.html";
 #[derive(Clone, Debug)]
 pub struct Folder {
     path: PathBuf,
+    /// What is read in place of the damaged files that the disk would not let a start put right.
+    stand_ins: Arc<Mutex<BTreeMap<&'static str, String>>>,
 }
 
 /// Where the running peer can be found.
@@ -67,7 +71,7 @@ pub struct Lock {
 impl Folder {
     /// A relative path counts from the present working directory.
     pub fn new(path: &Path) -> Folder {
-        Folder { path: std::path::absolute(path).unwrap_or_else(|_| path.into()) }
+        Folder { path: std::path::absolute(path).unwrap_or_else(|_| path.into()), stand_ins: Arc::default() }
     }
 
     /// Absolute.
@@ -230,8 +234,14 @@ impl Folder {
         let files = [KEY, TOKEN, CONTACTS, SETTINGS, LINK].map(String::from).into_iter().chain(spares::spares());
         for path in files.map(|file| self.path.join(file)).chain([self.data(), self.history()]) {
             if platform::is_open_to_others(&path) {
-                tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
-                platform::make_private(&path).with_context(|| format!("make {} private", path.display()))?;
+                let outcome = match platform::make_private(&path) {
+                    Ok(()) => "it is private from now on",
+                    Err(error) if error.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {
+                        "its volume is read-only, so they still can"
+                    }
+                    Err(error) => return Err(error).with_context(|| format!("make {} private", path.display())),
+                };
+                tracing::warn!(file = %path.display(), "other users could read this; {outcome}");
             }
         }
         Ok(())
@@ -292,8 +302,15 @@ impl Folder {
         Ok(())
     }
 
+    fn stand_ins(&self) -> MutexGuard<'_, BTreeMap<&'static str, String>> {
+        self.stand_ins.lock().expect("nothing panics under it")
+    }
+
     pub(crate) fn read(&self, file: &str) -> Result<String> {
         self.require_peer()?;
+        if let Some(text) = self.stand_ins().get(file) {
+            return Ok(text.clone());
+        }
         let path = self.path.join(file);
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
@@ -315,6 +332,8 @@ impl Folder {
             drop(file);
             disk::rename(&draft, &path)
         };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+        self.stand_ins().remove(file);
+        Ok(())
     }
 }

@@ -43,9 +43,15 @@ impl Folder {
         for DamagedFile { name, spare } in self.damaged_files() {
             let Some(text) = spare else { continue };
             tracing::warn!(file = name, "this file is damaged, and is put back from its spare");
-            self.write(name, &text)?;
+            if let Err(error) = self.write(name, &text) {
+                tracing::warn!("{error:#}; this run goes by the spare");
+                self.stand_ins().insert(name, text);
+            }
         }
-        for name in FILES.into_iter().filter(|name| self.damage_to(name).is_none() && self.makes_sense(name)) {
+        let is_sound = |name| !self.stand_ins().contains_key(name);
+        for name in
+            FILES.into_iter().filter(|&name| is_sound(name) && self.damage_to(name).is_none() && self.makes_sense(name))
+        {
             // A full disk must not keep the peer from starting.
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
@@ -183,6 +189,20 @@ mod tests {
         fs::remove_file(folder.path.join(KEY)).unwrap();
         folder.restore_from_spares().unwrap();
         assert_eq!(folder.secret().unwrap().key(), key);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_put_right_is_read_from_its_spare_until_it_can() {
+        let (_home, folder) = started();
+        folder.save_contacts(&Contacts { as_of: 7, ..Contacts::default() }).unwrap();
+        fs::write(folder.path.join(CONTACTS), "garbled").unwrap();
+        let obstacle = folder.path.join(format!("{CONTACTS}.new"));
+        fs::create_dir(&obstacle).unwrap();
+        folder.restore_from_spares().unwrap();
+        assert_eq!(folder.contacts().unwrap().as_of, 7);
+        fs::remove_dir(obstacle).unwrap();
+        Folder::new(&folder.path).restore_from_spares().unwrap();
+        assert_eq!(Folder::new(&folder.path).contacts().unwrap().as_of, 7);
     }
 
     #[test]

@@ -158,3 +158,63 @@ fn a_guest_says_that_it_has_the_last_copy_of_its_hosts_edit() {
     fleet.crash(HOST, Crash::PowerLoss);
     assert!(fleet.run_until(|fleet| fleet.inspect(NEWCOMER, |it| it.carries_for()) == Some(vec![host])));
 }
+
+fn is_admitted(fleet: &mut Fleet) -> bool {
+    fleet.name_inviter(NEWCOMER, INVITER);
+    fleet.start(NEWCOMER);
+    fleet.run_until(|fleet| fleet.state(NEWCOMER) == Some(State::Member))
+}
+
+#[test]
+fn a_ticket_from_sea_outlasts_the_correction_of_its_inviters_clock() {
+    let mut fleet = with_no_council(1);
+    fleet.set_clock(INVITER, -400 * 86_400);
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
+    fleet.set_clock(INVITER, 0);
+    fleet.heal();
+    fleet.settle();
+    assert!(is_admitted(&mut fleet));
+}
+
+#[test]
+#[should_panic(expected = "its ticket has days to run")]
+fn known_issue_a_ticket_from_sea_ends_if_its_inviter_is_retired_first() {
+    let mut fleet = with_no_council(1);
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
+    fleet.agree(VOTER, Order::Retire(vec![INVITER]));
+    fleet.heal();
+    fleet.settle();
+    assert!(is_admitted(&mut fleet), "its ticket has days to run");
+}
+
+#[test]
+#[should_panic(expected = "it reads nothing")]
+fn known_issue_a_ticket_from_sea_gives_no_reading_after_a_short_contact() {
+    let mut fleet = with_no_council(1);
+    fleet.agree(INVITER, Order::Invite(NEWCOMER));
+    fleet.name_inviter(NEWCOMER, INVITER);
+    fleet.heal();
+    fleet.settle();
+    fleet.isolate(&[VOTER]);
+    fleet.start(NEWCOMER);
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"), "it reads nothing");
+}
+
+#[test]
+#[should_panic(expected = "the guest gets no more")]
+fn known_issue_the_guest_of_a_removed_crew_is_cut_off() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 1], "wind") });
+    fleet.seat(VOTER, &[VOTER]);
+    fleet.isolate(&[INVITER, NEWCOMER]);
+    fleet.run_for(Duration::from_secs(120));
+    fleet.join(NEWCOMER, INVITER);
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind"));
+    fleet.agree(VOTER, Order::Remove(vec![INVITER]));
+    fleet.settle();
+    fleet.stop(VOTER);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.state(INVITER) == Some(State::Removed)));
+    fleet.isolate(&[INVITER, NEWCOMER]);
+    fleet.append(INVITER, " 40 kn");
+    assert!(comes_to_show(&mut fleet, NEWCOMER, "wind 40 kn"), "the guest gets no more");
+}

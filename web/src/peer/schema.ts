@@ -136,6 +136,10 @@ export type Topic =
   | "collisions"
   | "budget";
 
+export interface Abandoned {
+  copy: string;
+}
+
 export interface Acknowledgement {
   acked: number;
   name: string;
@@ -172,6 +176,18 @@ export interface Blocker {
   since: number;
   site: string;
   warned: boolean;
+}
+
+export interface BroughtEdit {
+  deleted: string;
+  inserted: string;
+  moved: boolean;
+}
+
+export interface BroughtHome {
+  edits: BroughtEdit[];
+  name: string;
+  trashed: boolean;
 }
 
 export interface Budget {

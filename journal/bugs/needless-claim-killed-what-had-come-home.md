@@ -3,7 +3,7 @@
 - Class: promise
 - State: partly mended
 - Found by: the story `old_disk`, seed 254048829
-- Cases: `neighbours.py needless_claim`, and `needless_claim_of_a_mate_that_has_typed`, which is expected to fail
+- Cases: `neighbours.py needless_claim`, and `needless_claim_of_a_mate_that_has_typed`
 - Test: `a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come` and `known_issue_a_members_edit_is_withdrawn_and_reported_with_text_that_is_claimed_twice` in `rigs/lab/tests/simulated/crews.rs`
 
 **How it showed.** Two deletes of a voter in good standing were withdrawn, issued again and reported `exact` (T4). No text was lost.
@@ -22,3 +22,5 @@ withdrawn with them. To keep its report quiet would only hide that, and the chec
 
 **A tester's try**, on real peers. The bug showed on an older program, and not with the fix (2 of 2). The rest of a claim of two documents came home, and no text was lost. But if the claimant has itself typed on the stranded text, the claim is not retracted,
 since its own edit leaves `ids` not empty: a member's edit was withdrawn and reported, as before (2 of 2).
+
+That is mended too. A claim is now retracted whenever one of its documents is done before the ledger has the claim, as `a_needless_claim_is_also_retracted_by_a_mate_that_has_typed_on_the_text` shows.

@@ -310,7 +310,8 @@ fn warnings(status: &Status, whereabouts: Authors, problems: &[String]) -> Vec<W
     }
     if status.reads_wait {
         let text = "Reads wait while this peer catches up, since its data was copied, moved or restored, and may be old. \
-             If nobody in contact can vouch for the text, it answers with what it has after four minutes.";
+             If nobody in contact can vouch for the text, it answers with what it has after four minutes. \
+             But if the voters are all copies too, it waits for another member, or for `driftline restore-council`.";
         warn(Topic::ReadsWait, text.into());
     }
     if status.collisions > 0 {

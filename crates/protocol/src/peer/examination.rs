@@ -4,7 +4,7 @@ use super::replica::Replica;
 use crate::api::{AbandonedCopy, Known, Lost, Outcome, Report, passages};
 use crate::change::{DocId, Index};
 use crate::config::Config;
-use crate::documents::{DOCUMENT_SLOTS, Transition, look_at, replace_visible, stranded};
+use crate::documents::{DOCUMENT_SLOTS, Presence, Transition, look_at, replace_visible, stranded};
 use crate::env::Env;
 use crate::identity::{Key, PeerId, Profile};
 use crate::ledger::{Ledger, SavedLedger};
@@ -143,8 +143,11 @@ impl Examination {
         let Ok((text, runs)) = look_at(env, documents, doc, |it| (it.text(), it.runs(0..it.len()))) else {
             return Some(Err(name.to_string()));
         };
-        // Text can be missing for other reasons than a delete: an old copy, an emptying, or a write-off.
-        let shown = match documents.shows_old_copy(doc) || is_trashed || names.is_emptied(documents.identity(doc)) {
+        // Text can be missing for other reasons than a delete: damage, a folder on its way, an old copy, an emptying, or a write-off.
+        let is_complete = documents.presence(doc) == Presence::Here
+            && !documents.catalog[doc].is_damaged()
+            && !documents.shows_old_copy(doc);
+        let shown = match !is_complete || is_trashed || names.is_emptied(documents.identity(doc)) {
             true => Default::default(),
             false => documents.shown_ids(doc),
         };

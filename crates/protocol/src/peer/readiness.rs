@@ -141,7 +141,7 @@ impl Readiness {
             && !(awaits_more && self.is_kept_from(now, doc, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
-        is_arriving && !it.is_sated || !is_current && is_patient
+        is_arriving && !it.is_sated || !is_current && (is_patient || it.is_with_a_council_of_copies())
     }
 
     /// A neighbour shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.
@@ -247,6 +247,16 @@ impl Situation<'_> {
             !documents.holding.selection().is_all() || shown.cut.includes(&ids.without(documents.have()))
         };
         self.half_testify(|it| it.checkpoint <= shown.index && has(&it.beyond))
+    }
+
+    /// The voters are in contact, but they and all who have gathered have old disks. No passing of time makes their text current.
+    /// The wait ends when a sound peer comes, or an operator restores the council.
+    fn is_with_a_council_of_copies(&self) -> bool {
+        let CouncilStatus { voter, confirmed, quorum, .. } = self.council.status();
+        let is_any_voter_sound = self.council.testimonies().map(|it| it.is_sound || voter && confirmed).max();
+        quorum
+            && is_any_voter_sound == Some(false)
+            && self.links.gathered(self.by_itself(), None, self.network).are_all_old(self.network.contact())
     }
 
     fn is_vouched_for(&self) -> bool {

@@ -21,6 +21,7 @@ pub(super) struct Claims {
     /// They tell the claims of this start from those of earlier ones.
     nonces: Vec<u64>,
     last_docs: Vec<DocId>,
+    is_last_granted: bool,
 }
 
 impl Claims {
@@ -45,6 +46,11 @@ impl Claims {
         self.last_docs.contains(&doc)
     }
 
+    /// Whether the ledger has the last claim.
+    pub(super) fn is_last_granted(&self) -> bool {
+        self.is_last_granted
+    }
+
     /// Nothing is stranded any longer.
     pub(super) fn forget_last(&mut self) {
         self.last_docs = Vec::new();
@@ -54,6 +60,7 @@ impl Claims {
     pub(super) fn read(&mut self, claim: &Claim, me: Option<PeerId>) {
         if Some(claim.by) == me && self.nonces.contains(&claim.nonce) {
             self.may_issue.merge(&claim.ids);
+            self.is_last_granted |= self.nonces.last() == Some(&claim.nonce);
         } else if Rule::FreshClaim.holds() {
             self.may_issue = self.may_issue.without(&claim.ids);
         }
@@ -81,6 +88,7 @@ impl Claims {
         }
         claim.renumber(to_renumber);
         self.nonces.push(claim.nonce);
+        self.is_last_granted = false;
         (!claim.ids.is_empty()).then_some(claim)
     }
 }

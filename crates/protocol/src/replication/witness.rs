@@ -40,6 +40,11 @@ impl Gathered {
         self.sound.merge(&other.sound);
     }
 
+    /// Whether each of these `peers` is among them, with a sign that its disk is old.
+    pub fn are_all_old(&self, peers: &PeerSet) -> bool {
+        peers.iter().all(|peer| self.all.contains(peer) && !self.sound.contains(peer))
+    }
+
     /// Whether they hold every cut between them, as half of the voters do, or else all that anyone still has. That
     /// they are all the members counts only if the roster `is_current`, and not a backup's.
     pub fn is_enough(&self, ledger: &Ledger, is_current: bool) -> bool {

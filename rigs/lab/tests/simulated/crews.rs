@@ -1241,19 +1241,31 @@ fn the_ship_has_issued_the_ice() -> (Fleet, [usize; 4]) {
 
 #[test]
 fn a_claim_that_waits_for_the_council_is_retracted_once_the_text_has_come() {
+    retract_a_claim("");
+}
+
+#[test]
+fn a_needless_claim_is_also_retracted_by_a_mate_that_has_typed_on_the_text() {
+    retract_a_claim("!");
+}
+
+fn retract_a_claim(typed: &str) {
     let (mut fleet, [base, ship, mate, camp]) = the_ship_has_issued_the_ice();
     // It is denied for the ship's sake, and then claims again with no council in reach.
     call_ashore(&mut fleet, mate);
     fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("claim denied"));
     fleet.isolate(&[mate]);
+    if !typed.is_empty() {
+        fleet.insert_after(mate, " Ic", typed);
+    }
     meet(&mut fleet, [mate, camp]);
     fleet.connect(&[ship, mate, camp]);
     fleet.settle();
     assert_eq!([mate, camp].map(|peer| stranded(&mut fleet, peer)), [0, 0]);
-    fleet.insert_after(camp, " Ice", ", hail");
+    fleet.insert_after(camp, &format!(" Ic{typed}e"), ", hail");
     fleet.heal();
     fleet.settle();
-    assert_eq!(fleet.text(base), "Day 1. Ice, hail. Calm.");
+    assert_eq!(fleet.text(base), format!("Day 1. Ic{typed}e, hail. Calm."));
     assert_eq!(outcomes(&mut fleet, camp), []);
     fleet.assert_promises_kept();
 }
@@ -1345,4 +1357,24 @@ fn no_delete_ashore_outdates_a_claim() {
     let [watched, unwatched] = [true, false].map(wait_after_an_outdated_claim);
     assert!(watched < Duration::from_secs(60), "it takes {watched:?} though the document is open");
     assert!(unwatched < Duration::from_secs(60), "the next claim waits: {unwatched:?}, against {watched:?}");
+}
+
+#[test]
+#[should_panic(expected = "it is confirmed without the ice")]
+fn known_issue_a_peer_is_confirmed_without_stranded_text_in_another_branch_of_the_tree() {
+    let [base, ship, camp] = [0, 1, 2];
+    let plan = Plan { site_kbit: vec![10_000, 16, 352], audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "Day 1. Fog.") };
+    let mut fleet = Fleet::new(plan);
+    fleet.seat(base, &[base]);
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.append(base, &crate::returns::noise(1, 400_000));
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| stranded(fleet, ship) > 0);
+    fleet.stop(camp);
+    fleet.start(camp);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |it| it.is_confirmed()) == Some(true));
+    assert!(fleet.text(camp).contains(" Ice."), "it is confirmed without the ice");
 }

@@ -81,7 +81,7 @@ fn restored_voters_are_confirmed_only_by_the_rest() {
     backups.iter().for_each(|(voter, backup)| fleet.restore_copy(*voter, backup));
     backups.iter().for_each(|(voter, _)| fleet.start(*voter));
     fleet.run_for(10 * A_MINUTE);
-    assert_eq!(reading(&mut fleet, camp), Some(("wind".into(), false)));
+    assert_eq!((reading(&mut fleet, camp), fleet.inspect(camp, |it| it.is_confirmed())), (None, Some(false)));
     fleet.heal();
     restore_the_council_of_copies(&mut fleet, camp);
     fleet.run_to_the_moment(|fleet| fleet.inspect(camp, |peer| peer.is_confirmed()) == Some(true));
@@ -245,6 +245,21 @@ fn a_bare_keystroke_takes_effect_once_though_it_is_retried_on_an_empty_disk() {
 }
 
 #[test]
+fn a_council_of_copies_answers_no_read_until_an_operator_restores_it() {
+    let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
+    let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));
+    fleet.append(ship, " 40 kn");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    backups.iter().for_each(|(voter, backup)| fleet.restore_copy(*voter, backup));
+    backups.iter().for_each(|(voter, _)| fleet.start(*voter));
+    fleet.run_for(10 * A_MINUTE);
+    assert_eq!([base, camp, hut].map(|voter| reading(&mut fleet, voter)), [None, None, None]);
+    fleet.agree(base, Order::RestoreCouncil);
+    assert!(fleet.run_until(|fleet| [base, camp, hut].iter().all(|&voter| reading(fleet, voter).is_some())));
+}
+
+#[test]
 fn copies_that_have_given_up_waiting_hold_back_again_when_another_member_comes() {
     let (mut fleet, [base, camp, hut, ship, mate]) = shore_and_ship();
     let backups = [base, camp, hut].map(|voter| (voter, fleet.backup(voter)));
@@ -383,7 +398,7 @@ fn a_council_of_copies_does_not_confirm_itself_by_its_old_roster() {
     backups.iter().for_each(|(voter, _)| fleet.start(*voter));
     fleet.run_for(10 * A_MINUTE);
     for voter in [base, camp, hut] {
-        assert_eq!(reading(&mut fleet, voter), Some(("wind".into(), false)));
+        assert_eq!((reading(&mut fleet, voter), fleet.inspect(voter, |it| it.is_confirmed())), (None, Some(false)));
     }
     fleet.heal();
     restore_the_council_of_copies(&mut fleet, camp);

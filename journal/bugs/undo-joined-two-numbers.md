@@ -18,3 +18,6 @@ so that a wipe can be undone while a logger appends.
 
 **Considered.** To put nothing back wherever others have any text. Two people who typed over one number, and whose undos cross, would then be left with no number.
 So while the user's own wording is whole, undo still swaps it for the old one.
+
+**Also.** A move whose text cannot go back is left whole. And `crossedDoubles` took a colleague's repeated digits for a crossed undo, though the user had undone nothing.
+It now acts only where the user's last change was an undo. That the colleague's change is one too is still inferred from its shape.

@@ -3,7 +3,6 @@
 
 import { invertedEffects } from "@codemirror/commands";
 import { type ChangeSet, StateEffect, StateField, type Text, Transaction } from "@codemirror/state";
-import { lengthOf } from "../sync/hunks";
 import type { Range } from "../sync/runs";
 
 export const DEPTH = 1000;
@@ -19,6 +18,8 @@ export interface Gap extends Range {
   isFilled: boolean;
   /** Others have deleted some of what the user typed there, or of the word from which the text was deleted. */
   isRewritten: boolean;
+  /** The user's last change to it was an undo. */
+  isUndone: boolean;
 }
 
 export interface Part extends Range {
@@ -64,6 +65,7 @@ export const gaps = StateField.define<Gap[]>({
         // Putting the text back takes no more changes than it has characters.
         byOthers: byOthers.slice(-Math.max(WORD_LENGTH, gap.deleted.length)),
         edits: typesWord ? [...gap.edits, nameOf(transaction)] : gap.edits,
+        isUndone: isStep && changes.touchesRange(gap.from, gap.to) ? transaction.isUserEvent("undo") : gap.isUndone,
         isFilled: byOthers.length > 0 && (gap.isFilled || gap.from === gap.to),
         isRewritten: gap.isRewritten || (!!isRemote && parts.some((part) => rewrites(part, gap, startState.doc))),
       };
@@ -89,13 +91,11 @@ function rewrites(part: Range, gap: Gap, doc: Text): boolean {
   const head = /^\s/.test(gap.deleted) ? "" : doc.sliceString(Math.max(0, gap.from - WORD_LENGTH), gap.from);
   const tail = /\s/.test(gap.deleted.at(-1)!) ? "" : doc.sliceString(gap.to, gap.to + WORD_LENGTH);
   const word = { from: gap.from - head.split(/\s/).at(-1)!.length, to: gap.to + tail.split(/\s/)[0].length };
-  const lost = (ranges: Range[]) =>
-    lengthOf(
-      ranges
-        .map(({ from, to }) => ({ from: Math.max(from, part.from), to: Math.min(to, part.to) }))
-        .filter(({ from, to }) => from < to),
-    );
-  return lost([word]) > lost(gap.byOthers);
+  // The first deleted character of it that is not one of theirs. Their ranges can overlap.
+  let first = Math.max(word.from, part.from);
+  for (const { from, to } of gap.byOthers.toSorted((a, b) => a.from - b.from))
+    if (from <= first) first = Math.max(first, to);
+  return first < Math.min(word.to, part.to);
 }
 
 /** Backspace after Backspace makes one gap. */
@@ -108,7 +108,16 @@ function withDeleted(old: Gap[], parts: Part[], transaction: Transaction): Gap[]
     const joined = index < 0 ? { from: part.to, deleted: "", edits: [] } : all.splice(index, 1)[0];
     const deleted = doc.sliceString(part.from, joined.from) + joined.deleted + doc.sliceString(joined.from, part.to);
     const edits = [...joined.edits, nameOf(transaction)];
-    all.push({ from: part.from, to: part.to, deleted, byOthers: [], edits, isFilled: false, isRewritten: false });
+    all.push({
+      from: part.from,
+      to: part.to,
+      deleted,
+      byOthers: [],
+      edits,
+      isFilled: false,
+      isRewritten: false,
+      isUndone: false,
+    });
   }
   return all.slice(-DEPTH);
 }

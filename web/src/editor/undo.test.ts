@@ -2,7 +2,7 @@ import { isolateHistory, redo, undo } from "@codemirror/commands";
 import { EditorState } from "@codemirror/state";
 import { expect, test } from "vitest";
 import { Chance } from "../../tests/support/chance";
-import { correctionOf, fromPeer, ownHistory } from "./undo";
+import { correctionOf, crossedDoubles, fromPeer, ownHistory } from "./undo";
 
 /** A step is "undo", "redo", or "WHO|from|to|insert". Returns the text, which must also be what the peer was told. */
 function after(doc: string, steps: string[]): string {
@@ -34,6 +34,7 @@ test.each([
   ["their correction of one of my keys", "me|0|2|5,me|1|1|5,bo|0|1|6,undo,undo", "65 psi"],
   ["what they typed where I deleted", "me|0|2|,bo|0|0|6,bo|1|1|0,undo", "60 psi"],
   ["their word where I deleted one", "me|0|3|,bo|0|0|60 ,undo", "60 psi"],
+  ["their second correction", "me|0|2|5,bo|1|1|0,bo|1|2|1,bo|0|2|60,undo", "60 psi"],
   ["their new sentence", "me|0|3|,bo|0|3|Vent it.,undo", "Vent it."],
   ["their correction of what I undid", "me|0|2|55,undo,bo|0|2|60,redo", "60 psi"],
 ])("undo and redo put nothing beside %s", (_, steps, text) => {
@@ -49,6 +50,37 @@ test.each([
   ["a line that is appended to a wiped text", "me|0|6|,bo|0|0|Calm\n,undo", "Calm\n45 psi"],
 ])("undo still works after %s", (_, steps, text) => {
   expect(after("45 psi", steps.split(","))).toBe(text);
+});
+
+test("a move is undone whole or not at all", () => {
+  let state = EditorState.create({ doc: "45 psi, ", extensions: ownHistory });
+  state = state.update({
+    changes: [
+      { from: 0, to: 2 },
+      { from: 8, insert: "45" },
+    ],
+  }).state;
+  state = state.update(fromPeer(state.changes({ from: 0, insert: "60" }))).state;
+  undo({ state, dispatch: (it) => (state = (correctionOf(it)?.mending ?? it).state) });
+  expect(`${state.doc}`).toBe("60 psi, 45");
+});
+
+test("digits that a colleague repeats are no crossed undo, if the user has undone nothing", () => {
+  let state = EditorState.create({ doc: "100", extensions: ownHistory });
+  state = state.update({ changes: { from: 1, to: 3 } }).state.update({ changes: { from: 1, insert: "00" } }).state;
+  state = state.update(fromPeer(state.changes({ from: 3, insert: "k" }))).state;
+  expect(
+    crossedDoubles(
+      state.update(
+        fromPeer(
+          state.changes([
+            { from: 1, insert: "00" },
+            { from: 3, to: 4 },
+          ]),
+        ),
+      ),
+    ),
+  ).toEqual([]);
 });
 
 test("whatever undo leaves out, the peer is told what the editor shows", () => {

@@ -30,18 +30,22 @@ export function correctionOf(step: Transaction): Correction | undefined {
   const met = gapsOf(step).filter((gap) => gap.isRewritten || gap.byOthers.length > 0);
   const piecesOf = ({ byOthers }: Gap) =>
     byOthers.toSorted((a, b) => a.from - b.from).map(({ from, to }) => startState.sliceDoc(from, to));
-  const [made, mending]: ChangeSpec[][] = [[], []];
-  let isOvertaken = false;
-  for (const { from, to, after } of partsOf(step.changes)) {
-    const insert = state.sliceDoc(after.from, after.to);
-    const here = met.filter((gap) => touch(gap, { from, to }));
-    const isBack = (gap: Gap) =>
-      gap.deleted.includes(insert) && [...piecesOf(gap), piecesOf(gap).join("")].includes(gap.deleted);
+  const parts = partsOf(step.changes).map((part) => {
+    const insert = state.sliceDoc(part.after.from, part.after.to);
+    const here = met.filter((gap) => touch(gap, part));
     // Lines may stand beside others' lines, as when a logger appends to a text that was deleted by mistake.
     const filled = here.find((gap) => insert && gap.isFilled && ![gap.deleted, ...piecesOf(gap)].join().includes("\n"));
     const isFollowed = filled && /^\s/.test(piecesOf(filled)[0]) && !/^\s/.test(filled.deleted);
-    if (here.some((gap) => gap.isRewritten) || (filled && !isFollowed)) {
-      isOvertaken = true;
+    const isOvertaken = here.some((gap) => gap.isRewritten) || (!!filled && !isFollowed);
+    return { ...part, insert, here, filled, isOvertaken };
+  });
+  // Moved text that cannot go back must stay where it is.
+  const strandsText = parts.some(({ isOvertaken, from, to }) => isOvertaken && from === to);
+  const [made, mending]: ChangeSpec[][] = [[], []];
+  for (const { from, to, after, insert, here, filled, isOvertaken } of parts) {
+    const isBack = (gap: Gap) =>
+      gap.deleted.includes(insert) && [...piecesOf(gap), piecesOf(gap).join("")].includes(gap.deleted);
+    if (isOvertaken || (strandsText && !insert)) {
       mending.push({ ...after, insert: startState.doc.slice(from, to) });
     } else if (insert && here.some(isBack)) {
       made.push({ from, to });
@@ -56,7 +60,7 @@ export function correctionOf(step: Transaction): Correction | undefined {
   return {
     mending: state.update({ changes: mending, annotations: Transaction.addToHistory.of(false), filter: false }),
     changes: startState.changes(made),
-    isOvertaken,
+    isOvertaken: parts.some(({ isOvertaken }) => isOvertaken),
   };
 }
 
@@ -69,7 +73,8 @@ export function crossedDoubles(remote: Transaction): Range[] {
   if (!remote.annotation(Transaction.remote)) return [];
   const isGone = ({ from, to }: Range) =>
     changes.mapPos(from, 1, MapMode.TrackAfter) === null && changes.mapPos(to, -1, MapMode.TrackBefore) === null;
-  return state.field(gaps).flatMap(({ from, to, deleted, byOthers }, index) => {
+  return state.field(gaps).flatMap(({ from, to, deleted, byOthers, isUndone }, index) => {
+    if (!isUndone) return [];
     // One letter beside its twin is more likely a mended typo.
     if (deleted.length < 2 || to - from !== 2 * deleted.length || byOthers.length !== 1) return [];
     const typedOver = startState.field(gaps)[index].byOthers;

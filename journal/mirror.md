@@ -18,8 +18,22 @@ That is a guess: it is wrong if the user typed that very line at the same place.
 
 **That guess lost text, and is gone.** A moved line, an undone delete or an equal entry passed for proof, and exports, saves, the trash and a reused name cleared the record.
 A base now keeps all versions of its path as one list of line hashes (`files/versions`). The nearest version only decides which lines are new. A line may be deleted only if an earlier
-save had it, and this save keeps that one's own change. The price is a conflict at every stale save, and at each correction to a colleague's line that came since one's last save. It has not been counted.
-Two local editors that write at one place cannot be told from one person who rewords a line, so the later save wins. On Linux `echo >>` can be told, since emptying a file drops a private copy of its page.
+save had it, and this save keeps that one's own change.
+On Linux `echo >>` can be told from a save, since emptying a file drops a private copy of its page.
+
+**The price** is a conflict at every stale save, and some needless ones. `few_saves_of_a_careful_person_make_a_conflict` has a person load the file anew before each save, and change one or two lines at random.
+These saves did not go in as they were:
+
+| | Alone | A colleague writes before 3 saves in 10 |
+|---|--:|--:|
+| The old guess, which only told its standard error | 0 of 360 | 7 of 360 |
+| Versions, where any line typed in the folder may be deleted | 9 of 1,200 | not counted |
+| **Versions, where such a line needs evidence too** | 24 of 1,200 | 58 of 1,200 |
+
+The second row let one local editor delete another's new line, so it was given up. A lone writer now gets a conflict on deleting the only new line of the last save while changing something else: a second editor leaves the very same bytes.
+To demand full proof there would make one of every reworded line and every undo. So those count as evidence, though they are none, and [the random days](../docs/files-internals.md#random-days) excuse them.
+
+**Wrong guess.** At first a moved file's lines all counted as a colleague's, and a block with two changes as a second entry of a form. So two corrections after a rename doubled the whole document, under a conflict.
 
 **Polling.** It looks four times a second, and takes a file for whole once it has stood still for one look. That needs no watches, and works on any file system. With 2,000 files of 22 kB,
 one run on a busy machine took 0.5 s to bring a save in and 0.1 s to bring a change out. At rest it took 7% of a core, and its peer 2%. Notifications would save that, and were not tried.

@@ -16,7 +16,7 @@ it gets the same id with a patch that fits no text, and so answers with the rece
 the file [is refused](unanswered-import-is-guessed-at.md).
 
 **Cost.** To ask does not use up the id. If a killed import's request is still on its way into the peer when the next import asks, and the file was changed in
-that instant by more than an addition at its end, both can be saved. That was not seen. A file that has only grown is sent again for that reason.
+that instant by more than an addition at its end, both could be saved. That is [mended](killed-imports-request-arrived-late.md). A file that has only grown is sent again for that reason.
 
 **Independent reading.** The case holds on real peers, and so does a saved edit that is taken back on the same peer, also after a kill.
 Where there is no receipt, [the guess can be wrong either way](unanswered-import-is-guessed-at.md). One way is new with this fix, and is milder than the old bug.

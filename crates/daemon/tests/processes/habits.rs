@@ -3,10 +3,15 @@
 use crate::editors::{Running, has, mirror};
 use crate::files::{everything, put_file, write};
 use crate::station::{Station, fleet, found, until};
+use driftline::Client;
+use driftline::files::Watch;
 use std::fs;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 async fn assert_documents(station: &Station, expected: &[(&str, &str)]) {
     let all = everything(station).await;
@@ -162,4 +167,64 @@ async fn a_salvage_has_crossed_lines_of_a_trashed_document_in_their_order() {
         let file = fs::read_dir(station.path("out/lost+found")).unwrap().next().unwrap().unwrap();
         assert_eq!(fs::read_to_string(file.path()).unwrap(), text);
     }
+}
+
+#[tokio::test]
+async fn a_salvage_brings_back_no_document_that_was_deleted_or_renamed() {
+    let [mut ada] = fleet(["ada"], "Secret\n").await;
+    write(&ada, "plan", "South\n").await;
+    ada.stop();
+    ada.says("doctor --salvage out");
+    ada.start().await;
+    for line in ["rm log", "trash empty --yes", "mv plan route"] {
+        ada.says(line);
+    }
+    ada.refuses("import out", "log: its document has been deleted");
+    assert_documents(&ada, &[("route", "South\n")]).await;
+    write(&ada, "route", "West\n").await;
+    ada.says("import out --replace");
+    assert_documents(&ada, &[("log", "Secret\n"), ("route", "South\n")]).await;
+}
+
+/// Passes requests on to the peer until one is an edit, and returns that.
+async fn hold_an_edit(relay: TcpListener, peer: SocketAddr) -> Vec<u8> {
+    let (sender, mut held) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        loop {
+            let (mut requests, mut answers) = relay.accept().await.unwrap().0.into_split();
+            let (mut from_peer, mut to_peer) = TcpStream::connect(peer).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_peer, &mut answers).await });
+            let (sender, mut bytes) = (sender.clone(), Vec::with_capacity(1 << 16));
+            tokio::spawn(async move {
+                while requests.read_buf(&mut bytes).await.is_ok_and(|count| count > 0) {
+                    if !String::from_utf8_lossy(&bytes).contains("/edits HTTP") {
+                        to_peer.write_all(&bytes).await.unwrap();
+                        bytes.clear();
+                    } else if bytes.ends_with(b"}") {
+                        return sender.send(bytes).unwrap();
+                    }
+                }
+            });
+        }
+    });
+    held.recv().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_killed_imports_request_that_arrives_after_the_next_import_doubles_nothing() {
+    let [ada] = fleet(["ada"], "One\n").await;
+    ada.says("export work");
+    put_file(&ada, "work/log", "One\nTwo\n");
+    let (peer, relay) = (ada.client(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let slow = Client::new(relay.local_addr().unwrap(), peer.token);
+    let mut watch = Watch::open(&ada.folder, &ada.path("work"), Default::default()).unwrap();
+    let mut request = Vec::new();
+    watch.run(slow, async { request = hold_an_edit(relay, peer.address).await }).await;
+
+    put_file(&ada, "work/log", "One\nTwo\nThree\n");
+    ada.says("import work");
+    let mut late = TcpStream::connect(peer.address).await.unwrap();
+    late.write_all(&request).await.unwrap();
+    late.read_u8().await.unwrap();
+    assert_documents(&ada, &[("log", "One\nTwo\nThree\n")]).await;
 }

@@ -232,6 +232,16 @@ impl Bases {
         root.open_dir(BASES)?.write(SALVAGE, "")
     }
 
+    /// Notes which document a file of a salvage is from.
+    pub fn mark_as_salvaged(root: &Dir, file: &Path, identity: &str) -> io::Result<()> {
+        root.open_dir(BASES)?.write(key(file, SALVAGE), identity)
+    }
+
+    /// None if it has been renamed since, or an earlier build has made the salvage.
+    pub fn salvaged_from(&self, file: &Path) -> Option<String> {
+        self.dir.read_to_string(key(file, SALVAGE)).ok()
+    }
+
     pub fn is_salvage(&self) -> bool {
         self.dir.exists(SALVAGE)
     }

@@ -77,7 +77,11 @@ impl Importer<'_> {
         let text = self.decode(bytes, self.any_base().as_ref())?;
         let found = match &base {
             Some(base) => compare(peer, &base.document(self.name), Some(base)).await,
-            None => self.read_or_create().await,
+            None => match self.refiled_since_the_salvage().await? {
+                Some(own) if own.name.is_some() => Ok(own),
+                Some(deleted) => self.require_no_heir(&text).await.map(|()| deleted),
+                None => self.read_or_create().await,
+            },
         };
         let is_gone = |error: &anyhow::Error| Problem::code_of(error) == Some(Code::NoSuchDocument);
         let found = match (found, &base) {
@@ -145,7 +149,7 @@ impl Importer<'_> {
         Ok(())
     }
 
-    async fn find(&self, document: &str) -> Result<Option<Compared>> {
+    pub(super) async fn find(&self, document: &str) -> Result<Option<Compared>> {
         match compare(self.destination.peer, document, None).await {
             Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => Ok(None),
             held => held.map(Some),
@@ -218,6 +222,17 @@ impl Importer<'_> {
     /// For a file that has no base.
     async fn add(&self, save: &Save, id: Option<String>) -> Result<Outcome> {
         let (name, bytes, other_fleets) = (self.name, &save.bytes[..], self.any_base());
+        match self.refiled_since_the_salvage().await? {
+            Some(Compared { name: Some(_), text, .. }) if text.as_bytes() == bytes => return Ok(Outcome::Unchanged),
+            Some(Compared { name: Some(now), .. }) => bail!(
+                "its document is now called {now}, and differs from this salvaged file; copy what should stay, or \
+                 overwrite that document with --replace"
+            ),
+            Some(_) => {
+                bail!("its document has been deleted; import this file by itself with --replace to bring it back")
+            }
+            None => {}
+        }
         let found = self.find(name).await?;
         // As in `edit`. If another site has begun that document too, the two first texts are a conflict.
         let is_first_text = save.is_new_work && found.as_ref().is_none_or(|held| held.text.is_empty());

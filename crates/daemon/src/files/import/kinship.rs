@@ -7,7 +7,7 @@ use crate::files::names::{composed, document_of};
 use crate::files::warn;
 use crate::http::documents::Compared;
 use anyhow::{Result, bail};
-use driftline_protocol::naming::parts_of;
+use driftline_protocol::naming::{parts_of, pinned};
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -37,6 +37,19 @@ impl Importer<'_> {
         self.require_writable()?;
         warn(&format!("{file} is taken for a new file, since {cause}"));
         self.with_bases(|bases| bases.detach(self.file)).map(|()| true)
+    }
+
+    /// The document that a salvaged file is from, if that has been renamed or deleted since.
+    pub(super) async fn refiled_since_the_salvage(&self) -> Result<Option<Compared>> {
+        let Some(bases) = self.bases.filter(|it| it.is_salvage() && self.options.into.is_none()) else {
+            return Ok(None);
+        };
+        let recorded = bases.salvaged_from(self.file);
+        if recorded.is_none() && self.find(self.name).await?.is_some() {
+            return Ok(None);
+        }
+        let own = self.find(&recorded.unwrap_or_else(|| pinned(self.name).into())).await?;
+        Ok(own.filter(|own| own.name.as_deref() != Some(self.name)))
     }
 
     /// Another file of this document, whose path stands for its present name.

@@ -36,6 +36,8 @@ const MAX_TRIES: usize = 20;
 enum Fate {
     Saved(Ids),
     NotSaved,
+    /// And it never will be, since an empty edit has used up its id.
+    Forestalled,
     Unknown,
 }
 
@@ -158,19 +160,21 @@ impl Importer<'_> {
         let Some(mut proposed) = proposed.filter(|it| it.fleet == self.destination.fleet.id) else { return Ok(None) };
         self.require_writable()?;
         if let Some(sent) = proposed.sent.clone() {
-            match self.ask_after(&proposed, &sent, &sent.id).await? {
+            let is_same = proposed.is_of(bytes);
+            match self.fate_of(&proposed, &sent, (&sent.id, sent.inserted), !is_same).await? {
                 Fate::Saved(ids) => note_edit(&mut proposed, &sent, ids),
                 Fate::Unknown => return self.end_doubt(proposed, bytes).await.map(|()| None),
-                Fate::NotSaved => {
+                fate => {
                     self.with_bases(|bases| bases.withdraw(self.file))?;
-                    return Ok(Some(sent.id).filter(|_| proposed.is_of(bytes)));
+                    return Ok(Some(sent.id).filter(|_| is_same && matches!(fate, Fate::NotSaved)));
                 }
             }
             for (id, part) in sent.parts(proposed.text.len()) {
-                match self.ask_after(&proposed, &sent, &id).await? {
+                let inserted = proposed.text[part.clone()].chars().count() as u64;
+                match self.fate_of(&proposed, &sent, (&id, inserted), true).await? {
                     Fate::Saved(ids) => note_part(&mut proposed, part.start, ids),
                     Fate::Unknown => return self.end_doubt(proposed, bytes).await.map(|()| None),
-                    Fate::NotSaved => {
+                    Fate::NotSaved | Fate::Forestalled => {
                         proposed.text.truncate(part.start);
                         proposed.digest = digest(&proposed.text);
                         break;
@@ -179,6 +183,26 @@ impl Importer<'_> {
             }
         }
         self.with_bases(|bases| bases.accept(self.file, &proposed)).map(|()| None)
+    }
+
+    /// A request that is not saved may still be on its way. If its text `is_sent_anew` under another id, it is forestalled.
+    /// An empty edit takes one id, and so can only be told from one that has `inserted` more characters than that.
+    async fn fate_of(
+        &self,
+        proposed: &Base,
+        sent: &Sent,
+        (id, inserted): (&str, u64),
+        is_sent_anew: bool,
+    ) -> Result<Fate> {
+        let may_arrive = sent.run == Some(self.destination.run.get());
+        let ids = match self.ask_after(proposed, sent, id).await? {
+            Fate::NotSaved if is_sent_anew && may_arrive && inserted > 1 => {
+                self.post(proposed, "edits", &json!({"id": id, "run": sent.run, "patches": []})).await?
+            }
+            Fate::Saved(ids) => ids,
+            fate => return Ok(fate),
+        };
+        Ok(if ids.0.len == 1 && inserted > 1 { Fate::Forestalled } else { Fate::Saved(ids) })
     }
 
     async fn ask_after(&self, proposed: &Base, sent: &Sent, id: &str) -> Result<Fate> {

@@ -214,7 +214,7 @@ impl Versions {
         let last_shared_delete = self.entries.iter().filter(is_shared).filter_map(|it| it.died).max();
         let known = HashSet::<_>::from_iter(self.entries.iter().map(|it| it.hash));
         let is_replaced_whole = loaded.pairs.is_empty() && entries().all(|it| it.is_typed() || it.born <= surely_had);
-        let stand_ins = self.stand_ins(&saved);
+        let stand_ins = self.stand_ins(&saved, surely_had);
         for Stretch { old, new } in loaded.hunks() {
             let is_no_shorter = new.len() >= old.len();
             let words =
@@ -253,13 +253,16 @@ impl Versions {
 
     /// The places of the lines that a save typed in the stead of others, which are not among the `saved` either. Whatever
     /// its editor had there, this save has replaced it.
-    fn stand_ins(&self, saved: &HashSet<u64>) -> HashSet<usize> {
+    fn stand_ins(&self, saved: &HashSet<u64>, surely_had: u32) -> HashSet<usize> {
         let (mut all, mut replacing_saves) = (HashSet::new(), BTreeSet::new());
         for (at, entry) in self.entries.iter().enumerate() {
             // A line that a save has left alone ends that save's hunk.
             replacing_saves.retain(|&save| entry.born == save || !entry.is_in(save));
             all.extend(replacing_saves.contains(&entry.born).then_some(at));
-            replacing_saves.extend(entry.died.filter(|_| entry.is_deleted && !saved.contains(&entry.hash)));
+            let had_its_place =
+                entry.born <= surely_had || all.contains(&at) || entry.is_typed() && !self.saves.contains(&entry.born);
+            replacing_saves
+                .extend(entry.died.filter(|_| had_its_place && entry.is_deleted && !saved.contains(&entry.hash)));
             replacing_saves.retain(|save| self.saves.contains(save));
         }
         all

@@ -97,3 +97,19 @@ fn nor_does_a_rename_make_one() {
         Mirrored { text: text.into(), versions }.plain_save(file);
     }
 }
+
+/// The mirror of format 4 wrote this base after a colleague had deleted "Gone" and added "LEAK".
+#[test]
+fn a_base_of_format_4_still_knows_what_an_editor_has_not_seen() {
+    let bytes = zstd::decode_all(&include_bytes!("format_4.base")[..]).unwrap();
+    let base = crate::files::base::Base::from_bytes(&bytes).unwrap();
+    let mirrored = Mirrored { versions: base.all_versions().unwrap(), text: base.text };
+    mirrored.save("Day 1.\nFuel 38\nGone\nEnd\n", "Day 1.\nFuel 38\nEnd\nLEAK\n", true);
+}
+
+#[test]
+#[should_panic(expected = "Wind 10 kn")]
+fn known_issue_a_second_editors_like_entry_is_not_taken_for_a_rewording() {
+    let mirrored = Mirrored::of("Log\n").plain_save("Log\nWind 10 kn\n");
+    mirrored.save("Log\nWind 12 kn\n", "Log\nWind 10 kn\nWind 12 kn\n", true);
+}

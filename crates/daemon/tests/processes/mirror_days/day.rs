@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::process::{Command, Stdio};
 use std::rc::Rc;
@@ -78,7 +79,7 @@ impl<'a> Day<'a> {
             names: ["log", "plan", "hut/list"].map(|name| format!("{name}{seed}")).into(),
             judge: Judge::default(),
             story: Vec::new(),
-            rewritten: BTreeSet::new(),
+            rewritten: Default::default(),
             logger: None,
             slow_save: None,
             commit: None,
@@ -182,7 +183,10 @@ impl<'a> Day<'a> {
         let Some(whole) = self.at_desk(|desk| desk.cut_short(&name)) else { return Ok(()) };
         self.settle().await?;
         self.record("that save is made again".into());
-        self.at_desk(|desk| fs::write(desk.folder.join(name), whole).unwrap());
+        self.at_desk(|desk| {
+            fs::write(desk.folder.join(&name), whole).unwrap();
+            desk.rewritten.insert(desk.folder.join(name).metadata().unwrap().ino(), 0);
+        });
         Ok(())
     }
 
@@ -257,7 +261,7 @@ impl<'a> Day<'a> {
             self.at_desk(|desk| desk.judge.accept(&identity, now));
             has_changed = true;
         }
-        self.at_desk(Desk::note_files_in_step);
+        is_judged.then(|| self.at_desk(Desk::note_files_in_step));
         Ok(has_changed)
     }
 

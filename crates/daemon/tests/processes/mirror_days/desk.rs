@@ -2,7 +2,7 @@
 
 use super::judge::{Judge, Shown, count};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -15,8 +15,9 @@ pub struct Desk {
     pub judge: Judge,
     pub story: Vec<String>,
     pub editors: Vec<Option<Buffer>>,
-    /// The files that have been written anew, and not been in step since. What is added to one is part of that save.
-    pub rewritten: BTreeSet<u64>,
+    /// The files that have been written anew, and how many looks have found them in step since. Until two have, what is
+    /// added to one may count as part of that save.
+    pub rewritten: BTreeMap<u64, u32>,
     pub logger: Option<Logger>,
     /// A save that has paused: its name, its file, and the rest.
     pub slow_save: Option<(String, File, String)>,
@@ -99,7 +100,7 @@ impl Desk {
         }
         self.judge.editor_saved(&old, &text, &self.read(&name).unwrap_or_default());
         // Two saves that no look comes between are one, and an editor that has the first seems to have had both.
-        let is_second = self.folder.join(&name).metadata().is_ok_and(|it| self.rewritten.contains(&it.ino()));
+        let is_second = self.folder.join(&name).metadata().is_ok_and(|it| self.rewritten.contains_key(&it.ino()));
         let typed = lines.into_iter().filter(|line| count(&text, line) > count(&old, line));
         self.judge.deleted.extend(typed.filter(|line| self.editors.len() > 1 && (is_second || line.is_empty())));
         self.story.push(format!("editor {editor} saves {name}: {text:?}"));
@@ -118,7 +119,7 @@ impl Desk {
         let (start, rest) = text.split_at(if way < 8 { text.len() } else { self.rng.random_range(0..text.len()) });
         file.write_all(start.as_bytes()).unwrap();
         self.judge.wrote(text);
-        self.rewritten.insert(file.metadata().unwrap().ino());
+        self.rewritten.insert(file.metadata().unwrap().ino(), 0);
         if self.judge.documents.values().all(|it| it.name.as_deref() != Some(name)) {
             self.judge.revived.extend(text.lines().map(String::from));
         }
@@ -149,9 +150,10 @@ impl Desk {
     pub fn note_files_in_step(&mut self) {
         for Shown { name, text, .. } in self.judge.documents.values() {
             if let Some(name) = name.as_ref().filter(|name| self.read(name).as_ref() == Some(text)) {
-                self.rewritten.remove(&self.folder.join(name).metadata().unwrap().ino());
+                self.rewritten.entry(self.folder.join(name).metadata().unwrap().ino()).and_modify(|looks| *looks += 1);
             }
         }
+        self.rewritten.retain(|_, looks| *looks < 2);
     }
 
     fn open_to_append(&self, name: &str) -> Option<File> {
@@ -169,8 +171,8 @@ impl Desk {
         let line = self.judge.unique_line(&mut self.rng) + "\n";
         self.story.push(format!("{who}: {line:?}"));
         let it = file.metadata().unwrap();
-        self.rewritten.extend((it.len() == 0).then_some(it.ino()));
-        self.judge.deleted.extend(self.rewritten.contains(&it.ino()).then(|| line.trim_end().into()));
+        self.rewritten.extend((it.len() == 0).then_some((it.ino(), 0)));
+        self.judge.deleted.extend(self.rewritten.contains_key(&it.ino()).then(|| line.trim_end().into()));
         file.write_all(line.as_bytes()).unwrap();
         self.judge.wrote(&line);
     }

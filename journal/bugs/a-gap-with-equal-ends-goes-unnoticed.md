@@ -6,7 +6,7 @@
 - Test: `known_issue_a_gap_is_noticed_though_both_its_ends_read_the_same`
 
 **How it showed.** A crash took the note of a new base. That base happened to read just as the last chapter had ended, since a word had come and gone meanwhile.
-The journal was then played on it, and gave versions without that word, which the peer had never shown.
+The journal was then played on it, and gave versions without that word, which the peer had never shown. A time within the gap also gives the text without it.
 
 **Cause.** A gap is told only by the texts' checksums.
 

@@ -238,7 +238,9 @@ impl Past {
                     for (moment, steps) in chapter.moments.iter().rev() {
                         steps.iter().rev().try_for_each(|step| weave.undo(step, Deed::of(*moment, step.author)))?;
                         first = first.min(moment.serial);
-                        note(moment.serial);
+                        if !steps.is_empty() {
+                            note(moment.serial);
+                        }
                     }
                 }
             }

@@ -183,7 +183,7 @@ impl Recorder {
             self.file(
                 key,
                 is_trashed,
-                since(if is_old || self.intake.damaged_ms >= last_ms { filed_ms } else { last_ms }),
+                since(if is_old || self.intake.damaged_ms >= last_ms || last_ms > now_ms { filed_ms } else { last_ms }),
             );
         }
     }

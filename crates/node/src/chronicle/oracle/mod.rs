@@ -347,6 +347,14 @@ fn history_says_what_was_shown_or_that_it_cannot_tell_and_answers_wherever_it_mu
     assert_eq!((first..first + seeds).filter(fails).count(), 0);
 }
 
+/// Each needs several faults at once, which the first thousand seeds do not draw.
+#[test]
+fn lives_that_once_failed_hold() {
+    for seed in [5_103_668, 9_311_313, 61_700_902, 61_707_236, 83_915_481, 83_916_574] {
+        live(seed, false);
+    }
+}
+
 /// See `journal/bugs/versions-are-listed-twice-after-two-faults.md`.
 #[test]
 #[should_panic = "was not shown then"]

@@ -12,4 +12,4 @@
 
 **Fix.** Fleet names the members that are out of contact while there are markers. Link names its controls, and confirms a saved rule. The report says that a document is in the trash, or why its text is missing. The list says that folders are arriving, and an error for one that is not held leads to "Choose folders".
 
-**Cost.** The report asks for the trash every five seconds. Left, and not tried again: until the council names a paused ship, the peer may say that it cannot see why cleanup waits, and that a removal frees nothing.
+**Cost.** The report asks for the trash every five seconds. Left: until the council names a paused ship, the peer may say that it cannot see why cleanup waits, and that a removal frees nothing. The first did not show again in three runs with one voter. By reading, a stall is shown after two minutes, which is also how long a metered member has to answer.

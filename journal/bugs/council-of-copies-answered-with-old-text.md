@@ -17,3 +17,4 @@
 **Left.** A restored laptop at sea, among unconfirmed shipmates, still answers after four minutes, and says that its text may be old. So does an only voter's copy. Nobody aboard could end a longer wait without forking the fleet.
 
 **Tried.** Waiting whenever no sound disk was known of locked out a copy that reached a confirmed ship only through another copy.
+Going by the present moment alone still gave a few old answers in 2 of 6 runs of the story, as when one of the copies restarted. So the finding holds for half a minute.

@@ -48,6 +48,8 @@ pub(super) struct Readiness {
     alone_from: Time,
     /// One that waits for its admission may lose its link for a moment, when this peer is admitted first.
     awaits_shipmate_until: Time,
+    /// A council of copies is still one while a link is formed anew, or one of them restarts.
+    among_copies_until: Time,
 }
 
 /// The parts of a peer that bear on it.
@@ -98,6 +100,9 @@ impl Readiness {
         if it.links.has_unheard_shipmate(it.network) {
             self.awaits_shipmate_until = now + LINGER;
         }
+        if it.is_with_a_council_of_copies() {
+            self.among_copies_until = now + LINGER;
+        }
         let hides_edits = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc))
             || documents.previews.hiding().next().is_some();
         let has_all = it.has_caught_up() && it.is_vouched_for() && it.has_proof() || is_alone;
@@ -141,7 +146,8 @@ impl Readiness {
             && !(awaits_more && self.is_kept_from(now, doc, it))
             && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
         let is_patient = it.company() > self.company || self.meets_another(it) || now < self.company_grew + PATIENCE;
-        is_arriving && !it.is_sated || !is_current && (is_patient || it.is_with_a_council_of_copies())
+        is_arriving && !it.is_sated
+            || !is_current && (is_patient || now < self.among_copies_until || it.is_with_a_council_of_copies())
     }
 
     /// A neighbour shows text that no feed can bring yet. Or a shipmate may be the last to have what this disk has lost.

@@ -255,6 +255,12 @@ fn a_council_of_copies_answers_no_read_until_an_operator_restores_it() {
     backups.iter().for_each(|(voter, _)| fleet.start(*voter));
     fleet.run_for(10 * A_MINUTE);
     assert_eq!([base, camp, hut].map(|voter| reading(&mut fleet, voter)), [None, None, None]);
+    fleet.stop(base);
+    fleet.start(base);
+    for _ in 0..200 {
+        fleet.run_for(Duration::from_millis(100));
+        assert_eq!([camp, hut].map(|voter| reading(&mut fleet, voter)), [None, None]);
+    }
     fleet.agree(base, Order::RestoreCouncil);
     assert!(fleet.run_until(|fleet| [base, camp, hut].iter().all(|&voter| reading(fleet, voter).is_some())));
 }

@@ -11,3 +11,5 @@
 **Cause.** Collisions were listed by the winning name alone.
 
 **Fix.** One is listed if any of its names is in a chosen folder. It is settled on a peer that holds the winning name's folder.
+
+**Tried.** At first the camp was to give the winning name as the base does. Seed 780079 of `--folders` showed that it cannot know whether that name is taken, so it gives the name that was wanted.

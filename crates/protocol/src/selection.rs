@@ -89,6 +89,15 @@ impl Selection {
         Selection::new(&ours.folders | &theirs.folders, ours.documents.union(&theirs.documents).map(String::as_str))
     }
 
+    /// What `other` must add to include this. It may overlap `other`, since a selection cannot leave single documents out.
+    pub(crate) fn beyond(&self, other: &Selection) -> Selection {
+        let (Some(ours), Some(theirs)) = (&self.0, &other.0) else { return self.clone() };
+        Selection::new(
+            &ours.folders - &theirs.folders,
+            ours.documents.iter().map(String::as_str).filter(|it| !other.covers(it)),
+        )
+    }
+
     /// What both have.
     pub fn intersection(&self, other: &Selection) -> Selection {
         let (Some(ours), Some(theirs)) = (&self.0, &other.0) else {
@@ -127,6 +136,7 @@ mod tests {
             both.includes(&ice) && !ice.includes(&both) && crew.includes(&moved) && !both.includes(&Selection::ALL)
         );
         assert_eq!(both.intersection(&crew), moved);
+        assert_eq!((both.beyond(&ice), both.beyond(&crew)), (moved, ice));
         assert_eq!(both.union(&crew), Selection::of_folders(["crew", "ice"]));
     }
 }

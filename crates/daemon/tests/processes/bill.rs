@@ -1,6 +1,7 @@
 //! A site's usage against a count at its link, and the rules that silence it.
 
 use crate::files::write;
+use crate::fleet::join;
 use crate::station::{Station, fleet, until};
 use driftline::http::usage::Usage;
 use driftline_node::Settings;
@@ -254,4 +255,43 @@ async fn a_paused_site_stops_calling_a_laptop_that_has_gone_ashore() {
         (vpn.bytes() == before).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_days_contact_goes_on_while_a_removed_site_waits_for_its_return() {
+    let (hub, [ada, mut bo], link) = hub_and_hut("--metered").await;
+    write(&hub, "manual", &noise(900_000)).await;
+    until("it is counted", async || (usage(&ada).await.month > 700_000).then_some(())).await;
+    ada.says("pause");
+    link.assert_falls_silent(&hub, [&ada, &bo]).await;
+    bo.stop();
+    let mut voter = join("voter", &hub.says("invite"), "").await;
+    voter.shows("Day 1.").await;
+    hub.says("voters voter");
+    hub.says("remove ada bo");
+    voter.stop();
+    ada.append("at-sea", " Ice.").await.unwrap();
+    ada.says(&format!("budget {}B", usage(&ada).await.month * 1000 / 901));
+    let began = ada.status().await.now;
+    ada.says("resume");
+    hub.shows("Day 1. Ice.").await;
+    let ended = ada.reaches("the contact is over", |status| status.silence.is_some()).await.now;
+    assert!(ended - began > 10 * 60, "it gave up on its return after {} s", ended - began);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has no rule")]
+async fn known_issue_a_site_is_not_metered_once_its_last_rule_is_lifted_though_its_gateway_is_shut() {
+    let (hub, [mut ada, mut bo], _link) = hub_and_hut("").await;
+    bo.stop();
+    ada.says("budget 100MB");
+    until("the site is metered", async || usage(&ada).await.metered.then_some(())).await;
+    bo.start().await;
+    until("its shipmate knows", async || usage(&bo).await.metered.then_some(())).await;
+    ada.stop();
+    bo.says("budget none");
+    bo.append("lifted", " Lifted.").await.unwrap();
+    hub.shows("Day 1. Lifted.").await;
+    hub.reaches("all has been agreed", |status| status.held == status.checkpoint).await;
+    assert!(!usage(&bo).await.metered, "it has no rule");
 }

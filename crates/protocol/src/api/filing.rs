@@ -92,10 +92,15 @@ pub struct Collision {
 }
 
 impl Collision {
-    /// Whether the document is in one of these folders, or someone has meant it to be.
-    pub fn concerns(&self, folders: &Selection) -> bool {
-        let meant = self.deeds.iter().filter_map(|deed| deed.name.as_ref());
-        meant.chain([&self.doc.name]).any(|name| folders.has_name(name))
+    /// As a peer with these folders lists it, if the document is in one of them or someone has meant it to be.
+    /// Such a peer cannot know which names are taken in other folders.
+    pub fn within(mut self, folders: &Selection) -> Option<Collision> {
+        if folders.has_name(&self.doc.name) {
+            return Some(self);
+        }
+        self.doc.name = self.wanted.clone();
+        let was_meant = self.deeds.iter().filter_map(|deed| deed.name.as_ref()).any(|name| folders.has_name(name));
+        (was_meant && matches!(self.what, Collided::RenamedTwice | Collided::TrashedAndKept)).then_some(self)
     }
 }
 

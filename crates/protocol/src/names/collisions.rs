@@ -36,5 +36,5 @@ pub fn list(env: &mut Env, documents: &mut Documents, names: &mut Names) -> Vec<
         });
         Some(Collision { doc: names.known(identity), what, wanted: place.wanted.clone(), deeds: deeds.collect() })
     });
-    collisions.filter(|it| it.concerns(names.chosen())).collect()
+    collisions.filter_map(|it| it.within(names.chosen())).collect()
 }

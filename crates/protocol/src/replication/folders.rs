@@ -96,7 +96,7 @@ fn tell_list(link: &mut Link, cx: &mut LinkContext) {
     };
     let sought = link.folders.awaits_list.take_if(is_due).and(link.folders.sought.as_ref());
     let part = sought.map(|it| it.intersection(holding.selection())).filter(|part| !theirs.includes(part));
-    if let Some(part) = part {
+    if let Some(part) = part.map(|part| part.beyond(theirs)) {
         let documents = cx.docs.list_folders(&part, theirs);
         link.send(&Message::Folders(FolderMessage::List { part, at: held, documents }), cx);
     }
@@ -105,8 +105,8 @@ fn tell_list(link: &mut Link, cx: &mut LinkContext) {
 fn tell_sought(link: &mut Link, cx: &mut LinkContext) {
     let (holding, held) = (&cx.docs.holding, cx.docs.progress.held().index);
     if holding.sought() != link.folders.told.as_ref().unwrap_or(holding.selection()) {
-        let sought = link.folders.told.insert(holding.sought().clone()).clone();
-        link.send(&Message::Folders(FolderMessage::Seeks { sought, held }), cx);
+        let more = link.folders.told.insert(holding.sought().clone()).beyond(holding.selection());
+        link.send(&Message::Folders(FolderMessage::Seeks { more, held }), cx);
     }
 }
 

@@ -30,6 +30,8 @@ impl Overlap {
 pub struct FolderRequests {
     /// What the neighbour was last told that this peer seeks.
     pub(super) told: Option<Selection>,
+    /// What the neighbour held when it last subscribed.
+    pub(super) subscribed: Selection,
     /// What the neighbour seeks, if that is more than it holds.
     pub(super) sought: Option<Selection>,
     /// It waits for a list, as of this checkpoint or a later one.

@@ -23,7 +23,7 @@ impl Shelves {
         let mut part = self.clone();
         part.listed.retain(|name, _| folders.has_name(name));
         part.trash.retain(|it| folders.has_name(&it.doc.name));
-        part.collisions.retain(|it| it.concerns(folders));
+        part.collisions = part.collisions.into_iter().filter_map(|it| it.within(folders)).collect();
         part
     }
 

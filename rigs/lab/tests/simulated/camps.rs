@@ -223,3 +223,40 @@ fn a_document_that_was_moved_in_stays_in_use_when_it_is_moved_out_until_a_folder
     assert!(!fleet.holds(camp, CREW));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_move_into_a_folder_that_was_renamed_does_not_send_all_its_names_again_and_again() {
+    let mut plan = Plan::new(&[0, 1], "Day 1.");
+    plan.documents.extend((0..600).map(|number| (format!("drafts/{number:x>120}"), "x".into())));
+    let (mut fleet, camp) = (Fleet::new(Plan { audit_chance: 0.0, metered_sites: vec![1], ..plan }), 1);
+    fleet.seat(BASE, &[BASE]);
+    fleet.file(BASE, Filing::MoveFolder { folder: "drafts".into(), to: "ice".into() }).unwrap().unwrap();
+    fleet.settle();
+    fleet.choose_folders(camp, Some(&["ice"]));
+    assert!(fleet.run_until(|fleet| !fleet.holds(camp, Fleet::LOG) && fleet.is_at_rest()));
+    fleet.run_for(MINUTE);
+    let packets = |fleet: &Fleet| fleet.calls_to(BASE) + fleet.calls_to(camp);
+    let before = packets(&fleet);
+    rename(&mut fleet, BASE, Fleet::LOG, "ice/log");
+    assert!(fleet.run_until(|fleet| fleet.holds(camp, Fleet::LOG)));
+    // The names alone would fill 65.
+    assert!(packets(&fleet) - before < 65, "it took {} packets", packets(&fleet) - before);
+}
+
+#[test]
+#[should_panic(expected = "2 lacks the edit of 1")]
+fn known_issue_two_camps_exchange_their_folder_with_no_full_peer() {
+    let mut fleet = fleet(&[0, 1, 2], &[1, 2]);
+    fleet.isolate(&[BASE]);
+    fleet.settle();
+    assert_passes(&mut fleet, ICE, 1, 2);
+}
+
+#[test]
+#[should_panic(expected = "its list is empty")]
+fn known_issue_a_camp_keeps_a_chosen_folder_that_is_renamed() {
+    let mut fleet = fleet(&[0, 1], &[1]);
+    fleet.file(BASE, Filing::MoveFolder { folder: "ice".into(), to: "ice27".into() }).unwrap().unwrap();
+    fleet.settle();
+    assert!(!fleet.shelves(1).unwrap().listed.is_empty(), "its list is empty");
+}

@@ -269,3 +269,40 @@ fn a_ship_that_ends_on_a_preview_is_late_and_its_text_is_right() {
     let others = Vec::from_iter(report.failures.iter().filter(|failure| !failure.ends_with(" markers")));
     assert!(matches!(others[..], [late] if late.contains("at the end ship.0.0 lacks")), "{report}");
 }
+
+#[test]
+fn memory_keeps_its_multiple_and_cleanup_ends_after_a_surge_on_links_that_are_far_too_thin() {
+    let report = run(include_str!("../../../../scenarios/thin-surge-quick.toml"), 1);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn so_they_do_among_a_hundred_sites_with_a_surge_and_returns() {
+    let report = run(include_str!("../../../../scenarios/many-sites-quick.toml"), 2);
+    assert!(report.passed, "{report}");
+}
+
+/// The load of `peak-short` on twenty sites.
+fn assert_an_edit_costs_at_most_eight_bytes(is_bare: bool) {
+    let scenario = format!(
+        "seed = 108\nduration = '40s'\nsettle = '3m'\n\
+         sites = [{{ name = 'base', peers = 1, up_kbit = 10000, down_kbit = 10000 }},\
+                  {{ name = 'station', count = 20, peers = 1 }}]\n\
+         documents = {{ count = 200, sigma = 1.2 }}\n\
+         load = {{ rate = 1000, bare = {is_bare} }}\n\
+         expect = {{ bytes_per_edit = {{ max = 8 }} }}"
+    );
+    let report = run(&scenario, 2);
+    assert!(report.passed, "{:?}", report.failures);
+}
+
+#[test]
+fn an_edit_at_the_peak_costs_at_most_eight_bytes() {
+    assert_an_edit_costs_at_most_eight_bytes(false);
+}
+
+#[test]
+#[should_panic(expected = "bytes_per_edit")]
+fn known_issue_an_edit_that_names_no_run_costs_at_most_eight_bytes() {
+    assert_an_edit_costs_at_most_eight_bytes(true);
+}

@@ -505,8 +505,7 @@ fn after_a_long_cut() -> (Fleet, &'static str) {
             fleet.crash(LAPTOP, Crash::Kill);
             fleet.start(LAPTOP);
             let now = fleet.read(LAPTOP, Fleet::LOG).unwrap();
-            // With a base it leaves no stub, which would have to cross too.
-            fleet.edit_from(LAPTOP, &now, driftline_text::Splice { position: 0, deleted: 0, inserted: "".into() });
+            fleet.edit(LAPTOP, &now, Vec::new());
         }
         write_ashore(fleet, news);
         // Either peer ashore could become the ship's parent.

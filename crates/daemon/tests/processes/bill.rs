@@ -1,5 +1,6 @@
 //! A site's usage against a count at its link, and the rules that silence it.
 
+use crate::council::hears_of;
 use crate::files::write;
 use crate::fleet::join;
 use crate::station::{Station, fleet, until};
@@ -268,6 +269,7 @@ async fn a_days_contact_goes_on_while_a_removed_site_waits_for_its_return() {
     let mut voter = join("voter", &hub.says("invite"), "").await;
     voter.shows("Day 1.").await;
     hub.says("voters voter");
+    hears_of(&hub, &["voter"]).await;
     hub.says("remove ada bo");
     voter.stop();
     ada.append("at-sea", " Ice.").await.unwrap();

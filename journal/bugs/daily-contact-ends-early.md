@@ -4,7 +4,7 @@
 - State: mended
 - Found by: an independent test of the core
 - Cases: none
-- Test: `a_days_contact_goes_on_while_a_removed_site_waits_for_its_return` in `crates/daemon/tests/processes/bill.rs`
+- Test: `a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits` in `crates/daemon/tests/processes/bill.rs`
 
 **How it showed.** A site fell silent after 81 seconds while markers were still coming, and so held up everyone's cleanup. A removed ship with no council in reach did so before it had exchanged any edit.
 

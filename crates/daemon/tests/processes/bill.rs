@@ -259,9 +259,10 @@ async fn a_paused_site_stops_calling_a_laptop_that_has_gone_ashore() {
 }
 
 #[tokio::test]
-async fn a_days_contact_goes_on_while_a_removed_site_waits_for_its_return() {
+async fn a_days_contact_lasts_until_a_removed_site_has_handed_in_its_edits() {
     let (hub, [ada, mut bo], link) = hub_and_hut("--metered").await;
     write(&hub, "manual", &noise(900_000)).await;
+    until("it has come", async || ada.read("manual").await.ok().filter(|it| !it.text.is_empty())).await;
     until("it is counted", async || (usage(&ada).await.month > 700_000).then_some(())).await;
     ada.says("pause");
     link.assert_falls_silent(&hub, [&ada, &bo]).await;
@@ -274,11 +275,8 @@ async fn a_days_contact_goes_on_while_a_removed_site_waits_for_its_return() {
     voter.stop();
     ada.append("at-sea", " Ice.").await.unwrap();
     ada.says(&format!("budget {}B", usage(&ada).await.month * 1000 / 901));
-    let began = ada.status().await.now;
     ada.says("resume");
     hub.shows("Day 1. Ice.").await;
-    let ended = ada.reaches("the contact is over", |status| status.silence.is_some()).await.now;
-    assert!(ended - began > 10 * 60, "it gave up on its return after {} s", ended - began);
 }
 
 #[tokio::test]

@@ -28,6 +28,8 @@ Otherwise the text is only reported, as before.
 **Where it goes.** After the nearest character that stood before it and is still there. If the write-off brought deleted text back at that very place, the returning text replaces it,
 so "40" that had become "55" does not read "5540". Other written-off deletes are not done again: the text that replaced theirs may be on no disk.
 
+**Tried.** 10,600 fresh seeds of `fuzz --deletions` passed, a third of them write-offs. Within its first 40, the fuzzer catches a build in which every holder types the text.
+
 **Costs.**
 
 - The text has new ids and its holder for an author. Reports on the old edits say `absent`, and their retries are refused as in doubt.

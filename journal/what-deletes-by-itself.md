@@ -43,3 +43,13 @@ A **rule** is in `crates/rules`, and its test fails when that rule is dropped. A
 | A document's history | `erasures.rs` | An operator's order or an emptying, once this peer shows the edits that it names. | `an_erasure_leaves_nothing_in_any_file_and_happens_once` |
 | The oldest versions | the node's `chronicle/shelves.rs` | The history is at its configured cap. | `at_the_cap_the_oldest_goes` |
 | An exported or mirrored file | the daemon's `files/bases/replacing.rs` | It is first moved aside, and goes once nothing can write to it and it equals its base. | `a_mirror_follows_new_files_names_the_trash_and_a_restart` |
+
+## Losses that remain
+
+| Loss | Whether a fix is possible |
+|---|---|
+| Two damaged sectors cost more than they held, and one damaged segment the later ones ([parity](parity-and-copies.md)). | The destroyed bytes cannot be had. The rest could be salvaged, which has not been tried. |
+| Damage to both copies of the last commit looks like a torn write. | One disk cannot tell the two apart: their bytes can be the same. A neighbour that has the commit sends it again. |
+| Two lives of a reverted machine write the same line at one place. | None without a sign of the revert: both lives make the same bytes. Fresh randomness from the system in each change would be such a sign, and has not been tried. |
+| After a lost disk, a new edit repeats the id and the text of an earlier one. | None. The request is the same as a retry, byte for byte, and a retry must not take effect. |
+| Every member's copy of a retired author's delete is destroyed. | Only by taking edits from a retired key, which retiring exists to prevent. |

@@ -3,6 +3,7 @@
 - Class: lost
 - State: partly mended
 - Found by: an independent reading of the limits
+- Cases: `known.py forced_write_off_takes_an_absent_members_text`
 - Test: `a_replacement_and_a_whole_document_come_back` and the others in `rigs/lab/tests/simulated/homecoming.rs`
 
 **How it showed.** The voters lose a cut, and an operator will not wait for a ship that has it. When the ship returns, the text leaves its document too, and is only a loss report.

@@ -7,6 +7,8 @@
 
 **How it shows.** The only full peer is lost with its key. A camp's `restore-council` is refused. The camps keep their text, but nobody can join, and cleanup has stopped.
 
+One of 600 fresh `fuzz --folders` seeds met the same refusal: the only voter had chosen few folders, got an old or empty disk, and was then told to restore. That was not traced further.
+
 **Cause.** The peer that restores stands for the whole cut, so a camp would write off every folder that it lacks, also those that other camps hold.
 
 **What holds.** If the full peer's key is left, it starts on an empty disk and gets the camps' folders back. `fuzz --deletions` draws that.

@@ -7,3 +7,4 @@ These pinned down that written-off or emptied text stays out of its document. [I
 - `an_operator_gives_a_cut_up_and_the_ship_that_had_it_puts_its_text_back`, `a_ship_is_told_that_a_write_off_has_undone_a_delete_that_it_had_in_a_preview` and
   `an_emptied_document_leaves_no_text_and_is_listed_again_for_a_removed_ships_edit` demand the whole text in place of the part. They demand the same reports.
 - The tests in `mending.rs` that use `write_off_without_the_author` are about reports and retries while the text stays lost. They are unchanged, and run with the rule `PutBack` dropped.
+- The outside judge fails any loss on an undamaged peer. It now allows as many as that peer lists of the kind `emptied`, if it was ever removed.

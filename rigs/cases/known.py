@@ -286,6 +286,31 @@ def write_off_on_a_damaged_member(is_damaged=True):
         expect(paste in b.text() or b.status()["losses"], "a saved edit is gone, and its author reports no loss")
 
 
+def forced_write_off_takes_an_absent_members_text(is_forced=True):
+    """The voter's base is damaged past parity, and an operator will not wait for the member that has a sound one."""
+    with fleet("a", "b", "ship", voters=["a"]) as (a, b, ship):
+        stop(ship)
+        b.write("log", paste := os.urandom(100_000).hex())
+        until("it spreads", lambda: paste in a.text())
+        time.sleep(20)
+        stop(b)
+        flip_past_parity(a, paste[1000:1016])
+        start(a, ship)
+        if is_forced:
+            with contextlib.suppress(Exception):
+                a.text()  # It finds the damage.
+            for _ in "for the voter", "for the cut":
+                until("the cut is lost", lambda: "connect-or-restore" in str(a.status()["waits"]))
+                a.cli("restore-council", "--reason", "b is away", "--yes")
+                time.sleep(10)
+            until("it is written off", lambda: not a.status()["damaged"], 240)
+        start(b)
+        until("b has caught up", lambda: b.status()["confirmed"] and not a.status()["damaged"], 240)
+        time.sleep(20)
+        counts = [peer.text().count(paste) for peer in (a, b, ship)]
+        expect(counts == [1, 1, 1], f"the peers have the saved text {counts} times")
+
+
 # Files
 
 
@@ -505,7 +530,8 @@ def large_claim_hides_a_living_council(is_large=True):
 
 
 CASES = [one_bit_after_a_power_cut, one_sector_after_a_power_cut, export_from_an_old_disk, import_on_an_old_disk,
-         lone_voter_cannot_be_mended, write_off_on_a_damaged_member,
+         lone_voter_cannot_be_mended, forced_write_off_takes_an_absent_members_text,
+         write_off_on_a_damaged_member,
          exact_after_a_second_removal, exact_after_a_shipmate_came_first,
          exact_on_a_retired_laptop, exact_on_a_revoked_laptop, late_edit_lands_on_a_look_alike, same_correction_imported_twice,
          retry_doubles_its_edit, crew_of_which_one_is_back, members_edits_wait_for_the_council, table_asks_for_four_gib,
